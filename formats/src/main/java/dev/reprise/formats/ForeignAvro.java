@@ -290,9 +290,10 @@ final class ForeignAvro {
                     .filter(it -> it.getType() == Schema.Type.RECORD)
                     .map(inner ->
                         WrapperCheck.ofEnvelope(
-contents(written, targets),
+                            contents(written, targets),
                             outer.name(),
-                            contents(inner, targets(inner, wanted)), new MemberNames(wanted))))
+                            contents(inner, targets(inner, wanted)),
+                            new MemberNames(wanted))))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);

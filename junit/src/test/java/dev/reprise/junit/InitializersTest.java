@@ -254,7 +254,8 @@ class InitializersTest {
 
   @Test
   void aLinkedTableThatIsReadStillAddsAtItsEnd() {
-    Recent read = Formats.decoder(Format.json(), Recent.class).decode(Bytes.of("{}".getBytes(UTF_8)));
+    Recent read =
+        Formats.decoder(Format.json(), Recent.class).decode(Bytes.of("{}".getBytes(UTF_8)));
     read.seen.addAll(List.of(7L, 1L));
     assertThat(read.seen).containsExactly(7L, 1L);
   }
@@ -272,7 +273,8 @@ class InitializersTest {
   @Test
   void aSetInsideACollectionIsNotStoredIfItWouldComeBackAsAnother() {
     assertThatThrownBy(() ->
-            kept(Nested.class, Nested::new, (it, _) -> "" + it.prices.put("k", new TreeSet<>()), 1L))
+            kept(
+                Nested.class, Nested::new, (it, _) -> "" + it.prices.put("k", new TreeSet<>()), 1L))
         .hasMessageContainingAll("Nested.prices", "SortedSet");
     assertThatThrownBy(() ->
             kept(Nested.class, Nested::new, (it, _) -> "" + it.loose.put("k", new HashSet<>()), 1L))

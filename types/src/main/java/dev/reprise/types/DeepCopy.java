@@ -165,7 +165,7 @@ public final class DeepCopy {
       return known;
     }
     boolean wasSmall = small;
-    boolean inner = depth > 0 && !isContainer(value);
+    boolean inner = depth > 0 && (!isContainer(value) || ObjectParts.extended(value) != null);
     boolean measured = inner && !small && mayBeShared.test(value);
     if ((!stored
             && (ObjectParts.isConstant(value, value.getClass())
@@ -246,7 +246,9 @@ public final class DeepCopy {
 
   private Object make(Object value) throws ReflectiveOperationException {
     Class<?> type = value.getClass();
+    Class<?> base = ObjectParts.extended(value);
     return switch (value) {
+      case Object _ when base != null -> subclass(value, base);
       case Object _ when type.isArray() -> array(value);
       case Object _ when !ObjectParts.fields(type).isEmpty() ->
           type.isRecord() ? record(value) : object(value);
@@ -298,31 +300,41 @@ public final class DeepCopy {
       parts.add(copy(held));
       same &= parts.getLast() == held;
     }
-    if (same) {
-      return value;
-    }
-    // Decoding runs the constructor of a stored record again in any case.
-    return stored || RecordCopies.isRepeatable(value.getClass())
-        ? RecordCopies.of(value, parts)
-        : value;
+    return same ? value : RecordCopies.of(value, parts);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private Object object(Object value) throws ReflectiveOperationException {
     Object made = ClassStructure.unsafe().allocateInstance(value.getClass());
     copies.put(value, made);
+    return copyFields(value, made) ? made : value;
+  }
+
+  /** Returns whether the two could ever differ. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean copyFields(Object value, Object made) throws ReflectiveOperationException {
     boolean same = true;
     for (Field field : ObjectParts.fields(value.getClass())) {
-      Object held = field.get(value);
+      Object held = ClosedFields.get(field, value);
       boolean shared =
           field.getType().isPrimitive()
               || field.isSynthetic()
-              || Modifier.isTransient(field.getModifiers());
+              || ObjectParts.isPassedOver(field, value);
       Object own = shared ? held : copy(held);
-      field.set(made, own);
+      ClosedFields.set(field, made, own);
       same &= own == held && Modifier.isFinal(field.getModifiers());
     }
-    return same ? value : made;
+    return !same;
+  }
+
+  /** Its contents are copied in an instance of the JDK's own class, so that no override runs. */
+  private Object subclass(Object value, Class<?> base) throws ReflectiveOperationException {
+    Object made = ClassStructure.unsafe().allocateInstance(value.getClass());
+    copies.put(value, made);
+    Object bare =
+        ClosedFields.transfer(base, value, ClassStructure.unsafe().allocateInstance(base));
+    ClosedFields.transfer(base, make(bare), made);
+    copyFields(value, made);
+    return made;
   }
 
   private Object collection(Collection<?> value) throws ReflectiveOperationException {

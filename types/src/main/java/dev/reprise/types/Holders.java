@@ -77,7 +77,8 @@ final class Holders {
       kind = it.storedAs() == Set.class ? LinkedHashSet.class : LinkedHashMap.class;
     }
     return kind != null && it.type().raw().isAssignableFrom(kind)
-        ? new TypeNode.Holder(it.type(), it.storedAs(), it.held(), it.mutable(), kind, it.field(), false)
+        ? new TypeNode.Holder(
+            it.type(), it.storedAs(), it.held(), it.mutable(), kind, it.field(), false)
         : node;
   }
 
@@ -87,12 +88,13 @@ final class Holders {
 
   /** A hash table has no order to lose, so one that may have been sorted is sorted. */
   private static boolean mayBeSorted(TypeNode.Holder holder) {
- TypeNode key = holder.held().getFirst();
+    TypeNode key = holder.held().getFirst();
     return isSetOrMap(holder)
         && holder.mutable()
         && holder.field() != null
         && (holder.madeAs() == holder.type().raw() || holder.madeAs() == HashSet.class)
-        && KeyOrder.suits(key.type().raw()) && KeyOrder.suits(key.last().type().raw());
+        && KeyOrder.suits(key.type().raw())
+        && KeyOrder.suits(key.last().type().raw());
   }
 
   private static Transform sortedIf(
@@ -141,7 +143,10 @@ final class Holders {
       problem = "would come back as a list. Declare it a PriorityQueue";
     } else if (!heap && holder.madeAs() == PriorityQueue.class) {
       problem = "would come back as a PriorityQueue, which its class puts there";
-    } else if (isSorted(value) && isSetOrMap(holder) && !isSorted(holder.madeAs()) && !mayBeSorted(holder)) {
+    } else if (isSorted(value)
+        && isSetOrMap(holder)
+        && !isSorted(holder.madeAs())
+        && !mayBeSorted(holder)) {
       problem = "would come back unsorted. Declare it a Sorted" + holder.storedAs().getSimpleName();
     } else if (!ordered && holder.nested() && (value instanceof HashSet || isSorted(value))) {
       problem = "would come back as a list. Declare it a Set";
@@ -154,13 +159,14 @@ final class Holders {
   }
 
   private static @Nullable Comparator<?> comparatorOf(Object value) {
-    Comparator<?> order = switch (value) {
-      case SortedSet<?> it -> it.comparator();
-      case SortedMap<?, ?> it -> it.comparator();
-      case PriorityQueue<?> it -> it.comparator();
-      case PriorityBlockingQueue<?> it -> it.comparator();
-      default -> null;
-    };
+    Comparator<?> order =
+        switch (value) {
+          case SortedSet<?> it -> it.comparator();
+          case SortedMap<?, ?> it -> it.comparator();
+          case PriorityQueue<?> it -> it.comparator();
+          case PriorityBlockingQueue<?> it -> it.comparator();
+          default -> null;
+        };
     return order instanceof KeyOrder ? null : order;
   }
 
@@ -200,7 +206,8 @@ final class Holders {
   /**
    * Sets and maps keep the stored order, whatever their elements' hash codes are in this process.
    */
-  private record OfCollection(Class<?> into, @Nullable KeyOrder order, Transform element, boolean frozen)
+  private record OfCollection(
+      Class<?> into, @Nullable KeyOrder order, Transform element, boolean frozen)
       implements Transform {
     @Override
     public Object of(Object value) {
@@ -238,7 +245,8 @@ final class Holders {
     }
   }
 
-  private record OfMap(Class<?> into, @Nullable KeyOrder order, Transform key, Transform mapped, boolean frozen)
+  private record OfMap(
+      Class<?> into, @Nullable KeyOrder order, Transform key, Transform mapped, boolean frozen)
       implements Transform {
     @Override
     public Object of(Object value) {

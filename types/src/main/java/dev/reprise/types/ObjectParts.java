@@ -1,5 +1,9 @@
 package dev.reprise.types;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.CharArrayWriter;
+import java.io.StringWriter;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.AbstractCollection;
@@ -11,14 +15,34 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.Stack;
+import java.util.StringJoiner;
+import java.util.StringTokenizer;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.Vector;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.zip.Adler32;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What any object holds, whether or not its type can be stored. */
@@ -33,28 +57,81 @@ final class ObjectParts {
           AbstractSet.class,
           AbstractMap.class);
 
-  private static final ClassValue<List<Field>> FIELDS =
+  /** Those whose fields are all that they hold, and that have no other way to be copied. */
+  private static final Set<Class<?>> PLAIN =
+      Set.of(
+          Random.class,
+          SplittableRandom.class,
+          StringJoiner.class,
+          StringTokenizer.class,
+          StringWriter.class,
+          CharArrayWriter.class,
+          ByteArrayInputStream.class,
+          ByteArrayOutputStream.class,
+          CRC32.class,
+          CRC32C.class,
+          Adler32.class,
+          AbstractMap.SimpleEntry.class,
+          AbstractMap.SimpleImmutableEntry.class,
+          Map.entry(0, 0).getClass(),
+          AtomicReferenceArray.class);
+
+  /** The collections whose contents can move to another instance. */
+  private static final Set<Class<?>> EXTENSIBLE =
+      Set.of(
+          ArrayList.class,
+          LinkedList.class,
+          ArrayDeque.class,
+          PriorityQueue.class,
+          Vector.class,
+          Stack.class,
+          HashSet.class,
+          LinkedHashSet.class,
+          TreeSet.class,
+          HashMap.class,
+          LinkedHashMap.class,
+          TreeMap.class,
+          EnumMap.class,
+          ConcurrentHashMap.class);
+
+  /**
+   * A class's fields, or none if they can't all be reached.
+   *
+   * @param collection the JDK's collection that it extends, whose fields are left out
+   */
+  private record Layout(List<Field> fields, @Nullable Class<?> collection) {
+    static final Layout CLOSED = new Layout(List.of(), null);
+  }
+
+  private static final ClassValue<Layout> LAYOUTS =
       new ClassValue<>() {
         @Override
-        protected List<Field> computeValue(Class<?> type) {
+        protected Layout computeValue(Class<?> type) {
           List<Field> fields = new ArrayList<>();
+          Class<?> base = type;
           try {
-            for (Class<?> at = type; !BASES.contains(at); at = at.getSuperclass()) {
-              if (TypeGraph.isJdks(at) || at.isHidden()) {
-                return List.of();
-              }
-              Stream.of(at.getDeclaredFields())
-                  .filter(it -> !Modifier.isStatic(it.getModifiers()))
-                  .forEach(fields::add);
+            for (; !TypeGraph.isJdks(base); base = base.getSuperclass()) {
+              ClosedFields.declared(base).forEach(fields::add);
             }
           } catch (LinkageError _) {
-            return List.of(); // A library's class may have fields whose classes are not in the jar.
+            return Layout
+                .CLOSED; // A library's class may have fields whose classes are not in the jar.
+          }
+          if (type.isHidden() || !fields.stream().allMatch(Field::trySetAccessible)) {
+            return Layout.CLOSED;
+          }
+          if (base != type && EXTENSIBLE.contains(base)) {
+            return new Layout(fields, base);
+          }
+          if (PLAIN.contains(base)) {
+            fields.addAll(ClosedFields.all(base));
+            return new Layout(fields, null);
           }
           // A library's collection may keep its very elements in a transient field.
           boolean hides =
               (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
                   && fields.stream().anyMatch(it -> Modifier.isTransient(it.getModifiers()));
-          return !hides && fields.stream().allMatch(Field::trySetAccessible) ? fields : List.of();
+          return !hides && BASES.contains(base) ? new Layout(fields, null) : Layout.CLOSED;
         }
       };
 
@@ -81,7 +158,17 @@ final class ObjectParts {
 
   /** Empty for a class whose fields can't all be reached. */
   static List<Field> fields(Class<?> type) {
-    return FIELDS.get(type);
+    return LAYOUTS.get(type).fields;
+  }
+
+  /** The JDK's collection that its class extends, if it can be copied as that and its fields. */
+  static @Nullable Class<?> extended(Object value) {
+    return LAYOUTS.get(value.getClass()).collection;
+  }
+
+  /** A transient field is no part of an object, but a collection's may be an index of it. */
+  static boolean isPassedOver(Field field, Object value) {
+    return Modifier.isTransient(field.getModifiers()) && extended(value) == null;
   }
 
   /** Whether a class, or the outermost one around that, has it in a static final field. */
@@ -99,27 +186,22 @@ final class ObjectParts {
   static @Nullable List<@Nullable Object> of(Object value) {
     List<Field> fields = fields(value.getClass());
     List<@Nullable Object> held = new ArrayList<>();
-    try {
-      switch (value) {
-        case Object[] it -> held.addAll(Arrays.asList(it));
-        case Object _ when !fields.isEmpty() -> {
-          for (Field field : fields) {
-            held.add(Modifier.isTransient(field.getModifiers()) ? null : field.get(value));
-          }
-        }
-        case Optional<?> _ -> {}
-        case AtomicReference<?> it -> held.add(it.get());
-        case Collection<?> it -> held.addAll(it);
-        case Map<?, ?> it -> {
-          held.addAll(it.keySet());
-          held.addAll(it.values());
-        }
-        default -> {
-          return null;
-        }
+    for (Field field : fields) {
+      held.add(isPassedOver(field, value) ? null : ClosedFields.get(field, value));
+    }
+    switch (value) {
+      case Object[] it -> held.addAll(Arrays.asList(it));
+      case Object _ when !fields.isEmpty() && extended(value) == null -> {}
+      case Optional<?> _ -> {}
+      case AtomicReference<?> it -> held.add(it.get());
+      case Collection<?> it -> held.addAll(it);
+      case Map<?, ?> it -> {
+        held.addAll(it.keySet());
+        held.addAll(it.values());
       }
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("a field that was opened is closed", e);
+      default -> {
+        return null;
+      }
     }
     return held;
   }

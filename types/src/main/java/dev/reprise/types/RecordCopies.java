@@ -9,15 +9,15 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Only its constructor can make a record, and that may change what it is given. A record is shared
- * rather than copied wrongly.
+ * A record's constructor may change what it is given, so it makes a copy only if it is seen not to.
+ * Otherwise the fields are set, which a JVM that has not allowed {@code Unsafe} warns of.
  */
 final class RecordCopies {
   private static final Pattern ONLY_READS =
@@ -27,6 +27,7 @@ final class RecordCopies {
               + "|(java/.*|\\[.*)\\.(isEmpty|size|contains\\w*|copyOf|clone|unmodifiable\\w+)"
               + "|java/util/(ArrayList|(Hash|Tree)(Set|Map))\\.<init>");
 
+  /** Whether its constructor can be run again without changing its parts or anything else. */
   private static final ClassValue<Boolean> REPEATABLE =
       new ClassValue<>() {
         @Override
@@ -41,11 +42,6 @@ final class RecordCopies {
 
   private RecordCopies() {}
 
-  /** Whether its constructor can be run again without changing its parts or anything else. */
-  static boolean isRepeatable(Class<?> type) {
-    return REPEATABLE.get(type);
-  }
-
   private static boolean leavesNoTrace(Instruction instruction, Class<?> type) {
     return switch (instruction) {
       case InvokeInstruction call ->
@@ -59,26 +55,41 @@ final class RecordCopies {
     };
   }
 
-  /** A record of the same class that has these parts, or else the record itself. */
+  /** A record of the same class that has these parts. */
   static Object of(Object record, List<@Nullable Object> parts)
       throws ReflectiveOperationException {
     Class<?> type = record.getClass();
-    RecordComponent[] components = type.getRecordComponents();
+    List<Field> fields = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      fields.add(type.getDeclaredField(component.getName()));
+    }
+    Object made = REPEATABLE.get(type) ? constructed(type, fields, parts) : null;
+    if (made == null) {
+      made = ClassStructure.unsafe().allocateInstance(type);
+      for (int i = 0; i < fields.size(); i++) {
+        ClosedFields.set(fields.get(i), made, parts.get(i));
+      }
+    }
+    return made;
+  }
+
+  /** Null if the constructor does not take the parts as they are. */
+  private static @Nullable Object constructed(
+      Class<?> type, List<Field> fields, List<@Nullable Object> parts)
+      throws ReflectiveOperationException {
     Constructor<?> constructor =
-        type.getDeclaredConstructor(
-            Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new));
+        type.getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class[]::new));
     constructor.setAccessible(true);
     Object made;
     try {
       made = constructor.newInstance(parts.toArray());
     } catch (InvocationTargetException _) {
-      return record; // Its parts have changed since it was checked.
+      return null; // Its parts have changed since it was checked.
     }
-    for (int i = 0; i < components.length; i++) {
-      Field field = type.getDeclaredField(components[i].getName());
-      field.setAccessible(true);
-      if (!Objects.deepEquals(field.get(made), parts.get(i))) {
-        return record;
+    for (int i = 0; i < fields.size(); i++) {
+      fields.get(i).setAccessible(true);
+      if (!Objects.deepEquals(fields.get(i).get(made), parts.get(i))) {
+        return null;
       }
     }
     return made;

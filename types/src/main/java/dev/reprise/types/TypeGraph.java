@@ -47,7 +47,8 @@ public final class TypeGraph {
   TypeGraph(Class<?> type, boolean unsigned) {
     this.unsigned = unsigned;
     root =
-        wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false, false, false)));
+        wrappedIfBare(
+            node(TypeUse.of(type), new Place(type.getSimpleName(), null, false, false, false)));
     boolean jackson =
         all.stream()
             .anyMatch(it ->
@@ -84,7 +85,8 @@ public final class TypeGraph {
               place.name,
               conversion.isOwn() ? null : place.converter,
               false,
-              place.remade || conversion.isOwn(), true);
+              place.remade || conversion.isOwn(),
+              true);
       if (conversion.stored().raw() == raw) {
         throw refusal(place.name, "its converter must give another type");
       }
@@ -105,7 +107,8 @@ public final class TypeGraph {
           held,
           holder != Optional.class && (place.mutable || holder != raw),
           raw,
-          place.remade ? null : place.name, place.nested);
+          place.remade ? null : place.name,
+          place.nested);
     }
     if (raw == LinkedHashMap.class || raw == LinkedHashSet.class) {
       throw refusal(

@@ -34,7 +34,7 @@ sealed interface TypeNode {
       boolean mutable,
       Class<?> madeAs,
       @Nullable String field,
- boolean nested)
+      boolean nested)
       implements TypeNode {}
 
   /** What is turned into another type, which may itself need a stand-in. */

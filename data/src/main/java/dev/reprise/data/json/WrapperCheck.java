@@ -48,7 +48,8 @@ public final class WrapperCheck {
         isCarrier(carrier, names)
             ? lacking.length > 0 && inner.known.cardinality() >= own
             : lacking.length > own
-                && outer.unknown.stream().anyMatch(it -> !it.equals(carrier) && !inner.unknown.contains(it));
+                && outer.unknown.stream()
+                    .anyMatch(it -> !it.equals(carrier) && !inner.unknown.contains(it));
     return envelope
         ? new BadLine(
             ("it lacks \"%s\", which \"%s\" has inside it; if it is a wrapper, read a record that"
@@ -105,7 +106,8 @@ public final class WrapperCheck {
   }
 
   /** It also notes where each unknown field has an object, or text that starts as one. */
-  private static Contents contentsOf(JsonInput in, MemberNames names, Map<String, Integer> objects) {
+  private static Contents contentsOf(
+      JsonInput in, MemberNames names, Map<String, Integer> objects) {
     var contents = new Contents(new BitSet(), new HashSet<>());
     for (boolean more = in.reopenObject(); more; more = in.moreInObject()) {
       String name = JsonStrings.readString(in);

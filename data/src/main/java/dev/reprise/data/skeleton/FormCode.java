@@ -238,11 +238,16 @@ final class FormCode {
       var names = new MemberNames(made.shape());
       maker.push(code, names, MemberNames.class);
       call(code, MakingSteps.class, "require");
-      List<Item> unknown = form.series().stream().flatMap(List::stream).filter(it -> it.field() < 0 && !it.closes()).toList();
+      List<Item> unknown =
+          form.series().stream()
+              .flatMap(List::stream)
+              .filter(it -> it.field() < 0 && !it.closes())
+              .toList();
       if (!unknown.isEmpty()) {
         code.aload(CURSOR).aload(LINE).iload(START).lload(gathered);
         maker.push(code.loadConstant((1L << values.length) - 1), names, MemberNames.class);
-        code.loadConstant(unknown.stream().anyMatch(it -> WrapperCheck.isCarrier(it.name(), names)) ? 1 : 0);
+        code.loadConstant(
+            unknown.stream().anyMatch(it -> WrapperCheck.isCarrier(it.name(), names)) ? 1 : 0);
         call(code, MakingSteps.class, "refuseEnvelope");
       }
       maker.construct(code, made.shape(), i -> code.loadLocal(carrier(i), values[i]));

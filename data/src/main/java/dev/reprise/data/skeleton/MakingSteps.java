@@ -132,7 +132,13 @@ final class MakingSteps {
 
   /** For a form that has an unknown field in which an envelope would have its contents. */
   static void refuseEnvelope(
-      LineCursor cursor, byte[] line, int from, long seen, long all, MemberNames fields, boolean hasCarrier) {
+      LineCursor cursor,
+      byte[] line,
+      int from,
+      long seen,
+      long all,
+      MemberNames fields,
+      boolean hasCarrier) {
     if (hasCarrier ? (all & ~seen) != 0 : WrapperCheck.hasFew(Long.bitCount(all & seen), fields)) {
       cursor.general.refuseEnvelope(line, from, cursor.end, fields);
     }

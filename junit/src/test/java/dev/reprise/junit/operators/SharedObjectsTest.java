@@ -10,6 +10,7 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
+import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.AbstractMap;
@@ -25,7 +26,10 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,6 +38,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -704,5 +710,91 @@ class SharedObjectsTest {
                 Latest.class, () -> new Latest(stops.reversed()), it -> it.stops.removeFirst(), 1))
         .containsExactly(2L);
     assertThat(stops).containsExactly(1L, 2L);
+  }
+
+  /** What each of two branches makes of one record. */
+  private static <R> List<Long> twice(Class<R> type, Supplier<R> record, ToLongFunction<R> use) {
+    return run(
+        events -> {
+          Flow<R> records = events.map(type, _ -> record.get());
+          Function<R, Seen> step = it -> new Seen(use.applyAsLong(it));
+          return records.map(Seen.class, step).union(records.map(Seen.class, step));
+        },
+        1);
+  }
+
+  record Box(Object held) {}
+
+  @SuppressWarnings("unchecked")
+  private static <T> List<Long> twice(Supplier<T> object, ToLongFunction<T> use) {
+    return twice(Box.class, () -> new Box(object.get()), it -> use.applyAsLong((T) it.held));
+  }
+
+  @Test
+  void eachBranchHasItsOwnGeneratorJoinerAndChecksum() {
+    long first = new Random(7).nextLong();
+    assertThat(twice(() -> new Random(7), Random::nextLong)).containsExactly(first, first);
+    first = new SplittableRandom(7).nextLong();
+    assertThat(twice(() -> new SplittableRandom(7), SplittableRandom::nextLong))
+        .containsExactly(first, first);
+    assertThat(twice(() -> new StringJoiner(",").add("a"), it -> it.add("b").length()))
+        .containsExactly(3L, 3L);
+    assertThat(twice(StringWriter::new, it -> it.append('a').toString().length()))
+        .containsExactly(1L, 1L);
+    ToLongFunction<CRC32> sum =
+        it -> {
+          it.update(0);
+          return it.getValue();
+        };
+    assertThat(twice(CRC32::new, sum)).containsExactly(0xd202ef8dL, 0xd202ef8dL);
+  }
+
+  @Test
+  void aGeneratorThatNoBranchUsesIsNotExchanged() {
+    var random = new Random(7);
+    assertThat(twice(() -> random, it -> it.equals(random) ? 1 : 0)).containsExactly(1L, 1L);
+  }
+
+  static final class LastTwo extends LinkedHashMap<String, Cell> {
+    private static final long serialVersionUID = 1;
+    int dropped;
+
+    LastTwo(String... keys) {
+      super(4, 1, true);
+      Stream.of(keys).forEach(it -> put(it, new Cell(0)));
+    }
+
+    @Override
+    protected boolean removeEldestEntry(Map.Entry<String, Cell> eldest) {
+      return size() > 2 && ++dropped > 0;
+    }
+
+    long change() {
+      long count = get("a").add(100);
+      put("c", new Cell(0));
+      return count + keySet().size() * 10L + (containsKey("b") ? 0 : dropped);
+    }
+  }
+
+  @Test
+  void eachBranchHasItsOwnSubclassOfACollection() {
+    assertThat(twice(() -> new LastTwo("a", "b"), LastTwo::change)).containsExactly(121L, 121L);
+    assertThat(twice(Distinct::new, it -> it.add("A") ? it.size() : 0)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void eachBranchHasItsOwnRecordWhateverItsConstructorDoes() {
+    record Signed(String html, List<String> to) {
+      Signed {
+        html = html.replace("&", "&amp;");
+        to.add("me");
+      }
+    }
+    assertThat(
+            twice(
+                Signed.class,
+                () -> new Signed("&", new ArrayList<>()),
+                it -> it.to.add("you") ? it.html.length() * 10L + it.to.size() : 0))
+        .containsExactly(52L, 52L);
   }
 }
