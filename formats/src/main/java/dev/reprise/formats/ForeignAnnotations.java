@@ -1,16 +1,16 @@
 package dev.reprise.formats;
 
-import static dev.reprise.types.Annotations.nameOf;
+import static dev.reprise.types.compiled.Annotations.nameOf;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
 import dev.reprise.data.codec.Schemas;
 import dev.reprise.data.json.FieldSpelling;
 import dev.reprise.data.json.JsonLines;
-import dev.reprise.types.Annotations;
 import dev.reprise.types.JacksonNaming;
 import dev.reprise.types.NamedType;
 import dev.reprise.types.TypeGraph;
+import dev.reprise.types.compiled.Annotations;
 import java.lang.classfile.Annotation;
 import java.lang.classfile.AnnotationValue;
 import java.util.Collections;

@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.util.DoubleSummaryStatistics;
 import java.util.IntSummaryStatistics;
 import java.util.LongSummaryStatistics;
@@ -22,7 +23,7 @@ final class Accumulators {
   @SuppressWarnings({"UnnecessaryStringBuilder", "JdkObsolete"})
   static @Nullable Object copy(Object value) {
     return switch (value) {
-      case Object _ when !TypeGraph.isJdks(value.getClass()) -> null;
+      case Object _ when !CompiledClasses.isJdks(value.getClass()) -> null;
       case StringBuilder it -> new StringBuilder(it);
       case StringBuffer it -> new StringBuffer(it);
       case AtomicBoolean it -> new AtomicBoolean(it.get());

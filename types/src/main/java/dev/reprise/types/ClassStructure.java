@@ -1,5 +1,7 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.Annotations;
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AnnotatedElement;
@@ -46,7 +48,7 @@ final class ClassStructure implements Structure {
     if (owner == Object.class || owner.getName().equals(AvroClasses.RECORD)) {
       return;
     }
-    if (TypeGraph.isJdks(owner) || hasOwnSerialForm(owner)) {
+    if (CompiledClasses.isJdks(owner) || hasOwnSerialForm(owner)) {
       throw TypeGraph.refusal(
           where,
           "the fields of "

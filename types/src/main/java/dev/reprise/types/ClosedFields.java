@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -69,7 +70,7 @@ final class ClosedFields {
   /** A field of the pipeline's own must have been made accessible. */
   static @Nullable Object get(Field field, Object owner) {
     try {
-      return TypeGraph.isJdks(field.getDeclaringClass())
+      return CompiledClasses.isJdks(field.getDeclaringClass())
           ? access(field).getter.invokeExact(owner)
           : field.get(owner);
     } catch (RuntimeException | Error e) {
@@ -82,7 +83,7 @@ final class ClosedFields {
   /** For an object that nothing else has seen yet. */
   static void set(Field field, Object owner, @Nullable Object value) {
     try {
-      if (TypeGraph.isJdks(field.getDeclaringClass()) || owner instanceof Record) {
+      if (CompiledClasses.isJdks(field.getDeclaringClass()) || owner instanceof Record) {
         access(field).setter.invokeExact(owner, value);
       } else {
         field.set(owner, value);

@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.reflect.Modifier;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ final class EmptyLike {
   private static boolean hasOwnClone(Object value) {
     Class<?> type = value.getClass();
     return value instanceof Cloneable
-        && TypeGraph.isJdks(type)
+        && CompiledClasses.isJdks(type)
         && (Modifier.isPublic(type.getModifiers()) || value instanceof EnumSet);
   }
 
@@ -88,7 +89,7 @@ final class EmptyLike {
   static Object cloneOrSame(Object value) {
     try {
       var clone = value.getClass().getMethod("clone");
-      return TypeGraph.isJdks(clone.getDeclaringClass()) ? clone.invoke(value) : value;
+      return CompiledClasses.isJdks(clone.getDeclaringClass()) ? clone.invoke(value) : value;
     } catch (ReflectiveOperationException _) {
       return value;
     }
@@ -104,12 +105,12 @@ final class EmptyLike {
     Class<?> type = value.getClass();
     return plain != null
         && (type == plain.getClass()
-            || (type.getConstructors().length == 0 && TypeGraph.isJdks(type)));
+            || (type.getConstructors().length == 0 && CompiledClasses.isJdks(type)));
   }
 
   private static @Nullable Object constructed(Object value) {
     try {
-      return TypeGraph.isJdks(value.getClass())
+      return CompiledClasses.isJdks(value.getClass())
           ? value.getClass().getConstructor().newInstance()
           : null;
     } catch (ReflectiveOperationException _) {

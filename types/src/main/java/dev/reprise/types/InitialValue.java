@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -95,7 +96,7 @@ final class InitialValue {
 
   /** Whether constructing the class without arguments may set the field in some other way. */
   private static boolean maySet(Class<?> type, Field field) {
-    return Stream.<Class<?>>iterate(type, it -> !TypeGraph.isJdks(it), Class::getSuperclass)
+    return Stream.<Class<?>>iterate(type, it -> !CompiledClasses.isJdks(it), Class::getSuperclass)
         .anyMatch(owner ->
             CompiledClasses.constructors(owner).stream()
                 .filter(it -> it.methodTypeSymbol().parameterCount() == 0)

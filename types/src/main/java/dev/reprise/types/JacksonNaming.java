@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.Annotations;
 import java.lang.classfile.Annotation;
 import java.util.List;
 import java.util.Locale;

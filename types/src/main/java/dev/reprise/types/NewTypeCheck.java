@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.MadeCollections;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 

@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
@@ -110,7 +111,7 @@ final class ObjectParts {
           List<Field> fields = new ArrayList<>();
           Class<?> base = type;
           try {
-            for (; !TypeGraph.isJdks(base); base = base.getSuperclass()) {
+            for (; !CompiledClasses.isJdks(base); base = base.getSuperclass()) {
               ClosedFields.declared(base).forEach(fields::add);
             }
           } catch (LinkageError _) {
@@ -142,7 +143,7 @@ final class ObjectParts {
           try {
             return Stream.of(type, type.getNestHost())
                 .distinct()
-                .filter(it -> !TypeGraph.isJdks(it))
+                .filter(it -> !CompiledClasses.isJdks(it))
                 .flatMap(it -> Stream.of(it.getDeclaredFields()))
                 .filter(it ->
                     Modifier.isStatic(it.getModifiers()) && Modifier.isFinal(it.getModifiers()))

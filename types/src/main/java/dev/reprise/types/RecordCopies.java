@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayStoreInstruction;

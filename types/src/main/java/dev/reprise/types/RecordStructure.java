@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.RecordComponent;

@@ -3,6 +3,7 @@ package dev.reprise.types;
 import dev.reprise.api.JacksonNames;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.StoredAs;
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AnnotatedElement;
@@ -118,14 +119,10 @@ public final class TypeGraph {
     }
     boolean definite = raw.getTypeParameters().length == use.arguments().size();
     boolean concrete = !Modifier.isAbstract(raw.getModifiers());
-    return raw.isEnum() || (definite && !isJdks(raw) && (concrete || raw.isSealed()))
+    return raw.isEnum()
+            || (definite && !CompiledClasses.isJdks(raw) && (concrete || raw.isSealed()))
         ? new TypeNode.Named(use, named(use.notNull(), place.name))
         : new TypeNode.Known(use);
-  }
-
-  static boolean isJdks(Class<?> type) {
-    return type.getClassLoader() == null
-        || type.getClassLoader().equals(ClassLoader.getPlatformClassLoader());
   }
 
   private NamedType named(TypeUse use, String where) {

@@ -1,7 +1,7 @@
 package dev.reprise.data.skeleton;
 
 import dev.reprise.data.codec.Kind;
-import dev.reprise.types.CompiledClasses;
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;

@@ -1,4 +1,4 @@
-package dev.reprise.types;
+package dev.reprise.types.compiled;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,12 +16,17 @@ import java.util.Optional;
 public final class CompiledClasses {
   private CompiledClasses() {}
 
+  public static boolean isJdks(Class<?> type) {
+    return type.getClassLoader() == null
+        || type.getClassLoader().equals(ClassLoader.getPlatformClassLoader());
+  }
+
   public static Optional<ClassModel> of(Class<?> type) {
     return of(ClassDesc.ofDescriptor(type.descriptorString()), type);
   }
 
   /** The file of a class that {@code user} refers to. */
-  static Optional<ClassModel> of(ClassDesc type, Class<?> user) {
+  public static Optional<ClassModel> of(ClassDesc type, Class<?> user) {
     String name = type.descriptorString();
     try (InputStream in =
         user.getResourceAsStream("/" + name.substring(1, name.length() - 1) + ".class")) {
@@ -32,7 +37,7 @@ public final class CompiledClasses {
   }
 
   /** A method's instructions but for its casts, which Kotlin puts before each assignment. */
-  static List<Instruction> instructions(MethodModel method) {
+  public static List<Instruction> instructions(MethodModel method) {
     return method.code().stream()
         .flatMap(code -> code.elementStream())
         .filter(it -> it instanceof Instruction && !(it instanceof TypeCheckInstruction))
@@ -40,7 +45,7 @@ public final class CompiledClasses {
         .toList();
   }
 
-  static List<MethodModel> constructors(Class<?> type) {
+  public static List<MethodModel> constructors(Class<?> type) {
     return of(type).stream()
         .flatMap(file -> file.methods().stream())
         .filter(it -> it.methodName().equalsString("<init>"))

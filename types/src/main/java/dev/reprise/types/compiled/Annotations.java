@@ -1,4 +1,4 @@
-package dev.reprise.types;
+package dev.reprise.types.compiled;
 
 import java.lang.classfile.Annotation;
 import java.lang.classfile.AnnotationElement;
@@ -34,7 +34,7 @@ public final class Annotations {
   }
 
   private void add(@Nullable Class<?> type) {
-    if (type == null || TypeGraph.isJdks(type)) {
+    if (type == null || CompiledClasses.isJdks(type)) {
       return;
     }
     CompiledClasses.of(type).ifPresent(files::add);

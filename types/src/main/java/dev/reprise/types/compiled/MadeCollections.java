@@ -1,4 +1,4 @@
-package dev.reprise.types;
+package dev.reprise.types.compiled;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Which collections a class, or one nested with it, constructs and puts in a field, as in {@code
  * Queue<Long> best = new PriorityQueue<>()}. The stored bytes don't say.
  */
-final class MadeCollections {
+public final class MadeCollections {
   /** Those that behave otherwise than a list or a linked table, and what is like each. */
   private static final Map<String, Class<?>> KINDS =
       Map.of(
@@ -73,7 +73,7 @@ final class MadeCollections {
   }
 
   /** The one kind that the field is given, or null. One with a comparator can't be made again. */
-  static @Nullable Class<?> kindOf(Field field) {
+  public static @Nullable Class<?> kindOf(Field field) {
     List<Class<?>> kinds =
         callsFor(field).stream()
             .<Class<?>>map(call ->
@@ -88,7 +88,7 @@ final class MadeCollections {
   }
 
   /** The name of a class that the field is given and that goes by more than its keys, or null. */
-  static @Nullable String notByKeys(Field field) {
+  public static @Nullable String notByKeys(Field field) {
     Class<?> owner = field.getDeclaringClass();
     if (new Annotations(owner)
         .onClass().stream().anyMatch(it -> it.className().equalsString("Lkotlin/Metadata;"))) {
@@ -98,7 +98,7 @@ final class MadeCollections {
   }
 
   /** The same, for a class in any language. */
-  static @Nullable String linked(Field field) {
+  public static @Nullable String linked(Field field) {
     Class<?> owner = field.getDeclaringClass();
     return callsFor(field).stream()
         .map(call -> call.owner().asSymbol())
