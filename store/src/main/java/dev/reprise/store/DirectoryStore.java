@@ -4,6 +4,8 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
+import java.nio.file.attribute.FileTime;
+import java.util.Collection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -277,6 +279,23 @@ public final class DirectoryStore implements RenamingStore {
     }
     bounds.checkThere();
     return absent;
+  }
+
+  /** A rename sets its directory's time in the same step, so that is read last. */
+  @Override
+  public Set<String> goneUnrenamed(Collection<String> names, String since) throws IOException {
+    Set<String> gone = new HashSet<>();
+    for (String name : names) {
+      if (statIfPresent(path(name)) == null) {
+        gone.add(name);
+      }
+    }
+    try {
+      FileTime written = Files.getLastModifiedTime(path(since));
+      return Files.getLastModifiedTime(root).compareTo(written) < 0 ? gone : Set.of();
+    } catch (NoSuchFileException _) {
+      return Set.of();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.store;
 
+import java.util.Collection;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,14 @@ public interface RenamingStore extends Store {
    * @return the keys that did not exist
    */
   Set<String> rename(Map<String, String> names) throws IOException;
+
+  /**
+   * Those of the names that have gone, if none can have been renamed into the top directory since
+   * the object {@code since} was written. Otherwise, or if it can't tell, there are none.
+   */
+  default Set<String> goneUnrenamed(Collection<String> names, String since) throws IOException {
+    return Set.of();
+  }
 
   /**
    * A view that writes nothing, and calls nothing absent, unless its path leads to a directory that

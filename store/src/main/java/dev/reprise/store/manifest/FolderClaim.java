@@ -79,6 +79,10 @@ final class FolderClaim {
   /** It may be repeated. */
   void take() throws IOException {
     follow();
+    if (anchor != null && folder instanceof RenamingStore directory) {
+      // Otherwise the probe's draft would change the top directory's time, which is evidence.
+      folder = directory.anchoredAt(anchor);
+    }
     String probe = hidden(pipeline) + ".probe-" + UUID.randomUUID();
     Stores.probeCreate(folder, probe, "publish an epoch");
     if (folder instanceof Deferring deferring) {

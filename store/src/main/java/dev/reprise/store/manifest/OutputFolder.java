@@ -86,7 +86,7 @@ public final class OutputFolder {
     SHOWN,
     /** It was not there, and another leader may have shown it. */
     GONE,
-    /** Neither it nor its file was there, though this node answers for it. */
+    /** Neither it nor its file was there, and no other leader can have shown it. */
     LOST,
     /** It has not been shown, and can't be. */
     SPOILT

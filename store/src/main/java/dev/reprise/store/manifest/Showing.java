@@ -3,6 +3,7 @@ package dev.reprise.store.manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Content;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.OutputFolder.Hiding;
@@ -47,6 +48,7 @@ final class Showing {
   private final Hiding hiding;
   private final String mark;
   private final MarksUnderWay.OfMark memory;
+  private final boolean askedBefore;
 
   /** By the name of their note. */
   private final Map<String, String> replacements = new HashMap<>();
@@ -61,6 +63,7 @@ final class Showing {
     this.hiding = hiding;
     this.mark = mark;
     this.memory = memory;
+    askedBefore = asked(mark, notes);
     for (String name : notes) {
       if (name.startsWith(mark + "-again-")) {
         replacements.put(name, new String(folder.read(name), UTF_8));
@@ -112,6 +115,13 @@ final class Showing {
   Map<String, Outcome> show(EpochMark marked, Map<String, Content> files, Executor threads)
       throws IOException {
     Map<String, String> tickets = tickets(marked);
+    if (folder instanceof RenamingStore directory
+        && !askedBefore
+        && !memory.unused().containsAll(tickets.values())) {
+      // Once this leader has renamed a copy, nothing shows that no other leader had.
+      var copies = tickets.values().stream().filter(it -> OutputFolder.isNoteOf(mark, it)).toList();
+      memory.unused().addAll(directory.goneUnrenamed(copies, mark));
+    }
     Map<String, Outcome> outcomes = hiding.show(mark, tickets, memory, threads);
     for (var file : outcomes.entrySet()) {
       if (file.getValue() == Outcome.SPOILT) {

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -497,6 +498,42 @@ class OutputFolderTest {
     assertThatIOException()
         .isThrownBy(() -> publish(folder, "out", epoch))
         .withMessageContaining("can't tell whether");
+    folder.delete(mark);
+    publish(folder, "out", epoch);
+    takeFiles(folder);
+    assertThat(taken).hasSize(2 * epoch).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCopyThatGoesWhileNothingComesIntoTheFolderIsNotTakenForShown(int epoch, @TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    lead(folder, "out", false);
+    for (int earlier = 1; earlier < epoch; earlier++) {
+      publish(folder, "out", earlier);
+    }
+    takeFiles(folder);
+    Files.setLastModifiedTime(dir, FileTime.from(Instant.now().minusSeconds(2)));
+    Store dying =
+        watched(
+            folder,
+            call -> {
+              if (call.equals("rename")) {
+                throw new IOException("killed");
+              }
+            });
+    assertThatIOException().isThrownBy(() -> publish(dying, "out", epoch));
+    String mark = ".reprise/p/out/." + Layout.number(epoch);
+    String file = "p-out-" + epoch + "-0";
+    folder.delete(Json.parse(folder.read(mark), EpochMark.class).tickets().get(file));
+
+    for (int leader = 0; leader < 2; leader++) {
+      assertThatIOException()
+          .isThrownBy(() -> publish(folder, "out", epoch))
+          .withMessageContaining("can't tell whether " + file + " in");
+      takeFiles(folder);
+    }
     folder.delete(mark);
     publish(folder, "out", epoch);
     takeFiles(folder);

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # A reader moves files away. The leader dies between an epoch's mark and the rename that shows its file, and that one hidden copy is deleted while it is down.
+# Meanwhile the reader takes an earlier file, which changes the time of the directory.
 # The next leader finds the folder just as if the file had been shown and moved, so it goes on, and the records are lost.
 # Right: every record arrives, or the output stops and asks. With CONTROL=1, the copy is left alone. With SWEEP=1, every hidden copy goes, which is noticed.
 # Marks: race
@@ -24,6 +25,7 @@ PY
 done
 ((sent <= 100)) || broken "the leader never died before its rename"
 [ -n "${CONTROL:-}" ] || (cd out && rm $(jq -r '.tickets[]' .reprise/p/counts/.??????????) ${SWEEP:+-f .reprise/p/counts/.0*-*}) || broken "no hidden copy"
+touch out/earlier && rm out/earlier
 up 1; items $((sent + 1)) $((sent + 10))
 asks() { field p problem | grep -q "can't tell"; }
 settled() { take $((sent + 10)) || asks; }
