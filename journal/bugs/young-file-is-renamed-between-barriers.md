@@ -10,8 +10,8 @@ side by side are copies, so each position notes a bit for each name that could b
 **Designs set aside.** Opening a new name only after a barrier adds an epoch to every file's latency. Comparing ETags misses a copy of an object that was uploaded in parts. A leader that asks S3 whether the old name
 is still there would hold commits for an input's server.
 
-**What is left.** On S3 a rename is a copy and then a deletion. If an epoch commits between the two, it has just what a real copy gives, and a copy must be read. No design can tell them apart then.
-The bits also collide: among n objects of one length, the leader misses a rename about n times in 32. `faults/known/inputs/s3-rename-across-a-commit.sh` shows the first.
+**What is left.** On S3 a rename is a copy and then a deletion. [A barrier now waits for that](s3-rename-across-a-commit.md).
+The bits also collide: among n objects of one length, the leader misses a rename about n times in 32.
 
 **Tests.** `FollowedFolderTest.aYoungFileThatIsRenamedBetweenTwoTasksBarriersIsReadOnce`, on a directory and a bucket. Before the fix: `Expecting code to raise a throwable`. `FollowedFolderModelTest` no longer avoids the case,
 but its 60 seeds passed before the fix too. Those tests call the check as the leader does. No test stages the race on a cluster.

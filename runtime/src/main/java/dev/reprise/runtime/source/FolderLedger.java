@@ -2,6 +2,8 @@ package dev.reprise.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.io.InterruptedIOException;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.runtime.source.FolderListing.Directory;
 import dev.reprise.runtime.source.FolderListing.Entry;
@@ -33,8 +35,11 @@ import org.jspecify.annotations.Nullable;
  * lists the folder afresh before it lets a barrier pass.
  */
 final class FolderLedger {
-  /** An input, and the round in which its name came to be this file's. */
-  private record Listed(Entry entry, long since) {}
+  /** How long after its copy is first listed the original of a renamed object may take to go. */
+  private static final Duration RENAMING = Duration.ofSeconds(5);
+
+  /** An input, and the round and the time at which its name came to be this file's. */
+  private record Listed(Entry entry, long since, long sinceNanos) {}
 
   final SeenFiles seen;
   private final FolderSource source;
@@ -91,7 +96,7 @@ final class FolderLedger {
       formerNames.restore(file);
       FileTraits traits = ReadSoFar.of(file).traits();
       var entry = new Entry(file.offset(), traits.id(), traits.modifiedMillis());
-      inputs.put(file.name(), new Listed(entry, 0));
+      inputs.put(file.name(), new Listed(entry, 0, 0));
       directory = traits.directory() == 0 ? directory : new Directory(traits.directory(), null);
     }
   }
@@ -145,13 +150,40 @@ final class FolderLedger {
   /** What has happened to the files by now must be known before their positions are committed. */
   void beforeBarrier() throws IOException {
     lookNow();
-    roundAtBarrier = round;
+    long firstRound = round;
+    ToLongFunction<String> alikeAtFirst = RenamedFiles.alike(listing, source.remote);
+    if (source.remote) {
+      awaitRenamings();
+    }
+    roundAtBarrier = firstRound; // What came during the wait has not been waited for.
     formerNames.barrier();
     ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
     for (FollowedFile file : open.values()) {
       if (listing.inputs.containsKey(file.name)) {
-        file.read = file.read.with(file.read.traits().withAlike(alike.applyAsLong(file.name)));
+        long beside = alike.applyAsLong(file.name) & alikeAtFirst.applyAsLong(file.name);
+        file.read = file.read.with(file.read.traits().withAlike(beside));
       }
+    }
+  }
+
+  /** An object that is being renamed has both names, and passes for a copy once that commits. */
+  private void awaitRenamings() throws IOException {
+    Predicate<Entry> hasTwin = RenamedFiles.twins(listing);
+    long now = System.nanoTime();
+    Duration wait =
+        inputs.values().stream()
+            .filter(it -> it.since > roundAtBarrier && hasTwin.test(it.entry))
+            .map(it -> RENAMING.minusNanos(now - it.sinceNanos))
+            .max(Comparator.naturalOrder())
+            .orElse(Duration.ZERO);
+    if (wait.isPositive()) {
+      try {
+        source.pause.sleep(wait);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+      lookNow();
     }
   }
 
@@ -223,6 +255,7 @@ final class FolderLedger {
     Map<String, Listed> before = inputs;
     inputs = new HashMap<>();
     List<String> recent = new ArrayList<>();
+    long listedAt = System.nanoTime();
     listing.inputs.forEach((name, entry) -> {
       Listed was = before.get(name);
       boolean same =
@@ -230,8 +263,9 @@ final class FolderLedger {
               && (was.entry.id().number() == entry.id().number()
                   || !was.entry.id().isKnown()
                   || source.remote);
-      inputs.put(name, new Listed(entry, same ? requireNonNull(was).since : round));
-      if (requireNonNull(inputs.get(name)).since > roundAtBarrier) {
+      Listed first = same ? requireNonNull(was) : new Listed(entry, round, listedAt);
+      inputs.put(name, new Listed(entry, first.since, first.sinceNanos));
+      if (first.since > roundAtBarrier) {
         recent.add(name);
       }
     });

@@ -3,6 +3,7 @@ package dev.reprise.runtime.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.formats.InputCompression;
@@ -56,6 +57,13 @@ public final class FolderSource implements Source {
 
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
+
+  interface Pause {
+    void sleep(Duration time) throws IOException, InterruptedException;
+  }
+
+  /** How a barrier waits for an object's renaming to end. A test may put its steps in its place. */
+  Pause pause = Thread::sleep;
 
   private @Nullable SeenFiles seenFiles;
   private volatile @Nullable FolderLedger ledger;

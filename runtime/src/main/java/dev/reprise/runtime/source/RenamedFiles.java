@@ -2,6 +2,8 @@ package dev.reprise.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Function;
+import java.util.function.Predicate;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RenamedFiles {
   private record Read(int task, String name, FileTraits traits) {}
+
+  /** An object of this length may have been uploaded in parts, so its copy has another ETag. */
+  private static final long IN_PARTS_BYTES = 5 << 20;
 
   private final Set<String> inputs;
 
@@ -94,6 +99,15 @@ public final class RenamedFiles {
 
   private static long bit(String name) {
     return 1L << name.hashCode();
+  }
+
+  /** Says of each object of a listing whether another there may have the same bytes. */
+  static Predicate<FolderListing.Entry> twins(FolderListing listing) {
+    Function<FolderListing.Entry, Object> key =
+        it -> it.length() < IN_PARTS_BYTES && it.version().isKnown() ? it.version() : it.length();
+    Map<Object, Long> counts =
+        listing.inputs.values().stream().collect(Collectors.groupingBy(key, Collectors.counting()));
+    return it -> it.length() > 0 && counts.getOrDefault(key.apply(it), 0L) > 1;
   }
 
   /** Gives what each input of a listing is to note. */

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
+import org.junit.jupiter.api.Timeout;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
@@ -376,6 +378,61 @@ class FollowedFolderTest {
     second.read(second.partitions().stream().max(Integer::compare).orElseThrow(), 10);
     assertThatThrownBy(run::commit).hasMessageContaining("renamed");
     assertThat(run.start(2).readAll().commit().committed).containsOnlyOnce("0", "1");
+  }
+
+  /** The copy is there as the barrier comes, and the original goes a moment later. */
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "1,false", "2,false"})
+  @Timeout(60)
+  void anObjectWhoseRenamingABarrierMeetsIsReadOnce(int parallelism, boolean copyIsRead)
+      throws Exception {
+    put("a", "0\n");
+    run.start(parallelism).readAll().commit();
+    put("b", "0\n");
+    if (copyIsRead) {
+      Followers.Task task = run.tasks.get("b".hashCode() % parallelism);
+      for (int before = task.partitions().size(); task.partitions().size() == before; ) {
+        Thread.sleep(5);
+        task.intake.discover();
+      }
+      task.read(Collections.max(task.partitions()), 10);
+    }
+    run.whileABarrierWaits = () -> bucket.delete("a");
+    assertThatThrownBy(run::commit).hasMessageContaining("renamed b");
+    assertThatThrownBy(run.start(parallelism)::readAll).hasMessageContaining("renamed b");
+
+    put("a", "0\n");
+    bucket.delete("b");
+    assertThat(run.start(parallelism).readAll().commit().committed).containsExactly("0");
+  }
+
+  @Test
+  void aRenamingThatBeginsWhileABarrierWaitsForACopyIsNoticedAfterIt() throws IOException {
+    put("a", "0\n");
+    put("c", "1\n");
+    run.start(1).readAll().commit();
+    put("copy of c", "1\n");
+    run.whileABarrierWaits = () -> put("b", "0\n");
+    assertThat(run.commit().committed).containsExactly("0", "1");
+    bucket.delete("a");
+    assertThatThrownBy(run::readAll).hasMessageContaining("renamed b");
+  }
+
+  @Test
+  void aBarrierWaitsOnlyForANewCopy() throws IOException {
+    var waits = new AtomicInteger();
+    run.whileABarrierWaits = waits::incrementAndGet;
+    put("a", "0\n");
+    put("b", "1\n");
+    put("empty", "");
+    put("empty too", "");
+    run.start(1).readAll().commit();
+    assertThat(waits).hasValue(0);
+    put("c", "0\n");
+    run.readAll().commit().commit().start(1).commit();
+    assertThat(waits).hasValue(1);
+    bucket.delete("a");
+    assertThat(run.commit().committed).containsExactly("0", "1", "0");
   }
 
   @Test

@@ -39,6 +39,13 @@ final class Followers implements AutoCloseable {
   /** Stands for the folder if it is set. */
   Supplier<Store> objects;
 
+  interface Step {
+    void take() throws IOException;
+  }
+
+  /** Stands for the time that passes. */
+  Step whileABarrierWaits = () -> {};
+
   final Store store = new MemoryStore();
   Plan plan;
   private long attempt;
@@ -126,6 +133,7 @@ final class Followers implements AutoCloseable {
           objects != null
               ? new FolderSource(objects.get(), true, FolderUrl.lost(url), _ -> true, encoding)
               : (FolderSource) new Connectors("p", null).source("in", url, encoding);
+      source.pause = _ -> whileABarrierWaits.take();
       seen =
           new SeenFiles(
               "in",

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A followed object is renamed, which on S3 is a copy and a deletion, and an epoch commits between the two. Its records are output twice.
+# A followed object is renamed, which on S3 is a copy and a deletion, and over 5 s pass between the two. Its records are output twice.
 # Right: each is output once.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"; source "$HERE/common.sh"
 follow_bucket; echo 7 | s3_put data/in/a.jsonl

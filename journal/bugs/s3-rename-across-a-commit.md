@@ -1,0 +1,26 @@
+# An S3 object was read twice if a barrier met its renaming
+
+**Found by** the fixer of [renames between barriers](young-file-is-renamed-between-barriers.md), a model, as a limit of that fix.
+
+**How it showed.** A followed object was copied and then deleted, as `aws s3 mv` does. If a task listed the folder for a barrier between the two steps, the records were output twice.
+
+**Cause.** Two equal objects in a barrier's listing were taken for copies from then on, however young the second was.
+
+**Fix.** If a barrier's listing has a new object that may equal another, the task waits until it has known it for 5 s, and lists again. An original that has gone by then is judged as any rename is. Objects may be equal if they have the same ETag,
+or the same length from 5 MiB up, since the copy of an object that was uploaded in parts has another ETag. A name that comes during the wait stays new until the next barrier, so the wait is bounded.
+
+**What can't be mended.** These two histories are the same requests at the same times: `PUT a`, `PUT b` with the same bytes, a long pause, and `DELETE a`.
+
+1. A tool renames `a` slowly. Its records are due once.
+2. A producer sends two equal batches, and a cleaner removes the first. They are due twice, as the manual promises.
+
+During the pause the second needs `b` published, and the first forbids it. Holding every equal object for an operator would stop the second for good. So some pause is always too long. The first script had one of 20 s,
+and stays as `faults/known/inputs/slow-s3-rename.sh`. We did not stretch the wait to pass it: that would only move the limit, and hold commits longer.
+A bucket that encrypts with KMS gives each copy another ETag, so its small objects get no wait.
+
+**Set aside, on paper.** Leaving the new object unread for a while would hold the watermark for ever if equal objects kept coming, or else make their records late.
+
+**Tests.** `FollowedFolderTest.anObjectWhoseRenamingABarrierMeetsIsReadOnce` and `aRenamingThatBeginsWhileABarrierWaitsForACopyIsNoticedAfterIt` first failed with "Expecting code to raise a throwable". Their set-up changed afterwards,
+because the helper that reads also does a barrier's listing. `aBarrierWaitsOnlyForANewCopy` guards the cost.
+
+**Cost.** An epoch in which an equal object arrives commits up to 5 s later, and its input is not read meanwhile. A cleaner that deletes the original within those 5 s stops the pipeline as a rename would, which it did before only within one epoch. Not measured.
