@@ -9,8 +9,14 @@ so `dead-letter` sets the right one aside. The crash's position has the second's
 
 **Test.** `FutureRecordTest.asTheFirstOfTheInputIfTheNextGoesBackToThePresent`. Before the fix it waited for the crash until it timed out.
 
-**What is left.** A first record that is committed before the second comes, or that the second agrees with. Until then the input is just what made-up data would be, and the watermark must be published for that.
-Only refusing all future times without `allowFutureTimes()` would close it, which stops every such pipeline of 0.3.0. `faults/known/inputs/lone-first-record-is-in-the-future.sh` shows it.
-The task then fails once, and goes on from its commit.
+**A first record that is committed before the second comes** (`lone-first-record-is-in-the-future`), or that the second agrees with, was left open at first. Until the present shows up, the input is just what made-up data would be,
+and its watermark must be published. But the harm comes only with the next record of the present, and by then the task does know. It now fails at that record, in every attempt, so nothing is made late. The message names the watermark and the ways on.
+The failure is no crash of an event, so `dead-letter` can't set the sound record aside. It needs no rule, since only production checks it, and plans of earlier releases are spared.
 
-**Cost.** One comparison for each record. Not measured.
+`FutureRecordTest.onceItIsCommittedNoRecordOfThePresentIsMadeLate` timed out in all three shapes before that, waiting for the failure. The script wanted the second record in the output, which a stop can't give, so it is gone, and a copy that accepts a stop was run in its place.
+
+**Set aside, on paper.** Refusing a lone first record, or holding its watermark back, would stop or stall made-up data that comes a record at a time. A common made-up time, 1,800,000,000,000, is such a case until it has passed.
+
+**Limits.** Records that are over a year old do not trigger it, since made-up data's late records often have the time 0. With several inputs, a task that has not read the wrong record learns of it only at the next restart.
+
+**Cost.** Two comparisons for each record. Not measured.

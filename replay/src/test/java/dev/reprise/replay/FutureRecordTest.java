@@ -1,11 +1,14 @@
 package dev.reprise.replay;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Booked;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
+import dev.reprise.store.manifest.Crash;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record with the wrong year stops the pipeline, and its crash bundle throws the same. */
@@ -57,6 +61,38 @@ class FutureRecordTest {
       run.feedLine(line(WRONG) + line(NOW).strip());
       crashesAgain(run);
       assertThat(run.history.crashes().getLast().event()).contains("line 1: ", "" + WRONG);
+    }
+  }
+
+  /** With eight tasks, "d" goes to one that has no other file. */
+  @ParameterizedTest
+  @CsvSource({"1,0.jsonl", "1,d", "8,d"})
+  void onceItIsCommittedNoRecordOfThePresentIsMadeLate(int parallelism, String file)
+      throws Exception {
+    try (var run = new Recording(dir, 1)) {
+      Files.delete(dir.resolve("in/1.jsonl"));
+      Files.delete(dir.resolve("in/2.jsonl"));
+      run.start(parallelism, Recording.ALL).feedLine(line(WRONG).strip()).commit();
+      run.commitAfter(0).commitAfter(0);
+      Files.writeString(dir.resolve("in").resolve(file), line(NOW), CREATE, APPEND);
+      run.awaitCrash();
+      Crash crash = run.start(parallelism, Recording.ALL).awaitCrash().history.crashes().getLast();
+      assertThat(crash.exception()).contains("in the future", file, "--from-epoch");
+      assertThat(crash.event()).as("a record for dead-letter to set aside").isNull();
+    }
+  }
+
+  @Test
+  void madeUpDataInTheFutureMayHaveLateRecords() throws Exception {
+    try (var run = new Recording(dir, 1)) {
+      Files.delete(dir.resolve("in/1.jsonl"));
+      Files.delete(dir.resolve("in/2.jsonl"));
+      run.start(1, Recording.ALL).feedLine(line(WRONG).strip()).commit();
+      run.feedLine(
+          line(WRONG + 1) + line(WRONG - Duration.ofDays(30).toMillis()) + line(0).strip());
+      run.awaitLines(4).commitAfter(0);
+      assertThat(run.history.snapshots().stream().flatMap(task -> task.positions().stream()))
+          .anyMatch(at -> at.lines() == 4);
     }
   }
 

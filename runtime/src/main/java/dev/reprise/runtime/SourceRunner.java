@@ -5,6 +5,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.host.Background;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
@@ -38,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,8 +187,27 @@ final class SourceRunner extends TaskRunner {
     leak = self.equals(plan.tasks(last).getLast()) ? dataflow.leak() : null;
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     task.askBeforeRefusing(this::committedWatermark);
+    if (self.operator().rules() > 0) { // What an earlier release let in must not stop it.
+      task.refuseToBeLateFor(inputsWatermark());
+    }
     taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
+  }
+
+  /** Its consumers' watermark is its own only if the pipeline has no other input. */
+  private LongSupplier inputsWatermark() {
+    int planned = self.operator().partitions().size();
+    long atStart =
+        restored().stream()
+            .flatMap(it -> it.positions().stream())
+            .filter(it -> !it.idle() && !it.ended())
+            .filter(it -> it.watermark() != Long.MIN_VALUE || it.partition() < planned)
+            .mapToLong(Position::watermark)
+            .min()
+            .orElse(highestWatermark(restored()));
+    return owner.assignment.submission().inputs().size() > 1
+        ? () -> atStart
+        : () -> Math.max(atStart, EndOfInput.last(shipper.consumersWatermark()));
   }
 
   /** The highest that this input has committed, on any task. */

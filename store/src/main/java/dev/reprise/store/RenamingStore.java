@@ -1,7 +1,7 @@
 package dev.reprise.store;
 
-import java.util.Collection;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 

@@ -15,6 +15,9 @@ final class FutureTimes {
   /** For an input's first records, and for made-up data that lies in the future as a whole. */
   private static final long LONG_LEAP = Duration.ofDays(5 * 365).toMillis();
 
+  /** Made-up data's late records may have any time, but those of a real input are not so old. */
+  private static final long RECENT = Duration.ofDays(365).toMillis();
+
   private static final long YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
 
   /** A replay of a whole epoch or a slice refuses only what production would have at any time. */
@@ -34,6 +37,20 @@ final class FutureTimes {
   /** Whether production's clock puts a time in the future. In a replay, none is. */
   boolean isAhead(long time) {
     return live && time > clock.getAsLong() + LEAP;
+  }
+
+  /**
+   * A time in the future that follows no other is let in, as made-up data's must be. This throws if
+   * a record that is late by far then shows the input to be a real one. That record is not at
+   * fault.
+   */
+  void checkLate(long time, long watermark, String input, String partition) {
+    if (isAhead(watermark) && !isAhead(time) && time > clock.getAsLong() - RECENT) {
+      throw new IllegalStateException(
+          "an earlier record has moved the watermark of '%s' to %s, which is in the future, so the records of %s from %s on would be late. Mend or remove that record, or have the code give it another time, and go back to before it with `reprise upgrade --from-epoch`, or submit the pipeline anew. If the times are meant, call allowFutureTimes() on the input"
+              .formatted(
+                  input, Instant.ofEpochMilli(watermark), partition, Instant.ofEpochMilli(time)));
+    }
   }
 
   static IllegalArgumentException refusal(long time) {

@@ -69,6 +69,7 @@ public final class SourceTask implements Task {
   private long highest = Long.MIN_VALUE;
   private LongSupplier others = () -> Long.MIN_VALUE;
   private LongSupplier committed = () -> Long.MIN_VALUE;
+  private @Nullable LongSupplier inForce;
 
   /**
    * A partition's first record, which lies in the future. Only its next can say if that is wrong.
@@ -163,6 +164,11 @@ public final class SourceTask implements Task {
     committed = watermark;
   }
 
+  /** Gives the watermark that the whole input is known to have reached. */
+  public void refuseToBeLateFor(LongSupplier watermark) {
+    inForce = watermark;
+  }
+
   @Override
   public void apply(LogEntry.Cause cause) {
     if (!(cause instanceof LogEntry.Lines chunk)
@@ -206,6 +212,10 @@ public final class SourceTask implements Task {
    */
   private long handleLines(String name, LogEntry.Lines chunk, long reached) {
     sawATime = false;
+    long passed =
+        inForce == null
+            ? Long.MIN_VALUE
+            : Math.max(EndOfInput.last(watermark), inForce.getAsLong());
     for (long line = chunk.firstLine(); in.remaining() > 0; line++) {
       int start = in.position();
       long allowed;
@@ -225,6 +235,9 @@ public final class SourceTask implements Task {
           doubtFirst(chunk, start, line, allowed + watermarkDelay);
         } else if (!doubted.isEmpty()) {
           judgeFirst(name, chunk, allowed);
+        }
+        if (allowed + FutureTimes.LEAP < passed && futureTimes != null) {
+          futureTimes.checkLate(allowed + watermarkDelay, passed, operator.name(), name);
         }
         reached = Math.max(reached, allowed);
         sawATime = true;

@@ -2,15 +2,15 @@ package dev.reprise.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import java.io.InterruptedIOException;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.runtime.source.FolderListing.Directory;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -3,7 +3,6 @@ package dev.reprise.runtime.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.formats.InputCompression;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -3,8 +3,8 @@ package dev.reprise.store.manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Content;
+import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.OutputFolder.Hiding;
 import dev.reprise.store.manifest.OutputFolder.Outcome;
