@@ -15,8 +15,7 @@ and the wait for room goes by the clock.
 
 **What failed on the way.** An alarm on the heap's use alone, as first suggested, would stop a pipeline that holds much and works well.
 
-**What remains.** A loop that is the JDK's alone, such as a stream of `Collections.nCopies` through a constructor's reference, still can't be stopped. If it fills a static collection, the node stands still for a minute or so
-and its process exits (`jdk-loop-fills-a-static-set`). We tried waiting two minutes for room. The heap was still held after the loop had died, and some of the node's classes had failed to initialise, so exiting sooner is better.
+**What remained.** A loop that is the JDK's alone could still end the node, which has [its own entry](jdk-loop-fills-a-static-set.md). We tried waiting two minutes for room. The heap was still held after the loop had died, and some of the node's classes had failed to initialise, so exiting sooner is better.
 
 **Cost.** A pipeline on a heap so full that collecting takes two thirds of the time is now stopped, where it crawled. The polls were not measured.
 
@@ -25,8 +24,4 @@ and its process exits (`jdk-loop-fills-a-static-set`). We tried waiting two minu
 This was a lead from the first landing. It caught only `OutOfMemoryError`, but a lambda that is first linked on a full heap throws `BootstrapMethodError`. It now outlives any error.
 `UnrulyCodeTest.theWatchdogOutlivesAnyError` failed first, with `Expecting <CompletableFuture[Incomplete]> to be completed within 20S`.
 
-## Still open: a fixed table is barred
-
-A tester of the fix, a model, found that a fixed table of 70% of the heap is now barred (`steady-table-is-barred`). The collections are real, but the guard's own ballast seems to cause them. Two mends failed.
-Giving up the ballast first did not make the script right, and `IsolationIT.aPipelineThatFillsTheHeapTakesNoNodeDown` then lost a node, probably for want of that ballast, so it was undone. Also asking whether the heap had grown since
-the first alarm did not make the script right either. The table may still be loading when the alarms come. The alarm stays, since a node that froze for minutes was worse.
+The alarm on thrashing caused [one more bug](steady-table-is-barred.md).

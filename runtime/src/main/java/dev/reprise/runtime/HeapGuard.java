@@ -23,9 +23,9 @@ import org.slf4j.LoggerFactory;
  * Stops the pipeline that is filling the heap, before the node dies of it and hands it to the next.
  *
  * <p>The JVM clears a softly held ballast just before it would run out, which is both the alarm and
- * the room to act in. {@link Thrashing} is an alarm too. Nothing says who owns what on a heap, so
- * pipelines are stopped one at a time, the likeliest first, until one takes much of it away. That
- * one is refused here for a while.
+ * the room to act in. {@link Thrashing} that worsens is one too. Nothing says who owns what on a
+ * heap, so pipelines are stopped one at a time, the likeliest first, until one takes much of it
+ * away. That one is refused here for a while.
  */
 final class HeapGuard {
   private static final Logger LOG = LoggerFactory.getLogger(HeapGuard.class);
@@ -74,7 +74,7 @@ final class HeapGuard {
       ballast = null;
       return news;
     }
-    if (thrashing.found() && used() > HEAP / 2) {
+    if (thrashing.worsens(ballast == null ? 0 : BALLAST_BYTES) && used() > HEAP / 2) {
       if (ballast != null) {
         ballast.clear();
         ballast = null;
@@ -101,6 +101,7 @@ final class HeapGuard {
       if (before < ROOMY_BYTES) {
         return;
       }
+      thrashing.startAfresh();
       Reference<ClassLoader> code = evict(suspect);
       for (int i = 0; i < LOOKS && !code.refersTo(null); i++) {
         Thread.sleep(20L << Math.min(i, 3));

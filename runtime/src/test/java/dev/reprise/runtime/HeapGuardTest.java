@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Each case has a JVM of its own, with a node's collector. */
@@ -24,6 +26,11 @@ class HeapGuardTest {
   @Test
   void aHeapThatIsWellFilledButWorksRaisesNone() throws Exception {
     assertThat(run("stays")).isEqualTo("none");
+  }
+
+  @Test
+  void aFixedTableRaisesNoneThoughEachCollectionIsOfTheWholeHeap() throws Exception {
+    assertThat(run("table")).isEqualTo("none");
   }
 
   private static String run(String set) throws Exception {
@@ -51,22 +58,36 @@ class HeapGuardTest {
             .filter(it -> it.getName().equals("PS MarkSweep"))
             .findFirst()
             .orElseThrow();
-    boolean grows = args[0].equals("grows");
-    String outcome = "none";
-    // One thread takes turns at both, so that the guard looks equally often on any machine.
-    for (int turn = 0; grows ? full.getCollectionCount() < MOST_COLLECTIONS : turn < 600; turn++) {
+    boolean alarm =
+        switch (args[0]) {
+          case "grows" -> alarms(guard, _ -> 5_000, until(full, MOST_COLLECTIONS));
+          case "stays" -> alarms(guard, turn -> turn < 140 ? 5_000 : 0, turn -> turn < 600);
+          // The table does not fit into the old generation with the guard's ballast.
+          default -> alarms(guard, turn -> turn < 172 ? 5_000 : 0, until(full, MOST_COLLECTIONS));
+        };
+    SEEN.clear();
+    System.out.println(alarm ? "alarm" : "none");
+  }
+
+  private static IntPredicate until(GarbageCollectorMXBean collector, int moreCollections) {
+    long last = collector.getCollectionCount() + moreCollections;
+    return _ -> collector.getCollectionCount() < last;
+  }
+
+  /** One thread takes turns at both, so that the guard looks equally often on any machine. */
+  private static boolean alarms(HeapGuard guard, IntUnaryOperator kept, IntPredicate goesOn)
+      throws InterruptedException {
+    for (int turn = 0; goesOn.test(turn); turn++) {
       if (guard.runsOutWithin(1)) {
-        outcome = "alarm";
-        break;
+        return true;
       }
       for (int i = 0; i < 5_000; i++) {
-        String id = String.format("batch-%d-%d", turn, i);
-        if (grows || turn < 140) {
+        String id = String.format("batch-%d-%d", SEEN.size() / 5_000, SEEN.size() % 5_000);
+        if (i < kept.applyAsInt(turn)) {
           SEEN.add(id);
         }
       }
     }
-    SEEN.clear();
-    System.out.println(outcome);
+    return false;
   }
 }
