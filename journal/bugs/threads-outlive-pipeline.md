@@ -29,6 +29,4 @@ would hit the threads that Reprise's own libraries start from a task. A plain re
 
 This was a lead from the first landing. The exception killed the try's thread, so the call was reported as a timeout. It is now described by `Thrown`. `LookupsTest.aFailureWhoseMessageThrowsIsStillAFailure` failed first, with no failure naming the exception.
 
-## Still open: a long range can't be split
-
-A tester of the fix, a model, found that the spliterator of a sequential range of 100,000 values or more no longer splits, since the poll is a `peek` (`long-range-cannot-be-split`). The fix caused it. There was no time to try a mend, and the old bug was worse.
+The fix caused [one more bug](long-range-cannot-be-split.md).

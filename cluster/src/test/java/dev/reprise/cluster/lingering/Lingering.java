@@ -1,14 +1,18 @@
 package dev.reprise.cluster.lingering;
 
+import static java.util.Collections.nCopies;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Leaves threads running in the ways that libraries do. As a connector, it can't be initialised.
@@ -29,7 +34,8 @@ public final class Lingering
     implements PipelineDefinition, Connector, BiConsumer<String, CompletableFuture<Thread>> {
   public static final List<String> WAYS =
       List.of(
-          "idle scheduled pool subclass sleeper virtual timer forkJoin loop matches split pattern stream"
+          ("idle scheduled pool subclass sleeper virtual timer forkJoin loop matches split pattern"
+                  + " stream collector accumulator adder")
               .split(" ", -1));
 
   private static final String ENDLESS = "(.*,){20}end";
@@ -88,6 +94,11 @@ public final class Lingering
     }
   }
 
+  /** A stream that runs none of this class's code. */
+  private static Stream<Integer> endless() {
+    return nCopies(Integer.MAX_VALUE, nCopies(Integer.MAX_VALUE, 1)).stream().flatMap(List::stream);
+  }
+
   @SuppressWarnings({"ReturnValueIgnored", "StringSplitter"})
   private static void runForEver(String way) {
     switch (way) {
@@ -95,6 +106,9 @@ public final class Lingering
       case "split" -> TEXT.split(ENDLESS);
       case "pattern" -> Pattern.compile(ENDLESS).matcher(TEXT).find();
       case "stream" -> LongStream.range(0, Long.MAX_VALUE).filter(it -> it < 0).sum();
+      case "collector" -> endless().collect(toSet());
+      case "accumulator" -> endless().collect(HashSet::new, Set::add, Set::addAll);
+      case "adder" -> endless().forEach(new HashSet<>()::add);
       case "loop" -> {
         for (long n = 1; n != 0; ) {
           n = n * 3 | 1;

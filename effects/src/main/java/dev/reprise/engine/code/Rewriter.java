@@ -73,6 +73,7 @@ final class Rewriter {
     ClassModel model = CLASS_FILES.parse(bytes);
     for (PoolEntry entry : model.constantPool()) {
       if (redirects(entry)
+          || (entry instanceof MethodHandleEntry target && Stoppables.adds(target))
           || (entry instanceof MemberRefEntry member && Redirects.of(member) != null)) {
         return new Rewriter(model).transform();
       }
@@ -159,7 +160,7 @@ final class Rewriter {
       String name = nameOf(new Bridge(call, call.asStatic()));
       code.invokestatic(model.thisClass().asSymbol(), name, call.asStatic(), isInterface());
     } else {
-      Objects.requireNonNull(Redirects.of(call.method())).emit(call, code);
+      Objects.requireNonNullElse(Redirects.of(call.method()), Redirects.AS_IS).emit(call, code);
     }
   }
 
@@ -169,10 +170,11 @@ final class Rewriter {
 
   private void copy(InvokeDynamicInstruction site, CodeBuilder code) {
     List<LoadableConstantEntry> arguments = site.invokedynamic().bootstrap().arguments();
+    boolean bound = site.typeSymbol().parameterCount() == 1;
     // A serializable reference is made by another method, and must keep its target's name.
     if (site.bootstrapMethod().methodName().equals("metafactory")
         && arguments.get(1) instanceof MethodHandleEntry target
-        && Redirects.of(target.reference()) != null) {
+        && (Redirects.of(target.reference()) != null || (bound && Stoppables.adds(target)))) {
       ConstantDesc[] changed = site.bootstrapArgs().toArray(ConstantDesc[]::new);
       Redirects.Call call = callOf(target);
       MethodTypeDesc type = call.asStatic();

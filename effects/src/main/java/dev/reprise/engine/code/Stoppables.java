@@ -11,20 +11,35 @@ import dev.reprise.engine.code.Redirects.Redirect;
 import dev.reprise.engine.effects.OwnThreads;
 import dev.reprise.engine.effects.Polled;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.regex.Pattern;
 
 /** The redirects that let a node stop what a pipeline has started in the JDK. */
 final class Stoppables {
   private static final String TEXT = "Ljava/lang/CharSequence;";
-  private static final ClassDesc CHAR_SEQUENCE = ClassDesc.ofDescriptor(TEXT);
   private static final String PATTERN = "util/regex/Pattern";
 
+  private static final Pattern ADDERS =
+      Pattern.compile("java/(util/.*\\.(add|put|offer|push)\\w*|lang/StringBu\\w+\\.append)");
+
   private Stoppables() {}
+
+  /**
+   * Whether a reference such as {@code seen::add} needs a method of the pipeline's to poll in. The
+   * JDK may call it in a loop that runs no other code.
+   */
+  static boolean adds(MethodHandleEntry target) {
+    MemberRefEntry method = target.reference();
+    return ADDERS.matcher(method.owner().asInternalName() + "." + method.name()).matches();
+  }
 
   static void addTo(RedirectTable all) {
     threads(all);
     patterns(all);
+    collectors(all);
     String ranges = "util/stream/IntStream util/stream/LongStream";
     all.add(ranges, "range rangeClosed", "*", own(Polled.class));
     Redirect generated =
@@ -43,6 +58,21 @@ final class Stoppables {
         "ints longs doubles",
         "*",
         generated);
+  }
+
+  private static void collectors(RedirectTable all) {
+    String collector = "Ljava/util/stream/Collector;";
+    String consumer = "Ljava/util/function/BiConsumer;";
+    all.add(
+        "util/stream/Stream",
+        "collect",
+        collector,
+        (call, code) -> AS_IS.emit(call, polled(code, "collector", collector)));
+    all.add(
+        "util/stream/Stream",
+        "collect",
+        "Ljava/util/function/Supplier;" + consumer + consumer,
+        (call, code) -> AS_IS.emit(call, polled(code.swap(), "accumulator", consumer).swap()));
   }
 
   private static void threads(RedirectTable all) {
@@ -99,7 +129,13 @@ final class Stoppables {
   }
 
   private static CodeBuilder polled(CodeBuilder code) {
-    callAsCaller(code, Polled.class, "text", MethodTypeDesc.of(CHAR_SEQUENCE, CHAR_SEQUENCE));
+    return polled(code, "text", TEXT);
+  }
+
+  /** Replaces the value on top of the stack with one that polls. */
+  private static CodeBuilder polled(CodeBuilder code, String helper, String descriptor) {
+    ClassDesc type = ClassDesc.ofDescriptor(descriptor);
+    callAsCaller(code, Polled.class, helper, MethodTypeDesc.of(type, type));
     return code;
   }
 

@@ -2,17 +2,25 @@ package dev.reprise.engine.effects;
 
 import java.lang.invoke.MethodHandles.Lookup;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collector;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings {@link Poll}s into the JDK's loops that a small input can make endless: a regular
- * expression's search, and a stream of generated values. Each gives what the JDK's method would.
+ * expression's search, a stream of generated values, and one that is collected. Each gives what the
+ * JDK's method would.
  */
 public final class Polled {
   /** A shorter range ends soon enough by itself. */
@@ -108,22 +116,60 @@ public final class Polled {
   }
 
   public static IntStream values(IntStream values, Lookup caller) {
-    OwnThreads own = Compartment.of(caller).threads;
-    return values.peek(_ -> own.pollAndLook());
+    var polling = new PollingSpliterator.Ints(values.spliterator(), Compartment.of(caller).threads);
+    return StreamSupport.intStream(polling, values.isParallel()).onClose(values::close);
   }
 
   public static LongStream values(LongStream values, Lookup caller) {
-    OwnThreads own = Compartment.of(caller).threads;
-    return values.peek(_ -> own.pollAndLook());
+    var polling =
+        new PollingSpliterator.Longs(values.spliterator(), Compartment.of(caller).threads);
+    return StreamSupport.longStream(polling, values.isParallel()).onClose(values::close);
   }
 
   public static DoubleStream values(DoubleStream values, Lookup caller) {
-    OwnThreads own = Compartment.of(caller).threads;
-    return values.peek(_ -> own.pollAndLook());
+    var polling =
+        new PollingSpliterator.Doubles(values.spliterator(), Compartment.of(caller).threads);
+    return StreamSupport.doubleStream(polling, values.isParallel()).onClose(values::close);
   }
 
   public static <T> Stream<T> values(Stream<T> values, Lookup caller) {
+    var polling =
+        new PollingSpliterator.Any<>(values.spliterator(), Compartment.of(caller).threads);
+    return StreamSupport.stream(polling, values.isParallel()).onClose(values::close);
+  }
+
+  /** A collector of the pipeline's own class is left as it is, since a library may look for it. */
+  public static <T, A, R> @Nullable Collector<T, A, R> collector(
+      @Nullable Collector<T, A, R> given, Lookup caller) {
+    if (given == null || given.getClass().getClassLoader() != null) {
+      return given;
+    }
+    return new Collecting<>(
+        given.supplier(),
+        polled(given.accumulator(), caller),
+        given.combiner(),
+        given.finisher(),
+        given.characteristics());
+  }
+
+  private record Collecting<T, A, R>(
+      Supplier<A> supplier,
+      BiConsumer<A, T> accumulator,
+      BinaryOperator<A> combiner,
+      Function<A, R> finisher,
+      Set<Characteristics> characteristics)
+      implements Collector<T, A, R> {}
+
+  public static <A, T> @Nullable BiConsumer<A, T> accumulator(
+      @Nullable BiConsumer<A, T> given, Lookup caller) {
+    return given == null ? null : polled(given, caller);
+  }
+
+  private static <A, T> BiConsumer<A, T> polled(BiConsumer<A, T> accumulator, Lookup caller) {
     OwnThreads own = Compartment.of(caller).threads;
-    return values.peek(_ -> own.pollAndLook());
+    return (all, next) -> {
+      own.pollAndLook();
+      accumulator.accept(all, next);
+    };
   }
 }
