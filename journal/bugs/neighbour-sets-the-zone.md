@@ -36,7 +36,6 @@ The tester is a model. All but the first were caused by the fix. `OwnSettingsTes
 | `own-settings-miss-the-jdks-lookups` | SASL, JAAS and `requestPasswordAuthentication` looked in the JVM. | `OwnLogins` gives them the pipeline's own. | `Expecting actual: "null"` |
 | `old-capture-with-a-refused-setter-cannot-replay` | The refusal also threw in replays of 0.3.0. | Away from a node, the call is left out with a warning. | `expected: "done"` |
 
-`zone-set-by-a-helper-class-diverges` is open. A zone that only a lookup's client sets is never set in a replay, which then reports a divergence. Putting the zone in the log would mend that, but `repair` would then write
-wrong corrections for a fix that removes the setter. We did not find the time to record it for production's own code alone.
+`zone-set-by-a-helper-class-diverges` has [its own entry](zone-set-by-a-helper-class-diverges.md).
 
 `own-kafka-client-cannot-log-in` has the same cause and fix as `own-settings-miss-the-jdks-lookups`.

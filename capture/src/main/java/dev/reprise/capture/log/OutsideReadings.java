@@ -18,21 +18,35 @@ import java.util.NavigableSet;
  * readings = nothing | clock | item...
  * item     = 0 | event | read | clock, less the first: zigzag
  *          | 1 + outcome | event | order | millis | lookup | question | answer
+ *          | 4 | event | read | kind | value | setter
  * </pre>
  *
- * Numbers are varints, and the last three fields each follow their length.
+ * Numbers are varints, and the last three fields of those two each follow their length.
  *
  * @param clock what the clock says until the first tick, or {@link #NO_CLOCK}
  */
-public record OutsideReadings(long clock, List<Tick> ticks, List<Asked> asked) {
+public record OutsideReadings(
+    long clock, List<Tick> ticks, List<Asked> asked, List<Default> defaults) {
   public static final long NO_CLOCK = Long.MIN_VALUE;
-  public static final OutsideReadings NONE = new OutsideReadings(NO_CLOCK, List.of(), List.of());
+  public static final OutsideReadings NONE =
+      new OutsideReadings(NO_CLOCK, List.of(), List.of(), List.of());
 
   private static final int TICK = 0;
+  private static final int DEFAULT = 4;
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
+  public OutsideReadings(long clock, List<Tick> ticks, List<Asked> asked) {
+    this(clock, ticks, asked, List.of());
+  }
 
   /** What the clock says from one read of an event on, counting each event's reads from 0. */
   public record Tick(long event, long read, long clock) {}
+
+  /**
+   * A default zone or locale that the pipeline has set outside its definition, from one read of an
+   * event on. An empty value is the node's, and an empty setter leaves it to the definition.
+   */
+  public record Default(long event, long read, String kind, String value, String setter) {}
 
   /** A lookup's name, and what it was asked as a line of JSON. */
   public record Question(String lookup, Bytes json) {
@@ -74,7 +88,7 @@ public record OutsideReadings(long clock, List<Tick> ticks, List<Asked> asked) {
       }
     }
     return new OutsideReadings(
-        clock, kept, asked.stream().filter(it -> events.contains(it.event)).toList());
+        clock, kept, asked.stream().filter(it -> events.contains(it.event)).toList(), defaults);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -99,6 +113,14 @@ public record OutsideReadings(long clock, List<Tick> ticks, List<Asked> asked) {
       write(next.question.json, out);
       write(next.answer.body, out);
     }
+    for (Default next : defaults) {
+      out.writeByte(DEFAULT);
+      out.writeVarint(next.event);
+      out.writeVarint(next.read);
+      for (String text : List.of(next.kind, next.value, next.setter)) {
+        write(Bytes.of(text.getBytes(UTF_8)), out);
+      }
+    }
     return Bytes.of(out);
   }
 
@@ -107,12 +129,17 @@ public record OutsideReadings(long clock, List<Tick> ticks, List<Asked> asked) {
       return NONE;
     }
     var in = new ByteReader().reset(bytes.array(), bytes.from(), bytes.to());
-    var all = new OutsideReadings(in.readVarint(), new ArrayList<>(), new ArrayList<>());
+    var all =
+        new OutsideReadings(
+            in.readVarint(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     while (in.remaining() > 0) {
       int kind = in.readByte();
       long event = in.readVarint();
       if (kind == TICK) {
         all.ticks.add(new Tick(event, in.readVarint(), all.clock + in.readZigzag()));
+      } else if (kind == DEFAULT) {
+        all.defaults.add(
+            new Default(event, in.readVarint(), text(read(in)), text(read(in)), text(read(in))));
       } else if (kind <= OUTCOMES.size()) {
         long order = in.readVarint();
         long millis = in.readVarint();

@@ -48,6 +48,8 @@ public final class Compartment implements Closeable {
   /** Whether it is on a node. */
   public volatile boolean hasNeighbours;
 
+  volatile boolean confined;
+
   public final OwnThreads threads = new OwnThreads();
   final OwnDefaults defaults = new OwnDefaults();
   final OwnSettings settings = new OwnSettings();
@@ -81,8 +83,13 @@ public final class Compartment implements Closeable {
    * That of the code which this thread is running. A pool of the JDK's has no pipeline's loader.
    */
   static @Nullable Compartment calling() {
-    if (Thread.currentThread().getContextClassLoader() instanceof Owner owner) {
-      return owner.compartment();
+    return callingLoader() instanceof Owner owner ? owner.compartment() : null;
+  }
+
+  static @Nullable ClassLoader callingLoader() {
+    ClassLoader context = Thread.currentThread().getContextClassLoader();
+    if (context instanceof Owner) {
+      return context;
     }
     return STACK
         .walk(frames ->
@@ -90,7 +97,6 @@ public final class Compartment implements Closeable {
                 .map(frame -> frame.getDeclaringClass().getClassLoader())
                 .filter(Owner.class::isInstance)
                 .findFirst())
-        .map(loader -> ((Owner) loader).compartment())
         .orElse(null);
   }
 

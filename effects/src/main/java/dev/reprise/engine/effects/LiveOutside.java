@@ -4,10 +4,15 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.effects.OwnDefaults.Kind;
+import dev.reprise.engine.effects.OwnDefaults.Setting;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -23,6 +28,9 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   private final Consumer<CompletableFuture<?>> await;
   private final List<OutsideReadings.Tick> ticks = new ArrayList<>();
   private final List<OutsideReadings.Asked> asked = new ArrayList<>();
+  private final List<OutsideReadings.Default> defaults = new ArrayList<>();
+  private final Map<Kind, Setting> noted = new EnumMap<>(Kind.class);
+  private final Set<Kind> everLate = EnumSet.noneOf(Kind.class);
 
   /** The calls that this cause's events use. Those that ask the same share one. */
   private Map<Question, CompletableFuture<Answer>> atHand = new HashMap<>();
@@ -67,6 +75,27 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     clock = now;
   }
 
+  @Override
+  Setting readDefault(Kind kind, Setting own) {
+    long event = event();
+    note(kind, own, event, countDefaultRead(event));
+    return own;
+  }
+
+  private void note(Kind kind, Setting own, long event, long read) {
+    Setting before = noted.put(kind, own);
+    if (own.late()) {
+      everLate.add(kind);
+    }
+    if (everLate.contains(kind) && !own.equals(before)) {
+      // What the first read found holds from the start, for a fix that reads earlier.
+      boolean first = before == null;
+      defaults.add(
+          new OutsideReadings.Default(
+              first ? 0 : event, first ? 0 : read, kind.name(), own.text(), own.setter()));
+    }
+  }
+
   /** Whether the task has ever made a lookup. */
   public boolean looksUp() {
     return calls.inUse();
@@ -106,12 +135,20 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     return answer;
   }
 
-  /** What the cause has been told so far. It has the time even if the code never asked for it. */
+  /**
+   * What the cause has been told so far. It has the time and the defaults even if none was read.
+   */
   public Bytes readings() {
     if (firstClock == OutsideReadings.NO_CLOCK) {
       readClock();
     }
-    return new OutsideReadings(firstClock, ticks, asked).encode();
+    OwnDefaults.ofCaller()
+        .forEach((kind, own) -> {
+          if (!noted.containsKey(kind)) {
+            note(kind, own, 0, 0);
+          }
+        });
+    return new OutsideReadings(firstClock, ticks, asked, defaults).encode();
   }
 
   /** Ends a cause. */
@@ -120,6 +157,9 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     reads = 0;
     ticks.clear();
     asked.clear();
+    defaults.clear();
+    noted.clear();
+    forgetDefaultsRead();
     atHand = atHand.isEmpty() ? atHand : new HashMap<>();
   }
 

@@ -5,6 +5,8 @@ import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.record.Rule;
+import dev.reprise.engine.effects.OwnDefaults.Kind;
+import dev.reprise.engine.effects.OwnDefaults.Setting;
 import dev.reprise.types.RulesInForce;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
@@ -33,6 +35,8 @@ public abstract class Outside {
   private boolean oldValues;
 
   private boolean ownDefaults = true;
+  private long eventOfDefaults;
+  private long defaultsRead;
   private boolean randomByEvent;
   private @Nullable RandomDraws draws;
   private @Nullable BiConsumer<Origin, Origin.Drawn> drawListener;
@@ -123,6 +127,23 @@ public abstract class Outside {
 
   final boolean initializing() {
     return initializers > 0;
+  }
+
+  /** Gives an event a default zone or locale, for which the code has set {@code own}. */
+  Setting readDefault(Kind kind, Setting own) {
+    return own;
+  }
+
+  /** Counts a read of a default, and returns how many the event had made before it. */
+  final long countDefaultRead(long event) {
+    defaultsRead = event == eventOfDefaults ? defaultsRead : 0;
+    eventOfDefaults = event;
+    return initializing() ? defaultsRead : defaultsRead++;
+  }
+
+  /** Must be called between causes, since an event's number comes again in the next epoch. */
+  final void forgetDefaultsRead() {
+    defaultsRead = 0;
   }
 
   /** Says that all of these are about to be asked. */

@@ -4,85 +4,135 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.time.format.DateTimeFormatter;
 import java.util.Calendar;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Scanner;
 import java.util.TimeZone;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The default zone and locale that a pipeline has set, which only its own classes then find. They
- * are like its static fields: no log has them, and a replay sets them again.
+ * The default zone and locale that a pipeline has set, which only its own classes then find. A
+ * replay runs the definition, and so sets again what that sets. What other code sets is recorded.
  */
 public final class OwnDefaults {
-  private static final OwnDefaults NONE = new OwnDefaults();
+  /** The names are stored. */
+  enum Kind {
+    ZONE,
+    LOCALE,
+    DISPLAY,
+    FORMAT;
+
+    static Kind of(Locale.Category category) {
+      return category.equals(Locale.Category.FORMAT) ? FORMAT : DISPLAY;
+    }
+  }
+
+  /**
+   * One default.
+   *
+   * @param value null for the node's
+   * @param setter as {@link Setters} names it, or empty for the definition
+   */
+  record Setting(@Nullable Object value, String setter) {
+    static final Setting NONE = new Setting(null, "");
+
+    static Setting parse(Kind kind, String text, String setter) {
+      if (text.isEmpty()) {
+        return new Setting(null, setter);
+      }
+      return new Setting(
+          kind == Kind.ZONE ? TimeZone.getTimeZone(text) : Locale.forLanguageTag(text), setter);
+    }
+
+    String text() {
+      return switch (value) {
+        case TimeZone zone -> zone.getID();
+        case Locale locale -> locale.toLanguageTag();
+        case null, default -> "";
+      };
+    }
+
+    boolean late() {
+      return !setter.isEmpty();
+    }
+  }
 
   /** Until then, nobody need find out who is calling. */
   private static volatile boolean anySet;
 
-  volatile @Nullable TimeZone zone;
-  volatile @Nullable Locale locale;
-  private volatile @Nullable Locale display;
-  private volatile @Nullable Locale format;
+  private final Map<Kind, Setting> all = new ConcurrentHashMap<>();
 
   OwnDefaults() {}
 
-  static OwnDefaults ofCaller(@Nullable Outside outside) {
-    Compartment calling =
-        anySet && (outside == null || outside.allowsOwnDefaults()) ? Compartment.calling() : null;
-    return calling == null ? NONE : calling.defaults;
+  /** Those of the pipeline that this thread is running. */
+  static Map<Kind, Setting> ofCaller() {
+    Compartment calling = anySet ? Compartment.calling() : null;
+    return calling == null ? Map.of() : calling.defaults.all;
   }
 
-  @Nullable Locale locale(Locale.Category category) {
-    return category.equals(Locale.Category.FORMAT) ? format : display;
+  static @Nullable TimeZone zone(@Nullable Outside outside) {
+    return read(Kind.ZONE, outside) instanceof TimeZone own ? (TimeZone) own.clone() : null;
+  }
+
+  static @Nullable Locale locale(Kind kind, @Nullable Outside outside) {
+    return (Locale) read(kind, outside);
+  }
+
+  private static @Nullable Object read(Kind kind, @Nullable Outside outside) {
+    if (outside != null && !outside.allowsOwnDefaults()) {
+      return null;
+    }
+    Setting own = ofCaller().getOrDefault(kind, Setting.NONE);
+    return (outside == null ? own : outside.readDefault(kind, own)).value;
   }
 
   public static void setDefault(@Nullable TimeZone zone, Lookup caller) {
-    TimeZone own = zone == null ? null : (TimeZone) zone.clone();
-    toChange(caller).zone = own;
-    if (own != null && !own.hasSameRules(TimeZone.getDefault())) {
+    set(zone == null ? null : zone.clone(), caller, Kind.ZONE);
+    if (zone != null && !zone.hasSameRules(TimeZone.getDefault())) {
       Compartment.of(caller).warnOfHidden("default time zone");
     }
   }
 
   public static void setDefault(Locale locale, Lookup caller) {
-    setDefault(Locale.Category.DISPLAY, locale, caller);
-    setDefault(Locale.Category.FORMAT, locale, caller);
-    toChange(caller).locale = locale;
+    setLocale(locale, Locale.getDefault(), caller, Kind.DISPLAY, Kind.FORMAT, Kind.LOCALE);
   }
 
   public static void setDefault(Locale.Category category, Locale locale, Lookup caller) {
-    Objects.requireNonNull(locale);
-    switch (category) {
-      case DISPLAY -> toChange(caller).display = locale;
-      case FORMAT -> toChange(caller).format = locale;
-    }
-    if (!locale.equals(Locale.getDefault(category))) {
+    setLocale(locale, Locale.getDefault(category), caller, Kind.of(category));
+  }
+
+  private static void setLocale(Locale locale, Locale nodes, Lookup caller, Kind... kinds) {
+    set(Objects.requireNonNull(locale), caller, kinds);
+    if (!locale.equals(nodes)) {
       Compartment.of(caller).warnOfHidden("default locale");
     }
   }
 
+  private static void set(@Nullable Object value, Lookup caller, Kind... kinds) {
+    anySet = true;
+    var setting = new Setting(value, Setters.calling(caller.lookupClass()));
+    for (Kind kind : kinds) {
+      Compartment.of(caller).defaults.all.put(kind, setting);
+    }
+  }
+
   public static DateTimeFormatter withOwn(DateTimeFormatter formatter) {
-    Locale own = ofCaller(Outside.current()).format;
+    Locale own = locale(Kind.FORMAT, Outside.current());
     return own == null ? formatter : formatter.withLocale(own);
   }
 
   public static Scanner withOwn(Scanner scanner) {
-    Locale own = ofCaller(Outside.current()).format;
+    Locale own = locale(Kind.FORMAT, Outside.current());
     return own == null ? scanner : scanner.useLocale(own);
   }
 
   public static Calendar.Builder withOwn(Calendar.Builder builder) {
-    OwnDefaults own = ofCaller(Outside.current());
-    TimeZone zone = own.zone;
-    Locale locale = own.format;
+    TimeZone zone = zone(Outside.current());
+    Locale locale = locale(Kind.FORMAT, Outside.current());
     if (zone != null) {
-      builder.setTimeZone((TimeZone) zone.clone());
+      builder.setTimeZone(zone);
     }
     return locale == null ? builder : builder.setLocale(locale);
-  }
-
-  private static OwnDefaults toChange(Lookup caller) {
-    anySet = true;
-    return Compartment.of(caller).defaults;
   }
 }

@@ -6,6 +6,8 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.effects.OwnDefaults.Kind;
+import dev.reprise.engine.effects.OwnDefaults.Setting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,8 @@ public final class RecordedOutside extends Outside {
   private record Place(long event, Question question) {}
 
   private final Map<Place, Answer> answers = new HashMap<>();
+  private final Map<String, Boolean> settersInTheCode = new HashMap<>();
+  private final Map<String, OutsideReadings.Default> earlierDefaults = new HashMap<>();
   private @Nullable Supply supplied;
   private boolean takesOlderAnswers;
   private LongSupplier events = () -> -1;
@@ -70,13 +74,21 @@ public final class RecordedOutside extends Outside {
    */
   public void play(Bytes recorded, LongSupplier numbers) {
     events = numbers;
+    carryOn(this);
     readings = OutsideReadings.decode(recorded);
     clock = Math.max(clock, readings.clock());
     nextTick = 0;
     reads = 0;
     readsOfTick = 0;
+    forgetDefaultsRead();
     answers.clear();
     readings.asked().forEach(it -> answers.put(new Place(it.event(), it.question()), it.answer()));
+  }
+
+  /** Takes the defaults that were last recorded there, for causes that production did not have. */
+  public void carryOn(RecordedOutside before) {
+    earlierDefaults.putAll(before.earlierDefaults);
+    before.readings.defaults().forEach(it -> earlierDefaults.put(it.kind(), it));
   }
 
   /** Sets the clock, which the readings of causes only ever move forward. */
@@ -115,6 +127,29 @@ public final class RecordedOutside extends Outside {
 
   private boolean isPast(OutsideReadings.Tick tick) {
     return tick.event() < readingEvent || (tick.event() == readingEvent && tick.read() < reads);
+  }
+
+  /** Production's, unless this code has run a setter by now, or no longer has production's. */
+  @Override
+  Setting readDefault(Kind kind, Setting own) {
+    OutsideReadings.Default found = earlierDefaults.get(kind.name());
+    if (!readings.defaults().isEmpty()) {
+      long event = Math.max(0, event());
+      long read = countDefaultRead(event);
+      for (OutsideReadings.Default next : readings.defaults()) {
+        boolean past = next.event() < event || (next.event() == event && next.read() <= read);
+        found = past && next.kind().equals(kind.name()) ? next : found;
+      }
+    }
+    return own.late() || found == null || !isInTheCode(found.setter())
+        ? own
+        : Setting.parse(kind, found.value(), found.setter());
+  }
+
+  private boolean isInTheCode(String setter) {
+    ClassLoader code = setter.isEmpty() ? null : Compartment.callingLoader();
+    return code != null
+        && settersInTheCode.computeIfAbsent(setter, _ -> Setters.isIn(code, setter));
   }
 
   @Override

@@ -110,7 +110,7 @@ public final class Redirected {
 
   public static ZoneId systemDefault() {
     Outside outside = Outside.current();
-    TimeZone own = OwnDefaults.ofCaller(outside).zone;
+    TimeZone own = OwnDefaults.zone(outside);
     if (own != null) {
       return own.toZoneId();
     }
@@ -119,16 +119,16 @@ public final class Redirected {
 
   public static TimeZone timeZone() {
     Outside outside = Outside.current();
-    TimeZone own = OwnDefaults.ofCaller(outside).zone;
+    TimeZone own = OwnDefaults.zone(outside);
     if (own != null) {
-      return (TimeZone) own.clone();
+      return own;
     }
     return outside == null ? TimeZone.getDefault() : TimeZone.getTimeZone(outside.zone());
   }
 
   public static Locale locale() {
     Outside outside = Outside.current();
-    Locale own = OwnDefaults.ofCaller(outside).locale;
+    Locale own = OwnDefaults.locale(OwnDefaults.Kind.LOCALE, outside);
     if (own != null) {
       return own;
     }
@@ -137,7 +137,7 @@ public final class Redirected {
 
   public static Locale locale(Locale.Category category) {
     Outside outside = Outside.current();
-    Locale own = OwnDefaults.ofCaller(outside).locale(category);
+    Locale own = OwnDefaults.locale(OwnDefaults.Kind.of(category), outside);
     if (own != null) {
       return own;
     }
@@ -146,9 +146,9 @@ public final class Redirected {
 
   /** For a calendar that was made from a date's fields, and has not yet worked out its time. */
   public static GregorianCalendar inOwnZone(GregorianCalendar calendar) {
-    TimeZone own = OwnDefaults.ofCaller(Outside.current()).zone;
+    TimeZone own = OwnDefaults.zone(Outside.current());
     if (own != null) {
-      calendar.setTimeZone((TimeZone) own.clone());
+      calendar.setTimeZone(own);
     }
     return calendar;
   }

@@ -44,23 +44,7 @@ class RedirectsTest {
   }
 
   static <T> T during(Origin origin, long event, int rules, Supplier<T> code) {
-    var header =
-        new LogHeader(
-            "p",
-            1,
-            1,
-            "o",
-            0,
-            new StoredObject("none", 0, 0),
-            Map.of(),
-            0,
-            0,
-            List.of(),
-            Set.of(),
-            Map.of("zone", "Asia/Tokyo", "locale", "tr-TR"),
-            origin,
-            rules);
-    var outside = new RecordedOutside(header);
+    var outside = new RecordedOutside(header(origin, rules));
     outside.play(Bytes.EMPTY, () -> event);
     outside.enter();
     try {
@@ -68,6 +52,24 @@ class RedirectsTest {
     } finally {
       outside.leave();
     }
+  }
+
+  static LogHeader header(Origin origin, int rules) {
+    return new LogHeader(
+        "p",
+        1,
+        1,
+        "o",
+        0,
+        new StoredObject("none", 0, 0),
+        Map.of(),
+        0,
+        0,
+        List.of(),
+        Set.of(),
+        Map.of("zone", "Asia/Tokyo", "locale", "tr-TR"),
+        origin,
+        rules);
   }
 
   @SuppressWarnings("unchecked")

@@ -293,7 +293,7 @@ public record Pseudonymiser(
               new OutsideReadings.Answer(
                   answer.outcome(), text(answer.body()), answer.order(), answer.millis())));
     }
-    return new OutsideReadings(readings.clock(), readings.ticks(), asked);
+    return new OutsideReadings(readings.clock(), readings.ticks(), asked, readings.defaults());
   }
 
   /** A line stays byte for byte as it was, unless something in it is replaced. */

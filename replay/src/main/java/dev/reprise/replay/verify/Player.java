@@ -92,12 +92,14 @@ public final class Player {
         outside.takeOlderAnswers();
       }
     }
+    Player earlier =
+        before != null && before.opening.header().attempt() == header.attempt() ? before : null;
+    if (earlier != null) {
+      outside.carryOn(earlier.outside);
+    }
     outside.enter(); // Constants that are made now get production's zone and locale.
     try (var _ = defaults.enter()) {
-      this.dataflow =
-          before != null && before.opening.header().attempt() == header.attempt()
-              ? before.dataflow
-              : Code.define(code, opening);
+      this.dataflow = earlier != null ? earlier.dataflow : Code.define(code, opening);
       Plan plan = dataflow.plan(recorded.parallelism(), Map.of());
       this.replay =
           new Describer(
