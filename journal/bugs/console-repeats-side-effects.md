@@ -15,7 +15,4 @@ A page then names the call, and a command does the work on the user's machine, a
 
 **Cost.** Each such query starts a JVM. Not measured. The console shows no history of a key whose code does I/O.
 
-## Still open: code that parses XML
-
-A tester of the fix, a model, found that the console refuses the history of a key whose code parses XML in memory (`console-refuses-code-that-parses-xml`). The fix caused it. Confinement allows nothing of `javax.xml`, which can also open files and URLs
-that a document names. There was no time to try a mend. `reprise trace --key` shows that history.
+The fix caused [one more bug](console-refuses-code-that-parses-xml.md).

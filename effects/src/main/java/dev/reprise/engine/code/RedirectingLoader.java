@@ -36,6 +36,9 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   public RedirectingLoader(boolean confined, URL... jars) {
     super("pipeline", jars, new ApiOnly());
     this.confined = confined || Confined.isAlways();
+    if (this.confined) {
+      Confined.confine(compartment);
+    }
   }
 
   private static byte[] ownPoll() {

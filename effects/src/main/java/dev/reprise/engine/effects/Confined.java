@@ -41,7 +41,12 @@ public final class Confined {
               + "|java/(util|time|math|text|security|nio/charset)/[\\w/$]+|javax/crypto/[\\w/$]+"
               + "|java/(io|nio)/[\\w$]+|java/nio/file/Paths?|java/sql/(Date|Time|Timestamp)"
               + "|java/net/(URI|URL|URLEncoder|URLDecoder|IDN|http/Http\\w+\\$\\w+)"
+              + "|javax/xml/((?!crypto/)[\\w/]+/)?[\\w$]+|org/(w3c/dom|xml/sax)/[\\w/$]+"
+              + "|java/awt/(geom/[\\w$]+|Point|Polygon|Rectangle|Shape)|java/net/HttpCookie"
+              + "|javax/(security/auth/x500/\\w+|naming/ldap/(LdapName|Rdn))"
               + "|sun/misc/Unsafe|[\\w/$]+(Exception|Error))\\..*"
+              + "|java/net/Inet\\d?Address\\.(ofLiteral|get(ByAddress|Address|HostAddress)"
+              + "|is\\w+Address)\\(.*"
               + "|java/net/http/Http(Client|Request)\\.new(Builder|HttpClient)\\(.*");
 
   /** What reaches out among those, or runs code that has not been rewritten. */
@@ -53,6 +58,11 @@ public final class Confined {
               + "|java/util/((prefs|spi)/[\\w$]+|logging/(FileHandler|SocketHandler|LogManager)))\\..*"
               + "|java/lang/(Runtime|System)\\.(exec|load\\w*|inheritedChannel)\\(.*"
               + "|java/lang/ClassLoader\\.<init>.*"
+              + "|javax/xml/transform/[\\w/]+Factory\\.new\\w+\\(Ljavax/.*"
+              + "|javax/xml/transform/[\\w/]+Factory\\.newTemplatesHandler.*"
+              + "|javax/xml/transform/[\\w/]*(Result|TransformerHandler)\\.setSystemId.*"
+              + "|javax/xml/transform/stream/StreamResult\\.<init>\\(Ljava/lang/String;.*"
+              + "|org/w3c/dom/ls/(LSSerializer\\.writeToURI|LSOutput\\.setSystemId).*"
               + "|java/lang/invoke/MethodHandles\\$Lookup\\.(define\\w+|bind)\\(.*"
               + "|java/(io/Print(Stream|Writer)|util/Formatter)\\.<init>\\(Ljava/lang/String;.*"
               + "|.*\\(.*Ljava/io/File;.*\\).*|java/net/URL\\.(open\\w+|getContent)\\(.*");
@@ -73,6 +83,12 @@ public final class Confined {
     onAnyRefusal = onRefusal;
   }
 
+  /** For a loader that checks its classes' calls. */
+  public static void confine(Compartment code) {
+    code.confined = true;
+    XmlFetches.watch();
+  }
+
   public static boolean isAlways() {
     return onAnyRefusal != null;
   }
@@ -91,7 +107,11 @@ public final class Confined {
   }
 
   public static void refuse(String call, Lookup caller) {
-    Compartment.of(caller).refuse(call);
+    refuse(call, Compartment.of(caller));
+  }
+
+  static void refuse(String call, Compartment caller) {
+    caller.refuse(call);
     Consumer<String> listener = onAnyRefusal;
     if (listener != null) {
       listener.accept(call);
