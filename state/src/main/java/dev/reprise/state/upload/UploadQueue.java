@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Other nodes share the store too, and a node can't see their checkpoints. So while its own are
  * slow, a pipeline's captures wait from each barrier until its commit, and use only the time that
- * is left before the next.
+ * is left before the next. There may be none, so they go on singly while each lands at once.
  *
  * <p>Captures that have begun give way too. Once a checkpoint or a commit is late by half an epoch,
  * those that are slow themselves are aborted, and none starts for a while.
@@ -65,6 +65,9 @@ public final class UploadQueue implements AutoCloseable {
   private static final long WARNING_NANOS = SECONDS.toNanos(10);
   private static final long LONGEST_RETRY_MILLIS = 500;
   private static final long WATCH_MILLIS = 100;
+
+  /** A log that lands within this met no queue. One of {@link #briefBytes} takes longer. */
+  private static final long BRISK_NANOS = Congestion.GRACE_NANOS / 5;
 
   private static final class Lane {
     final Deque<Upload> waiting = new ArrayDeque<>();
@@ -86,6 +89,10 @@ public final class UploadQueue implements AutoCloseable {
   private long fullAt = System.nanoTime() - FULL_NANOS;
   private long warnedAt = System.nanoTime() - WARNING_NANOS;
   private long slowAt = System.nanoTime() - CONTENDED_NANOS;
+
+  /** The pipeline of the last capture, if that showed that the link has room. */
+  private @Nullable String brisk;
+
   private boolean closed;
   private boolean watching;
   private volatile long briefBytes = Long.MAX_VALUE;
@@ -161,6 +168,7 @@ public final class UploadQueue implements AutoCloseable {
           quickestNanos = quickestNanos == 0 ? took : Math.min(quickestNanos, took);
           if (slow || slowBefore) {
             congestion.restartCaptures();
+            brisk = null;
           }
           dispatch();
         }
@@ -308,6 +316,7 @@ public final class UploadQueue implements AutoCloseable {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
       if (!congestion.holdsCaptures(now)) {
         start(lane(CAPTURE), congestion.captures(), upload -> !awaitsSlowCommit(upload.session));
+        start(lane(CAPTURE), 1, upload -> upload.session.pipeline.equals(brisk));
       }
     }
     if (!watching && hasCaptures()) {
@@ -354,6 +363,7 @@ public final class UploadQueue implements AutoCloseable {
       session.slow = true;
     }
     if (!late.isEmpty()) {
+      brisk = null;
       congestion.capturesAborted(slow.getFirst().bytes, now);
       slow.forEach(upload -> upload.abort.now());
     }
@@ -457,6 +467,7 @@ public final class UploadQueue implements AutoCloseable {
     congestion.landed(upload.bytes, start, now, lane(CAPTURE).running.size());
     if (upload.priority == CAPTURE) {
       congestion.captureLanded();
+      brisk = now - start < BRISK_NANOS ? upload.session.pipeline : null;
     }
     if ((upload.priority == CHECKPOINT || upload.priority == OUTPUT)
         && now - upload.queuedAt > Congestion.GRACE_NANOS) {

@@ -109,6 +109,34 @@ class UploadQueueTest {
   }
 
   @Test
+  void capturesThatLandAtOnceGoOnBetweenSlowCommitsThatLeaveNoPause() throws Exception {
+    var tasks = queue.open("p");
+    var logs = queue.open("p");
+    Write second = null;
+    tasks.barrier();
+    // A stall of this thread makes a capture slow, so there may be several epochs.
+    for (int epoch = 0; epoch < 3 && second == null; epoch++) {
+      var state = tasks.put(CHECKPOINT, "state", content);
+      Write slow = writes.take();
+      Thread.sleep(1100);
+      slow.land();
+      state.get();
+      while (queue.bytesUnderWay(Long.MAX_VALUE) > 0) {
+        Thread.onSpinWait();
+      }
+      var _ = logs.put(CAPTURE, "first", content);
+      var _ = logs.put(CAPTURE, "second", content);
+      tasks.committed();
+      tasks.barrier();
+      writes.take().land();
+      second = writes.poll(500, TimeUnit.MILLISECONDS);
+    }
+
+    assertThat(second).as("a second capture in one epoch").isNotNull();
+    second.land();
+  }
+
+  @Test
   void aCaptureThatHasBegunGivesWayToALateCheckpointAndLandsLater() throws Exception {
     var log = put(CAPTURE, "log");
     Write begun = writes.take();
