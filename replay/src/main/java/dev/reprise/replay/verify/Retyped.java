@@ -40,7 +40,10 @@ public final class Retyped {
       throws CannotVerify {
     Plan.Operator operator = recorded.task().operator();
     String schema = Objects.requireNonNullElse(input, operator.inputSchema());
-    this.opening = opening(recorded, schema, rowSchemas);
+    // A table's own tasks keep production's type, from which their state is converted.
+    Map<String, String> read = new HashMap<>(rowSchemas);
+    read.remove(operator.name());
+    this.opening = opening(recorded, schema, read);
     try {
       this.records = upgrade(operator.inputSchema(), schema);
       this.rows = rows(recorded, opening);

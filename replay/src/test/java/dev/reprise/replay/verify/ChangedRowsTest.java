@@ -10,11 +10,13 @@ import dev.reprise.replay.Selection;
 import dev.reprise.replay.keep.Keeper;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Prices;
+import dev.reprise.replay.sample.Stock;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +45,31 @@ class ChangedRowsTest {
           Keeper.keep(
               chain, null, project, new Keeper.Options(null, List.of(), null, FIX), Progress.NONE);
       assertThat(Path.of(kept.files().get(2))).content().contains(right);
+    }
+  }
+
+  @Test
+  void rowsThatBuildOnOlderOnesAreConvertedInEveryTask(@TempDir Path dir) throws Exception {
+    try (var run = new Recording(dir, 1, Stock.class).start(2, Set.of("in", "stock", "count"))) {
+      for (int round = 0; round < 3; round++) {
+        long time = round;
+        run.feed(
+                Stream.of("a", "b", "c", "d", "e", "f")
+                    .map(it -> new Bank.Payment(time, "clerk", it, time, 100))
+                    .toList())
+            .commit();
+      }
+      run.feed(List.of(new Bank.Payment(100, "ann", "all", 5, 0))).commit().stop();
+      Path chain =
+          run.fetch(
+              new Selection.Chain(
+                  run.find("{\"id\":100,").getFirst().id(), 2, Selection.Chain.Width.ALL));
+
+      var printed = new ByteArrayOutputStream();
+      Replay.run(chain, null, new Answers().set(FIX), printed);
+
+      assertThat(printed.toString(UTF_8))
+          .isEqualTo("{\"id\":100,\"branch\":\"all\",\"total\":1800}\n");
     }
   }
 }
