@@ -31,6 +31,7 @@ import dev.reprise.replay.describe.Trees;
 import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ public record Pseudonymiser(
       Path file, List<String> fields, Supplier<PipelineDefinition> production, Scratch scratch)
       throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(file)) {
-      return of(List.of(file), bundle, fields, new UserData(List.of(production), scratch))
+      return of(List.of(file), bundle, null, fields, new UserData(List.of(production), scratch))
           .apply(file, production);
     }
   }
@@ -64,7 +65,7 @@ public record Pseudonymiser(
   /**
    * One that gives a value the same stand-in in each bundle of a test that was cut from another.
    */
-  static Pseudonymiser of(List<Path> test, Bundle fetched, List<String> fields, UserData data)
+  static Pseudonymiser of(List<Path> test, Bundle fetched, @Nullable Path fixedJar, List<String> fields, UserData data)
       throws IOException, CannotVerify {
     var maps = new MapFields();
     try (ChainParts parts = ChainParts.of(fetched, data.scratch());
@@ -80,6 +81,9 @@ public record Pseudonymiser(
     byte[] jar = fetched.code();
     if (jar != null) {
       maps.addConstantsOf(jar);
+    }
+    if (fixedJar != null) {
+      maps.addConstantsOf(Files.readAllBytes(fixedJar));
     }
     var pseudonyms = new Pseudonyms(fields, maps);
     List<String> left = new SensitiveValues(pseudonyms, test, fetched, data).textsLeft();

@@ -19,6 +19,10 @@ import dev.reprise.replay.sample.Reviews;
 import dev.reprise.replay.show.Listing;
 import dev.reprise.store.Json;
 import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.constant.ClassDesc;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -123,6 +127,25 @@ class LeaksTest {
     Keeper.Kept kept = keep(new Selection.Key("cards", 2, 2, "cards"), "cards", "days", "contact");
 
     assertThat(all(kept)).contains("MONDAY", "email").doesNotContain("512345", "example.com");
+  }
+
+  @Test
+  void aKeyThatOnlyTheFixSpellsStaysToo(@TempDir Path built) throws Exception {
+    Path fetched = run.fetch(new Selection.Key("split", 2, 2, "other"));
+    Path fix = built.resolve("fix.jar");
+    try (Bundle bundle = Bundle.open(fetched)) {
+      Files.write(fix, bundle.code());
+    }
+    try (FileSystem jar = FileSystems.newFileSystem(fix)) {
+      Files.write(
+          jar.getPath("Spelt.class"),
+          ClassFile.of()
+              .build(ClassDesc.of("Spelt"), it -> it.constantPool().stringEntry("second")));
+    }
+    var options = new Keeper.Options(null, List.of("shares"), null, Map.of("fix", "split"));
+
+    assertThat(all(Keeper.keep(fetched, fix, project, options, Progress.NONE)))
+        .contains("\"second\":");
   }
 
   @Test
