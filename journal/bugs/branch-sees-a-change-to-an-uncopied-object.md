@@ -1,6 +1,6 @@
 # A branch saw another's change to an object that was not copied
 
-It had no script.
+Script: `checked-record-is-shared.sh`, from a tester of clients, a model. The rest had none.
 
 **Found by** fixers, models, as a limit of [the copies](copy-of-an-own-list-is-wrong.md). The README admitted it.
 

@@ -18,6 +18,6 @@ constant out from the class file, and any other initializer makes a bad record t
 **What failed on the way.** Calling another constructor with made-up arguments was set aside: one that adds its argument to a list would give that as the
 default. Working out any initializer from the class file would read the clock unrecorded, so only listed calls are made.
 
-**Limits.** Kotlin's defaults for some of a constructor's parameters are not seen.
+**Limits.** Kotlin's defaults for some of a constructor's parameters were not seen, until [a later fix](kotlin-default-is-not-applied.md).
 
 **Cost.** A type with defaults is read by the general parser alone, since a line that fits no skeleton is parsed twice. It was not measured.

@@ -22,7 +22,7 @@ Scripts: `copy-of-an-own-list-is-wrong.sh`, `emitting-a-reversed-list-empties-st
 
 **What failed on the way.** The earlier mend took a copy to be harmless, and so made many more of them. Its faults had been rare until then.
 
-**Limits.** What is shared is not kept apart: a later step that changes such a record or list still reaches state, or another branch, as in 0.3.0.
+**Limits,** of which [later](branch-sees-a-change-to-an-uncopied-object.md) [fixes](copy-hashes-a-half-made-object.md) removed some. What is shared is not kept apart: a later step that changes such a record or list still reaches state, or another branch, as in 0.3.0.
 A view of a set that has a comparator and changeable elements still loses the comparator. A large table that is no constant is copied for each record
 at a fork, or if the state has a map too.
 

@@ -42,6 +42,9 @@ final class CsvDecoder<T> implements Decoder<T> {
   /** For each field, its cell. Null until the header has been found good. */
   private int @Nullable [] cellOf;
 
+  /** The cells of the row in hand, encoded. */
+  private final ByteWriter given = new ByteWriter();
+
   private int width;
   private int[] starts = {};
   private @Nullable String header;
@@ -163,18 +166,33 @@ final class CsvDecoder<T> implements Decoder<T> {
           "it has %d cells, but the %s has %d"
               .formatted(cells.size(), header == null ? "record" : "header", width));
     }
+    return recordOf(cells, cellOf);
+  }
+
+  private T recordOf(List<@Nullable String> cells, int[] cellOf) {
+    given.clear();
+    int[] bounds = new int[cellOf.length + 1];
+    for (int i = 0; i < cellOf.length; i++) {
+      try {
+        if (cellOf[i] != ABSENT) {
+          String cell = cells.get(cellOf[i]);
+          columns.get(i).parse(cell == null ? null : text(cell), given);
+        }
+      } catch (BadLine e) {
+        throw e.inField(columns.get(i).field.jsonName());
+      }
+      bounds[i + 1] = given.size();
+    }
     encoded.clear();
-    FieldDefaults.Lacking lacking = defaults.lackingIn(shape);
+    FieldDefaults.Lacking lacking =
+        defaults.lackingIn(
+            shape,
+            i -> cellOf[i] == ABSENT ? null : new Bytes(given.array(), bounds[i], bounds[i + 1]));
     for (int i = 0; i < cellOf.length; i++) {
       if (cellOf[i] == ABSENT) {
         lacking.write(i, shape.member(i).jsonName(), encoded);
-        continue;
-      }
-      try {
-        String cell = cells.get(cellOf[i]);
-        columns.get(i).parse(cell == null ? null : text(cell), encoded);
-      } catch (BadLine e) {
-        throw e.inField(columns.get(i).field.jsonName());
+      } else {
+        encoded.write(given.array(), bounds[i], bounds[i + 1] - bounds[i]);
       }
     }
     return Canonical.read(codec, encoded);

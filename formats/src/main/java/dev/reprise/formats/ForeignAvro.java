@@ -2,6 +2,7 @@ package dev.reprise.formats;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.data.codec.Kind;
@@ -393,7 +394,13 @@ final class ForeignAvro {
     private void reorder(int[] bounds, int start, ByteReader in, ByteWriter out, int depth) {
       byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
       out.size(start);
-      FieldDefaults.Lacking lacking = initial.lackingIn(wanted);
+      FieldDefaults.Lacking lacking =
+          initial.lackingIn(
+              wanted,
+              i ->
+                  sources[i] == ABSENT
+                      ? null
+                      : new Bytes(values, bounds[sources[i]], bounds[sources[i] + 1]));
       for (int i = 0; i < sources.length; i++) {
         AvroCopier byDefault = defaults.get(i);
         if (sources[i] != ABSENT) {

@@ -52,7 +52,7 @@ class InitializersTest {
     List<Priced> parts = new ArrayList<>();
   }
 
-  private static List<String> copied(Class<?> type, Format<Object> format, String quoted) {
+  static List<String> copied(Class<?> type, Format<Object> format, String quoted) {
     try (var test = copying(type, format, Format.json()).parallelism(1)) {
       test.sendFile("in", quoted.replace('\'', '"').getBytes(UTF_8));
       List<String> lines = new ArrayList<>(test.lines("out"));
@@ -344,6 +344,28 @@ class InitializersTest {
     assertThat(copied(Payment.class, Format.json(), "{}"))
         .containsExactly("{'held':null,'reason':null}");
     assertThat(copied(Tender.class, Format.json(), "{}")).containsExactly("{'kind':null}");
+  }
+
+  static class Named {
+    final String id;
+
+    Named(String id) {
+      this.id = id;
+    }
+  }
+
+  static final class Refund extends Named {
+    String currency = "EUR";
+
+    Refund(String id) {
+      super(id == null ? "unknown" : id);
+    }
+  }
+
+  @Test
+  void aChoiceAmongTheSuperclassesArgumentsSkipsNoInitializer() {
+    assertThat(copied(Refund.class, Format.json(), "{'id':'a'}"))
+        .containsExactly("{'id':'a','currency':'EUR'}");
   }
 
   static final class Traced {

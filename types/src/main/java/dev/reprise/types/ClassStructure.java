@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import sun.misc.Unsafe;
 
 /**
@@ -120,9 +119,8 @@ final class ClassStructure implements Structure {
     return Handles.getter(fields.get(part));
   }
 
-  /** See {@link InitialValue#of}. */
-  @Nullable MethodHandle initialValue(int part) throws ReflectiveOperationException {
-    return InitialValue.of(type, fields.get(part));
+  List<Field> fields() {
+    return fields;
   }
 
   @Override

@@ -1,12 +1,15 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,7 +99,15 @@ public final class DeepCopy {
   /** Which may be reference data, if they are large. */
   private final Predicate<Object> mayBeShared;
 
-  private int depth;
+  /** The objects whose copies are being made. */
+  private final Set<Object> open = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Whether a copy may refer to one that is half made, on which no code of its own may run. */
+  private boolean cyclic;
+
+  /** Fills the tables that would have had to hash or compare such a copy. */
+  private final List<Runnable> fillings = new ArrayList<>();
+
   private boolean stored;
   private Class<?> root = Object.class;
 
@@ -137,7 +148,8 @@ public final class DeepCopy {
       return value;
     }
     Set<Class<?>> classes = CLASSES.get(stored);
-    Predicate<Object> storable = it -> classes.stream().anyMatch(type -> type.isInstance(it));
+    Predicate<Object> storable =
+        it -> classes.stream().anyMatch(type -> type.isInstance(it) || EmptyLike.mayShow(it, type));
     return new DeepCopy(storable, storable.negate()).whole(value);
   }
 
@@ -149,7 +161,11 @@ public final class DeepCopy {
   private <T extends @Nullable Object> T whole(T value) {
     root = value.getClass();
     try {
-      return (T) copy(value);
+      T made = (T) copy(value);
+      // Twice, since a key's hash may follow from a table that is filled after its own.
+      fillings.forEach(Runnable::run);
+      fillings.forEach(Runnable::run);
+      return made;
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("can't copy a " + value.getClass().getName(), e);
     }
@@ -157,15 +173,16 @@ public final class DeepCopy {
 
   @SuppressWarnings("ReferenceEquality")
   private @Nullable Object copy(@Nullable Object value) throws ReflectiveOperationException {
-    if (value == null || isFixed(value) || depth == MOST_DEPTH) {
+    if (value == null || isFixed(value) || open.size() >= MOST_DEPTH) {
       return value;
     }
+    cyclic |= open.contains(value);
     Object known = copies.get(value);
     if (known != null) {
       return known;
     }
     boolean wasSmall = small;
-    boolean inner = depth > 0 && (!isContainer(value) || ObjectParts.extended(value) != null);
+    boolean inner = !open.isEmpty() && (!isContainer(value) || ObjectParts.extended(value) != null);
     boolean measured = inner && !small && mayBeShared.test(value);
     if ((!stored
             && (ObjectParts.isConstant(value, value.getClass())
@@ -177,10 +194,10 @@ public final class DeepCopy {
       return value;
     }
     small |= measured;
-    depth++;
+    open.add(value);
     Object whole = make(value);
     Object made = whole != value && isNeedless(value) ? value : whole;
-    depth--;
+    open.remove(value);
     small = wasSmall;
     copies.put(value, made);
     if (made != value) {
@@ -255,6 +272,8 @@ public final class DeepCopy {
       case Optional<?> it -> Optional.ofNullable(copy(it.orElse(null)));
       case Collection<?> it -> collection(it);
       case Map<?, ?> it -> map(it);
+      case Map.Entry<?, ?> it when CompiledClasses.isJdks(type) ->
+          new AbstractMap.SimpleEntry<>(copy(it.getKey()), copy(it.getValue()));
       case ByteBuffer it ->
           ByteBuffer.allocate(it.capacity())
               .order(it.order())
@@ -300,7 +319,7 @@ public final class DeepCopy {
       parts.add(copy(held));
       same &= parts.getLast() == held;
     }
-    return same ? value : RecordCopies.of(value, parts);
+    return same ? value : RecordCopies.of(value, parts, !cyclic);
   }
 
   private Object object(Object value) throws ReflectiveOperationException {
@@ -332,42 +351,80 @@ public final class DeepCopy {
     copies.put(value, made);
     Object bare =
         ClosedFields.transfer(base, value, ClassStructure.unsafe().allocateInstance(base));
-    ClosedFields.transfer(base, make(bare), made);
+    Object contents = make(bare);
+    fill(() -> ClosedFields.transfer(base, contents, made));
     copyFields(value, made);
     return made;
   }
 
   private Object collection(Collection<?> value) throws ReflectiveOperationException {
-    Collection<@Nullable Object> made = EmptyLike.collection(value);
-    if (made == null || (value instanceof Set && isBareView(value, value))) {
+    Collection<@Nullable Object> made =
+        value instanceof Set && isBareView(value, value) ? null : EmptyLike.collection(value);
+    if (made == null) {
       return value;
     }
     copies.put(value, made);
-    for (Object element : value) {
-      made.add(copy(element));
+    List<@Nullable Object> elements = copiesOf(value);
+    if (made instanceof List) {
+      made.addAll(elements);
+    } else {
+      fill(() -> {
+        made.clear();
+        elements.forEach(made::add);
+      });
     }
     return made;
   }
 
-  /** A view may hide a comparator, so it is shared unless it holds something that can change. */
+  private List<@Nullable Object> copiesOf(Collection<?> values)
+      throws ReflectiveOperationException {
+    List<@Nullable Object> all = new ArrayList<>();
+    for (Object value : values) {
+      all.add(copy(value));
+    }
+    return all;
+  }
+
+  private void fill(Runnable filling) {
+    if (cyclic) {
+      fillings.add(filling);
+    } else {
+      filling.run();
+    }
+  }
+
+  /**
+   * A view that allows no change, or that no copy could stand for, is shared unless its contents
+   * can change.
+   */
   private static boolean isBareView(Object value, Collection<?> held) {
     return value.getClass().getConstructors().length == 0
         && !(value instanceof Cloneable)
+        && !EmptyLike.isOpenView(value)
         && held.stream().allMatch(DeepCopy::isFixed);
   }
 
   private Object map(Map<?, ?> value) throws ReflectiveOperationException {
-    Map<@Nullable Object, @Nullable Object> made = EmptyLike.map(value);
-    if (made == null || (isBareView(value, value.keySet()) && isBareView(value, value.values()))) {
+    Map<@Nullable Object, @Nullable Object> empty = EmptyLike.map(value);
+    if (empty == null || (isBareView(value, value.keySet()) && isBareView(value, value.values()))) {
       return value;
     }
-    if (made.getClass() == LinkedHashMap.class && value.getClass() != LinkedHashMap.class) {
-      made = new CopyOfView(value, it -> copies.getOrDefault(it, it));
-    }
+    Map<@Nullable Object, @Nullable Object> made =
+        empty.getClass() == LinkedHashMap.class && value.getClass() != LinkedHashMap.class
+            ? new CopyOfView(value, it -> copies.getOrDefault(it, it))
+            : empty;
     copies.put(value, made);
+    List<@Nullable Object> entries = new ArrayList<>();
     for (Map.Entry<?, ?> entry : value.entrySet()) {
-      made.put(copy(entry.getKey()), copy(entry.getValue()));
+      entries.add(copy(entry.getKey()));
+      entries.add(copy(entry.getValue()));
     }
+    fill(() -> {
+      made.clear();
+      for (int i = 0; i < entries.size(); i += 2) {
+        made.put(entries.get(i), entries.get(i + 1));
+      }
+    });
     return made;
   }
 }

@@ -1,23 +1,29 @@
 package dev.reprise.types;
 
 import dev.reprise.types.compiled.CompiledClasses;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +42,49 @@ final class EmptyLike {
         }
       };
 
+  private static final ClassValue<Boolean> OPEN_VIEW =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
+              && type.getPackageName().equals("java.util")
+              && !Modifier.isPublic(type.getModifiers())
+              && !type.getName()
+                  .matches(".*(Unmodifiable|Immutable|Empty|Singleton|Copies|EnumSet).*");
+        }
+      };
+
   private EmptyLike() {}
 
   /** Whether its class is known to allow no change. */
   static boolean isFrozen(Collection<?> value) {
     return FROZEN.get(value.getClass());
+  }
+
+  /** Whether it is one of the JDK's views, through which code can change what lies behind it. */
+  static boolean isOpenView(Object value) {
+    return OPEN_VIEW.get(value.getClass());
+  }
+
+  /** Whether it may be such a view of an instance of the class. */
+  static boolean mayShow(Object value, Class<?> type) {
+    return isOpenView(value)
+        && (value instanceof List
+            ? type.isArray() || Collection.class.isAssignableFrom(type)
+            : Map.class.isAssignableFrom(type) || Collection.class.isAssignableFrom(type));
+  }
+
+  /** The set, or the keys of the map, that one of the wrappers of {@code Collections} hides. */
+  private static Object behind(Object value) {
+    if (value.getClass().getNestHost() == Collections.class) {
+      for (Field field : ClosedFields.all(value.getClass())) {
+        Object held = field.getName().matches("[cm]") ? ClosedFields.get(field, value) : null;
+        if (held != null) {
+          return behind(held instanceof Map<?, ?> map ? map.keySet() : held);
+        }
+      }
+    }
+    return value;
   }
 
   @SuppressWarnings("JdkObsolete") // It makes what it was given.
@@ -54,13 +98,23 @@ final class EmptyLike {
     Collection plain =
         switch (value) {
           case PriorityQueue<?> it -> new PriorityQueue<>(it.comparator());
+          case PriorityBlockingQueue<?> it -> new PriorityBlockingQueue<>(1, it.comparator());
           case SortedSet<?> it -> new TreeSet<>(it.comparator());
-          case Set<?> _ -> new LinkedHashSet<>();
-          case LinkedList<?> _ -> new LinkedList<>();
-          case List<?> _ -> new ArrayList<>();
-          default -> null;
+          case Set<?> _ -> setLike(behind(value));
+          case Deque<?> _ -> new LinkedList<>();
+          case Queue<?> _ -> null;
+          default -> new ArrayList<>();
         };
     return standsFor(plain, value) ? plain : (Collection) constructed(value);
+  }
+
+  private static Set<?> setLike(Object set) {
+    if (set instanceof SortedSet<?> it) {
+      return new TreeSet<>(it.comparator());
+    }
+    return set.getClass().getNestHost() == IdentityHashMap.class
+        ? Collections.newSetFromMap(new IdentityHashMap<>())
+        : new LinkedHashSet<>();
   }
 
   static @Nullable Map<@Nullable Object, @Nullable Object> map(Map<?, ?> value) {

@@ -60,7 +60,9 @@ final class InitialValue {
     Class<?> owner = field.getDeclaringClass();
     // What only some constructors set is theirs, and no default.
     long undelegated =
-        CompiledClasses.constructors(owner).stream().filter(it -> !delegates(it, owner)).count();
+        CompiledClasses.constructors(owner).stream()
+            .filter(it -> !CompiledClasses.delegates(it, owner))
+            .count();
     if (initializers.size() < undelegated
         || initializers.stream().map(Object::toString).distinct().count() != 1) {
       return null;
@@ -75,6 +77,13 @@ final class InitialValue {
                         "its default is no constant, and %s has no constructor without parameters"
                             .formatted(type.getSimpleName())));
     return MethodHandles.dropArguments(value, 0, Object.class);
+  }
+
+  /** Whether some constructor of its class sets it. */
+  static boolean isSet(Field field) {
+    return CompiledClasses.constructors(field.getDeclaringClass()).stream()
+        .flatMap(it -> CompiledClasses.instructions(it).stream())
+        .anyMatch(it -> sets(it, field));
   }
 
   private static MethodHandle unlessZero(MethodHandle value, boolean zeroIsNone)
@@ -108,20 +117,9 @@ final class InitialValue {
   private static boolean passesOn(Instruction instruction, Class<?> owner) {
     return instruction instanceof InvokeInstruction call
         && call.opcode() != Opcode.INVOKESTATIC
-        && (isOf(call, owner)
-            || (isOf(call, owner.getSuperclass()) && !call.type().equalsString("()V")));
-  }
-
-  private static boolean delegates(MethodModel constructor, Class<?> owner) {
-    return CompiledClasses.instructions(constructor).stream()
-        .anyMatch(it ->
-            it instanceof InvokeInstruction call
-                && call.name().equalsString("<init>")
-                && isOf(call, owner));
-  }
-
-  private static boolean isOf(InvokeInstruction call, Class<?> owner) {
-    return call.owner().asSymbol().descriptorString().equals(owner.descriptorString());
+        && (CompiledClasses.isOf(call, owner)
+            || (CompiledClasses.isOf(call, owner.getSuperclass())
+                && !call.type().equalsString("()V")));
   }
 
   /** For each constructor that first sets the field with no use of its parameters, that code. */
@@ -144,16 +142,24 @@ final class InitialValue {
               && load.slot() == 0;
       if (alone
           && (start < 2 || endsStatement(code.get(start - 2)))
-          && !mayBeSkipped(code.subList(0, start))) {
+          && !mayBeSkipped(code.subList(0, start), field.getDeclaringClass())) {
         found.add(code.subList(start, end));
       }
     }
     return found;
   }
 
-  /** Initializers come first, so their own branches precede any use of a parameter. */
-  private static boolean mayBeSkipped(List<Instruction> before) {
+  /**
+   * Initializers follow the call of super, so their own branches precede any later use of a
+   * parameter.
+   */
+  private static boolean mayBeSkipped(List<Instruction> before, Class<?> owner) {
     return before.stream()
+        .dropWhile(it ->
+            !(it instanceof InvokeInstruction call
+                && call.name().equalsString("<init>")
+                && (CompiledClasses.isOf(call, owner.getSuperclass())
+                    || CompiledClasses.isOf(call, owner))))
         .dropWhile(it -> !(it instanceof LoadInstruction load && load.slot() != 0))
         .map(it -> it.opcode().kind())
         .anyMatch(

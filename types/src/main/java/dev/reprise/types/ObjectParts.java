@@ -195,6 +195,8 @@ final class ObjectParts {
       case Object _ when !fields.isEmpty() && extended(value) == null -> {}
       case Optional<?> _ -> {}
       case AtomicReference<?> it -> held.add(it.get());
+      case Map.Entry<?, ?> it when CompiledClasses.isJdks(it.getClass()) ->
+          Collections.addAll(held, it.getKey(), it.getValue());
       case Collection<?> it -> held.addAll(it);
       case Map<?, ?> it -> {
         held.addAll(it.keySet());

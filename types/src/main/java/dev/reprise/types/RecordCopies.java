@@ -56,15 +56,18 @@ final class RecordCopies {
     };
   }
 
-  /** A record of the same class that has these parts. */
-  static Object of(Object record, List<@Nullable Object> parts)
+  /**
+   * A record of the same class that has these parts, which are {@code whole} unless they are still
+   * being copied.
+   */
+  static Object of(Object record, List<@Nullable Object> parts, boolean whole)
       throws ReflectiveOperationException {
     Class<?> type = record.getClass();
     List<Field> fields = new ArrayList<>();
     for (RecordComponent component : type.getRecordComponents()) {
       fields.add(type.getDeclaredField(component.getName()));
     }
-    Object made = REPEATABLE.get(type) ? constructed(type, fields, parts) : null;
+    Object made = whole && REPEATABLE.get(type) ? constructed(type, fields, parts) : null;
     if (made == null) {
       made = ClassStructure.unsafe().allocateInstance(type);
       for (int i = 0; i < fields.size(); i++) {

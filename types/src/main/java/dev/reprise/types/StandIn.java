@@ -3,7 +3,6 @@ package dev.reprise.types;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +49,15 @@ public final class StandIn {
   public record Initial(
       Class<?> record,
       int field,
-      Supplier<Object> instance,
+      Function<Given, Object> instance,
       Function<Object, @Nullable Object> value) {}
+
+  /** The fields that a record of the input has, by their indexes, as the stand-in has them. */
+  public interface Given {
+    boolean has(int field);
+
+    @Nullable Object value(int field);
+  }
 
   private final Class<?> type;
   private final Transform to;

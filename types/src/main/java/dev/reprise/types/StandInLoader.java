@@ -37,10 +37,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.TypeDescriptor;
-import java.lang.reflect.Constructor;
 import java.lang.runtime.ObjectMethods;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,29 +116,10 @@ final class StandInLoader extends ClassLoader {
   synchronized List<StandIn.Initial> initials() {
     if (initials == null) {
       List<StandIn.Initial> found = new ArrayList<>();
-      var transforms = new TransformMaker(this, TransformMaker.Way.TO_OUTPUT);
       for (NamedType named : all) {
         try {
-          for (int i = 0;
-              named.structure instanceof ClassStructure it && i < it.parts().size();
-              i++) {
-            MethodHandle value = it.initialValue(i);
-            if (value != null) {
-              Transform make = Transform.by(value);
-              Constructor<?> bare = InitialValue.bare(named.type());
-              Transform create =
-                  bare == null
-                      ? Transform.NONE
-                      : Transform.by(
-                          MethodHandles.dropArguments(Handles.of(bare), 0, Object.class));
-              Transform store = transforms.of(named.fields.get(i));
-              found.add(
-                  new StandIn.Initial(
-                      standIn(named),
-                      i,
-                      () -> create.of(named),
-                      made -> store.ofNullable(make.of(made))));
-            }
+          if (named.structure instanceof ClassStructure it) {
+            found.addAll(Initials.of(named, it, this));
           }
         } catch (ReflectiveOperationException e) {
           throw TypeGraph.refusal(named.type().getSimpleName(), e.toString());

@@ -1,6 +1,7 @@
 package dev.reprise.data.json;
 
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.data.codec.Kind;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns JSON into a shape's canonical bytes: the reverse of {@link AvroToJson}. */
@@ -150,7 +151,7 @@ final class JsonToAvro {
             new MemberNames(shape),
             new ArrayList<>(),
             new ArrayList<>(),
-            () -> defaults.lackingIn(shape));
+            given -> defaults.lackingIn(shape, given));
     Step step =
         (in, out, depth) -> {
           if (depth >= Shape.MAX_DEPTH && !in.isOwn) {
@@ -168,7 +169,7 @@ final class JsonToAvro {
 
   private Fields fields(List<String> names, List<Shape> shapes) {
     return new Fields(
-        new MemberNames(names), shapes, shapes.stream().map(this::step).toList(), () -> null);
+        new MemberNames(names), shapes, shapes.stream().map(this::step).toList(), _ -> null);
   }
 
   /**
@@ -180,7 +181,7 @@ final class JsonToAvro {
       MemberNames names,
       List<Shape> shapes,
       List<Step> steps,
-      Supplier<FieldDefaults.@Nullable Lacking> absent)
+      Function<IntFunction<@Nullable Bytes>, FieldDefaults.@Nullable Lacking> absent)
       implements Step {
     @Override
     public void copy(JsonInput in, ByteWriter out, int depth) {
@@ -221,7 +222,8 @@ final class JsonToAvro {
       byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
       out.size(start);
       int second = start;
-      FieldDefaults.Lacking lacking = absent.get();
+      FieldDefaults.Lacking lacking =
+          absent.apply(i -> from[i] < 0 ? null : new Bytes(values, from[i], to[i]));
       for (int i = 0; i < from.length; i++) {
         if (from[i] >= 0) {
           out.write(values, from[i], to[i] - from[i]);

@@ -16,7 +16,9 @@ import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -796,5 +799,84 @@ class SharedObjectsTest {
                 () -> new Signed("&", new ArrayList<>()),
                 it -> it.to.add("you") ? it.html.length() * 10L + it.to.size() : 0))
         .containsExactly(52L, 52L);
+  }
+
+  static class Entity {
+    String id = "a";
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Entity it && id.equals(it.id);
+    }
+
+    @Override
+    public int hashCode() {
+      return id.hashCode();
+    }
+  }
+
+  static final class Member extends Entity {
+    Club club = new Club(new HashSet<>(Set.of(this)), new HashMap<>(Map.of(this, 1L)));
+    long visits;
+  }
+
+  record Club(Set<Member> members, Map<Member, Long> fees) {
+    Club {
+      members = Set.copyOf(members);
+    }
+  }
+
+  @Test
+  void anObjectInACycleIsHashedOnlyOnceItsCopyIsWhole() {
+    ToLongFunction<Member> visit =
+        it -> ++it.visits + (it.club.members.contains(it) ? 10 : 0) + it.club.fees.get(it) * 100;
+    assertThat(twice(Member.class, Member::new, visit)).containsExactly(111L, 111L);
+  }
+
+  static final class Shelf {
+    TreeMap<String, Cell> cells = new TreeMap<>();
+  }
+
+  @Test
+  void noLaterStepReachesStateThroughAViewOfIt() {
+    Map<Function<TreeMap<String, Cell>, Object>, Consumer<Object>> meddlers = new LinkedHashMap<>();
+    meddlers.put(Map::values, it -> ((Cell) ((Collection<?>) it).iterator().next()).add(1));
+    meddlers.put(Map::keySet, it -> ((Set<?>) it).clear());
+    meddlers.put(it -> it.headMap("z"), it -> ((Map<?, ?>) it).clear());
+    meddlers.put(
+        Map::entrySet,
+        it -> ((Cell) ((Map.Entry<?, ?>) ((Set<?>) it).iterator().next()).getValue()).add(1));
+    record Shown(Object view, long n) {}
+    meddlers.forEach((view, meddler) ->
+        assertThat(
+                run(
+                    events ->
+                        events
+                            .keyBy(Event::key)
+                            .process(
+                                "op",
+                                Shelf.class,
+                                Shown.class,
+                                (_, state, out) -> {
+                                  var cells = state.set(state.orElse(new Shelf())).cells;
+                                  long n = cells.computeIfAbsent("k", _ -> new Cell(0)).add(10);
+                                  out.emit(new Shown(view.apply(cells), n));
+                                })
+                            .map(
+                                Seen.class,
+                                it -> {
+                                  meddler.accept(it.view);
+                                  return new Seen(it.n);
+                                }),
+                    1,
+                    2))
+            .containsExactly(10L, 20L));
+  }
+
+  @Test
+  void aCopyOfAWrappedSetHasTheOrderBehindIt() {
+    Supplier<Set<String>> names =
+        () -> Collections.synchronizedSet(new TreeSet<>(String.CASE_INSENSITIVE_ORDER));
+    assertThat(twice(names, it -> it.add("A") && it.contains("a") ? 1 : 0)).containsExactly(1L, 1L);
   }
 }

@@ -163,7 +163,7 @@ public final class Keeper {
             Pseudonymiser.of(
                 shrunk.files(),
                 bundle,
-fixedJar,
+                fixedJar,
                 options.disguised,
                 new UserData(List.of(shrinker.buggy(), shrinker.fixed()), scratch));
         shrunk = disguise(shrinker, shrunk, pseudonymiser);

@@ -65,7 +65,8 @@ public record Pseudonymiser(
   /**
    * One that gives a value the same stand-in in each bundle of a test that was cut from another.
    */
-  static Pseudonymiser of(List<Path> test, Bundle fetched, @Nullable Path fixedJar, List<String> fields, UserData data)
+  static Pseudonymiser of(
+      List<Path> test, Bundle fetched, @Nullable Path fixedJar, List<String> fields, UserData data)
       throws IOException, CannotVerify {
     var maps = new MapFields();
     try (ChainParts parts = ChainParts.of(fetched, data.scratch());

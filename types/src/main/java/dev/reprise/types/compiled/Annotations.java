@@ -8,7 +8,6 @@ import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.LocalVariable;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,7 +90,7 @@ public final class Annotations {
             i < types.size();
             slot += TypeKind.from(types.get(i++)).slotSize()) {
           found
-              .computeIfAbsent(nameOfLocal(method, slot), _ -> new ArrayList<>())
+              .computeIfAbsent(CompiledClasses.nameOfLocal(method, slot), _ -> new ArrayList<>())
               .addAll(attribute.get().parameterAnnotations().get(i));
         }
       }
@@ -99,20 +98,7 @@ public final class Annotations {
     return found;
   }
 
-  private static String nameOfLocal(MethodModel method, int slot) {
-    return method
-        .code()
-        .orElseThrow()
-        .elementStream()
-        .flatMap(it ->
-            it instanceof LocalVariable local && local.slot() == slot
-                ? Stream.of(local.name().stringValue())
-                : Stream.empty())
-        .findFirst()
-        .orElse("");
-  }
-
-  private static Stream<Annotation> of(AttributedElement element) {
+  static Stream<Annotation> of(AttributedElement element) {
     return Stream.concat(
         element.findAttributes(Attributes.runtimeVisibleAnnotations()).stream()
             .flatMap(it -> it.annotations().stream()),

@@ -7,10 +7,15 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads the files of a pipeline's classes, which say more than reflection does. */
 public final class CompiledClasses {
@@ -43,6 +48,45 @@ public final class CompiledClasses {
         .filter(it -> it instanceof Instruction && !(it instanceof TypeCheckInstruction))
         .map(Instruction.class::cast)
         .toList();
+  }
+
+  /** Whether a constructor calls another of its own class. */
+  public static boolean delegates(MethodModel constructor, Class<?> owner) {
+    return instructions(constructor).stream()
+        .anyMatch(it ->
+            it instanceof InvokeInstruction call
+                && call.name().equalsString("<init>")
+                && isOf(call, owner));
+  }
+
+  public static boolean isOf(InvokeInstruction call, Class<?> owner) {
+    return call.owner().asSymbol().descriptorString().equals(owner.descriptorString());
+  }
+
+  /** It is "" if the class was compiled without names. */
+  static String nameOfLocal(MethodModel method, int slot) {
+    return method
+        .code()
+        .orElseThrow()
+        .elementStream()
+        .flatMap(it ->
+            it instanceof LocalVariable local && local.slot() == slot
+                ? Stream.of(local.name().stringValue())
+                : Stream.empty())
+        .findFirst()
+        .orElse("");
+  }
+
+  static boolean describes(MethodModel file, Constructor<?> constructor) {
+    return file.methodType()
+        .equalsString(
+            MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString());
+  }
+
+  static boolean isKotlins(Class<?> type) {
+    return of(type).stream()
+        .flatMap(Annotations::of)
+        .anyMatch(it -> it.className().equalsString("Lkotlin/Metadata;"));
   }
 
   public static List<MethodModel> constructors(Class<?> type) {

@@ -89,12 +89,8 @@ public final class MadeCollections {
 
   /** The name of a class that the field is given and that goes by more than its keys, or null. */
   public static @Nullable String notByKeys(Field field) {
-    Class<?> owner = field.getDeclaringClass();
-    if (new Annotations(owner)
-        .onClass().stream().anyMatch(it -> it.className().equalsString("Lkotlin/Metadata;"))) {
-      return null; // Kotlin makes linked tables where the code asks for any.
-    }
-    return linked(field);
+    // Kotlin makes linked tables where the code asks for any.
+    return CompiledClasses.isKotlins(field.getDeclaringClass()) ? null : linked(field);
   }
 
   /** The same, for a class in any language. */
