@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reprise</groupId>
     <artifactId>reprise-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>reprise-bundle</artifactId>
   <description>The lower part of replay: it reads stored captures, and holds them as bundles.</description>

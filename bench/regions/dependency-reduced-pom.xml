@@ -3,7 +3,7 @@
   <parent>
     <artifactId>reprise-parent</artifactId>
     <groupId>dev.reprise</groupId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <modelVersion>4.0.0</modelVersion>
@@ -36,7 +36,7 @@
     <dependency>
       <groupId>dev.reprise</groupId>
       <artifactId>reprise-api</artifactId>
-      <version>0.3.0</version>
+      <version>0.4.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
