@@ -10,4 +10,4 @@ Script: `formats/rate-lets-whole-avro-blocks-through.sh`. The independent check 
 
 **Test.** `AvroBlocksTest`. Before the fix a read with a limit of 7 gave 30.
 
-**Cost.** Under a rate, a block is read and decompressed again for each read that takes from it. Not measured.
+**Cost.** Under a rate, a block was then read and decompressed again for each read that took from it, which [a later fix](rate-decodes-an-avro-block-for-each-read.md) ends.

@@ -188,13 +188,19 @@ final class CompressedFileReader implements Source.Reader {
 
   private int cut(Framing records, int limit, Source.Receiver into) throws IOException {
     ByteWriter lines = source.framedLines;
-    lines.clear();
-    int used = records.cut(waiting(), offset, last, limit, lines);
-    if (used > 0) {
-      taken = records.hasBlocks() ? BlockShare.keep(lines, taken, limit) : 0;
-      into.context(records.context());
-      Chunk.passFramed(lines, into);
+    int used = 0;
+    if (source.blocks.next(this, limit, lines)) {
+      taken += limit;
+    } else {
+      lines.clear();
+      used = records.cut(waiting(), offset, last, limit, lines);
+      if (used == 0) {
+        return 0;
+      }
+      taken = records.hasBlocks() ? source.blocks.keep(this, lines, taken, limit) : 0;
     }
+    into.context(records.context());
+    Chunk.passFramed(lines, into);
     return taken > 0 ? 0 : used;
   }
 

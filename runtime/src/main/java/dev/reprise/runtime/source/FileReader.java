@@ -73,6 +73,11 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
   }
 
   final Status readLines(int maxLines, Source.Receiver into) throws IOException {
+    if (framed != null && source.blocks.next(framed, maxLines, source.framedLines)) {
+      read = read.havingTaken(read.taken() + maxLines);
+      framed.passTo(into);
+      return Status.MORE;
+    }
     int ask = (int) Math.min(READ_BYTES, (long) maxLines * USUAL_LINE_BYTES);
     while (true) {
       long left = left(ask);
@@ -118,7 +123,7 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
     if (framed != null) {
       long length = last ? read.offset() + got : Long.MAX_VALUE;
       end = framed.cut(new Bytes(buffer, START, START + got), read.offset(), length, maxLines);
-      long taken = end == 0 ? 0 : framed.keep(read.taken(), maxLines);
+      long taken = end == 0 ? 0 : framed.keep(source.blocks, read.taken(), maxLines);
       if (taken > 0) {
         read = read.havingTaken(taken);
         framed.passTo(into);

@@ -69,6 +69,7 @@ public final class FolderSource implements Source {
   private volatile @Nullable FolderLedger ledger;
   private final @Nullable Encoding encoding;
   final ByteWriter framedLines = new ByteWriter();
+  final BlockShare blocks = new BlockShare();
   final Decompressors decompressors = new Decompressors();
 
   /** Shared by the files, of which one is read at a time. */

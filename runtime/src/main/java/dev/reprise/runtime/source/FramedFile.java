@@ -52,9 +52,9 @@ final class FramedFile {
   }
 
   /** As {@link BlockShare#keep}, of what was last cut. */
-  long keep(long taken, int limit) throws IOException {
+  long keep(BlockShare share, long taken, int limit) throws IOException {
     try {
-      return framing.hasBlocks() ? BlockShare.keep(lines, taken, limit) : 0;
+      return framing.hasBlocks() ? share.keep(this, lines, taken, limit) : 0;
     } catch (IOException e) {
       throw new IOException(name + ": " + e.getMessage(), e);
     }

@@ -2,6 +2,12 @@ package dev.reprise.runtime.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.lang.reflect.Proxy;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.reprise.store.Store;
+import dev.reprise.store.MemoryStore;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
@@ -67,6 +73,45 @@ class AvroBlocksTest {
       }
     }
     assertThat(read).isEqualTo(ALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockIsNotFetchedAgainForEachRead(boolean follow) throws IOException {
+    write("a.avro");
+    var bucket = new MemoryStore();
+    bucket.put("a.avro", ByteBuffer.wrap(Files.readAllBytes(in.resolve("a.avro"))));
+    var reads = new AtomicInteger();
+    Store counting =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  reads.addAndGet(method.getName().equals("read") ? 1 : 0);
+                  return method.getName().equals("version") ? "1" : method.invoke(bucket, arguments);
+                });
+    try (var run = new Followers(in + "?follow=true");
+        var bounded = new FolderSource(counting, false, Set.of(), _ -> true, AVRO)) {
+      if (follow) {
+        run.encoding = AVRO;
+        run.objects = () -> counting;
+        Followers.Task task = run.start(1).tasks.getFirst();
+        task.look();
+        while (task.read(task.partitions().iterator().next(), 1) == Source.Status.MORE) {}
+        assertThat(run.commit().committed).hasSameSizeAs(ALL).doesNotHaveDuplicates();
+      } else {
+        Source.Reader reader = bounded.open(bounded.plan().getFirst(), Source.Cursor.START);
+        List<Long> read = new ArrayList<>();
+        for (Source.Status status = null; status != Source.Status.ENDED; ) {
+          var chunk = new Chunk();
+          status = reader.read(1, chunk);
+          SourceLines.split(chunk.lines()).forEach(line -> read.add(number(line)));
+        }
+        assertThat(read).isEqualTo(ALL);
+      }
+    }
+    assertThat(reads).hasValueLessThan(ALL.size() / 3);
   }
 
   private static long number(Bytes line) {
