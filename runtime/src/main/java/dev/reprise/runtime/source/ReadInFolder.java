@@ -90,7 +90,7 @@ public final class ReadInFolder {
 
   /** Owes a file that was known to have more, even if none of that was read. */
   public void demand(FileRead file) {
-    owed.put(place(file), file);
+    owed.put(file.saysMendable() ? file.name() + "/" : place(file), file);
   }
 
   /** Call it once the last commit has been taken. */

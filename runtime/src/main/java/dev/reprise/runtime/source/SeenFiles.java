@@ -46,8 +46,10 @@ public final class SeenFiles {
   private record Note(
       String input, @Nullable String folder, List<Sighting> sightings, @Nullable String failedAt) {
     Stream<FileRead> files() {
-      return sightings.stream()
-          .map(it -> new FileRead(it.file, it.reached.offset(), it.reached.note(), 0, 0));
+      return Stream.concat(
+          sightings.stream()
+              .map(it -> new FileRead(it.file, it.reached.offset(), it.reached.note(), 0, 0)),
+          Stream.ofNullable(failedAt).map(FileRead::mendable));
     }
   }
 
@@ -76,13 +78,10 @@ public final class SeenFiles {
 
   /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
-    for (Note note : notes(store, pipeline, attempt, epoch, input, folder)) {
-      for (FileRead file : note.files().toList()) {
-        expect(file);
+    for (FileRead file : since(store, pipeline, attempt, epoch, input, folder)) {
+      expect(file);
+      if (!file.saysMendable()) {
         noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
-      }
-      if (note.failedAt != null) {
-        begun.add(note.failedAt);
       }
     }
   }
@@ -137,8 +136,10 @@ public final class SeenFiles {
 
   /** The file must still have what was read of it. */
   void expect(FileRead file) {
-    rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
-    if (file.offset() > 0) {
+    if (!file.saysMendable()) {
+      rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
+    }
+    if (file.offset() > 0 || file.saysMendable()) {
       begun.add(file.name());
     }
   }

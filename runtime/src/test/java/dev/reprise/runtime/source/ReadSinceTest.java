@@ -3,6 +3,8 @@ package dev.reprise.runtime.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.reprise.runtime.connect.ReadSince;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Entry;
@@ -99,6 +101,22 @@ class ReadSinceTest {
     run.snapshots = ReadSince.addTo(third, history.version(), inputs, 3, run.store, history);
     run.committed.clear();
     assertThat(run.start(1).readAll().commit().committed).containsExactly("2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatCouldNotBeReadMayBeMendedFirst(boolean foundBeforeTheCommit) throws IOException {
+    if (foundBeforeTheCommit) {
+      Files.write(in.resolve("a"), new byte[] {037, (byte) 0213, 010});
+    }
+    append(new Entry.EpochCommitted(1, 2, 0, run.commit().snapshots));
+    Path file = Files.write(in.resolve("a"), new byte[] {037, (byte) 0213, 010});
+    assertThatThrownBy(run::readAll).hasMessageContaining("gzip");
+    Files.write(file, List.of("1", "2"));
+    try (var fork = new Followers(run.url)) {
+      fork.snapshots = ReadSince.addLast(stepBack(), inputs, history);
+      assertThat(fork.start(1).readAll().commit().committed).containsExactly("1", "2");
+    }
   }
 
   private static Stream<String> owed(List<TaskSnapshot> snapshots) {

@@ -15,6 +15,15 @@ public record FileRead(String name, long offset, String note, long lines, long g
     return new FileRead("", 0, Long.toString(modifiedMillis), 0, goneMillis);
   }
 
+  /** Says, among the files to read again, that this one may have been mended since it was seen. */
+  public static FileRead mendable(String name) {
+    return new FileRead(name, 0, "", -1, 0);
+  }
+
+  public boolean saysMendable() {
+    return lines < 0;
+  }
+
   public boolean standsForForgotten() {
     return name.isEmpty();
   }
