@@ -356,7 +356,7 @@ class PublishingTest {
             epoch,
             Instant.ofEpochMilli(epoch),
             files,
-            Map.of(),
+            null,
             (_, _, _) -> {},
             helper(folder, epoch, files),
             Runnable::run);

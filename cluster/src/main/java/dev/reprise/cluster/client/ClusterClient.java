@@ -353,6 +353,10 @@ public final class ClusterClient implements AutoCloseable {
     return calls.query(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())), request);
   }
 
+  InputStream query(Member node, byte[] request) {
+    return calls.query(node, request);
+  }
+
   @Override
   public void close() {
     calls.close();

@@ -2,11 +2,14 @@ package dev.reprise.cluster.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.cluster.protocol.Member;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.connect.ReadSince;
 import dev.reprise.runtime.source.ReadByAnother;
+import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -16,13 +19,17 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -33,8 +40,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A store that was restored has forgotten the followed files that were read since its backup, and
- * would not miss those that have been deleted. Its output folders remember them, and they stop it
- * from publishing. So they are asked whenever a command would leave them behind.
+ * would not miss those that have been deleted. Its output folders and its nodes' disks remember
+ * them. The outputs stop it from publishing, so these are asked whenever a command would leave them
+ * behind.
  */
 final class LostHistory {
   private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);
@@ -45,28 +53,40 @@ final class LostHistory {
   private LostHistory() {}
 
   /** Throws if the job could not read all that a lost history of the pipeline had. */
-  static void check(Store store, History seen, Job job) throws IOException {
+  static void check(ClusterClient client, Store store, History seen, Job job) throws IOException {
     String pipeline = seen.version().submission().name();
     if (ReadSince.followedFiles(job.inputs(), List.of()).isEmpty()) {
       return;
     }
+    Map<String, Callable<List<OutputFolder.Progress>>> witnesses = new TreeMap<>();
+    for (String url : folders(seen)) {
+      witnesses.put(url, () -> marksIn(url, store, pipeline));
+    }
+    for (Member node : client.nodes()) {
+      witnesses.put(node.toString(), () -> notesOn(node, client, seen));
+    }
     List<OutputFolder.Progress> marks = new ArrayList<>();
-    Parallel.map(Thread::startVirtualThread, folders(seen), url -> ask(store, pipeline, url))
+    Parallel.map(
+            Thread::startVirtualThread,
+            List.copyOf(witnesses.entrySet()),
+            it -> ask(it.getKey(), it.getValue()))
         .forEach(marks::addAll);
     // Only a history that is read after the marks has all of its own among its epochs.
     History history = new Manifest(store, pipeline).read();
-    marks.removeIf(mark -> isOwn(mark, history));
-    if (marks.isEmpty()
+    marks.removeIf(it -> ReadNote.isOwn(it.output(), it.epoch(), it.committedMillis(), history));
+    List<ReadNote> notes = open(marks, Secret.read(store));
+    if (notes.isEmpty()
         && history.deliveries().outputs().values().stream().anyMatch(it -> it.owedEpoch() > 0)) {
       LOG.warn(
-          "No output folder says which files {} read before its store was restored. Any that have"
-              + " been deleted since the backup will be skipped, unless you put them back",
+          "No output folder or node says which files {} read before its store was restored. Any"
+              + " that have been deleted since the backup will be skipped, unless you put them"
+              + " back",
           pipeline);
     }
     var own = ReadSince.followedFiles(job.inputs(), history.snapshots());
     for (var input : own.entrySet()) {
       List<FileRead> others = new ArrayList<>();
-      marks.forEach(mark -> others.addAll(mark.read().getOrDefault(input.getKey(), List.of())));
+      notes.forEach(note -> others.addAll(note.inputs().getOrDefault(input.getKey(), List.of())));
       if (!others.isEmpty()) {
         checkAllThere(job, input.getKey(), others, input.getValue());
       }
@@ -106,14 +126,36 @@ final class LostHistory {
     return urls.stream().filter(Connectors::isFolder).toList();
   }
 
-  private static List<OutputFolder.Progress> ask(Store store, String pipeline, String url)
-      throws InterruptedIOException {
-    var reading =
-        new FutureTask<>(() -> {
-          try (Store folder = Stores.open(OutputUrl.parse(url).url())) {
-            return OutputFolder.progress(store, pipeline, folder);
-          }
-        });
+  private static List<ReadNote> open(List<OutputFolder.Progress> marks, Secret secret) {
+    List<ReadNote> notes = new ArrayList<>();
+    for (OutputFolder.Progress mark : marks) {
+      try {
+        notes.add(ReadNote.open(mark.read(), secret));
+      } catch (IOException | IllegalArgumentException e) {
+        LOG.warn("The note of what epoch {} had read is no use: {}", mark.epoch(), e.getMessage());
+      }
+    }
+    return notes;
+  }
+
+  private static List<OutputFolder.Progress> marksIn(String url, Store store, String pipeline)
+      throws IOException {
+    try (Store folder = Stores.open(OutputUrl.parse(url).url())) {
+      return OutputFolder.progress(store, pipeline, folder);
+    }
+  }
+
+  private static List<OutputFolder.Progress> notesOn(
+      Member node, ClusterClient client, History history) throws IOException {
+    byte[] query = ReadNote.query(ReadNote.shelf(history.version().submission()));
+    try (InputStream reply = client.query(node, query)) {
+      return Json.parse(reply.readAllBytes(), ReadNote.OnDisk.class).notes();
+    }
+  }
+
+  private static List<OutputFolder.Progress> ask(
+      String url, Callable<List<OutputFolder.Progress>> witness) throws InterruptedIOException {
+    var reading = new FutureTask<>(witness);
     Thread.ofPlatform().daemon().start(reading);
     try {
       return reading.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
@@ -124,12 +166,5 @@ final class LostHistory {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while reading " + url);
     }
-  }
-
-  private static boolean isOwn(OutputFolder.Progress mark, History history) {
-    return history
-        .epoch(mark.epoch())
-        .map(epoch -> epoch.commitMillis() == mark.committedMillis())
-        .orElse(mark.epoch() <= history.deliveries().of(mark.output()).epoch());
   }
 }

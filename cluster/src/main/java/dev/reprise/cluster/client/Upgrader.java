@@ -121,7 +121,7 @@ final class Upgrader {
     if (forks
         || !change.redirected().isEmpty()
         || !job.outputs().equals(current.submission().outputs())) {
-      LostHistory.check(store, history, job);
+      LostHistory.check(client, store, history, job);
     }
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);

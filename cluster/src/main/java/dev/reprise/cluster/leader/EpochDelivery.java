@@ -25,7 +25,6 @@ import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Deliveries.Delivery;
 import dev.reprise.store.manifest.Deliveries.Habit;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Parent;
@@ -177,7 +176,8 @@ final class EpochDelivery {
     sinks.closeAllBut(targets);
     PublishingNodes publishers =
         context.errands.publishers(history.nodes(), places(history, version, snapshots));
-    var read = ReadSince.followedFiles(submission.inputs(), snapshots);
+    var files = ReadSince.followedFiles(submission.inputs(), snapshots);
+    String read = files.isEmpty() ? null : context.env.noteRead(history, epoch, files);
     Parallel.forEach(
         context.env.threads(),
         targets.stream().filter(target -> parts.containsKey(target.output())).toList(),
@@ -215,7 +215,7 @@ final class EpochDelivery {
       OutputSinks sinks,
       Target target,
       CommittedParts parts,
-      Map<String, List<FileRead>> read,
+      @Nullable String read,
       PublishingNodes nodes)
       throws IOException {
     String output = target.output();

@@ -11,7 +11,9 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
+import javax.crypto.Cipher;
 import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
@@ -29,6 +31,8 @@ public final class Secret {
 
   private static final byte VERSION = 1;
   private static final int KEY_BYTES = 32;
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BITS = 128;
   private static final String ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -74,6 +78,30 @@ public final class Secret {
   /** A password for one purpose, from which neither the key nor another can be worked out. */
   public String token(String purpose) {
     return HexFormat.of().formatHex(prove("the token for " + purpose, new byte[0], new byte[0]));
+  }
+
+  /** Encrypts something that is kept where others may read it. */
+  public byte[] seal(byte[] plain) throws IOException {
+    byte[] nonce = randomBytes(NONCE_BYTES);
+    byte[] sealed = crypt(Cipher.ENCRYPT_MODE, nonce, plain, 0);
+    return ByteBuffer.allocate(nonce.length + sealed.length).put(nonce).put(sealed).array();
+  }
+
+  /** Throws unless this key sealed just those bytes. */
+  public byte[] unseal(byte[] sealed) throws IOException {
+    int start = Math.min(NONCE_BYTES, sealed.length);
+    return crypt(Cipher.DECRYPT_MODE, Arrays.copyOf(sealed, NONCE_BYTES), sealed, start);
+  }
+
+  private byte[] crypt(int mode, byte[] nonce, byte[] input, int start) throws IOException {
+    try {
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      var own = new SecretKeySpec(prove("the key for sealing", new byte[0], new byte[0]), "AES");
+      cipher.init(mode, own, new GCMParameterSpec(TAG_BITS, nonce));
+      return cipher.doFinal(input, start, input.length - start);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("it is damaged, or was sealed with another secret", e);
+    }
   }
 
   /** Shows knowledge of the key, for this claim and these two challenges only. */

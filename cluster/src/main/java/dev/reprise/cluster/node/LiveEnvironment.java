@@ -20,12 +20,16 @@ import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -56,6 +60,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final Deployer deployer;
   private final CheckupRunner checkupRunner;
   private final Endpoints endpoints;
+  private final KeptReadNotes readNotes;
   private final Node.Service service;
   private final Semaphore queries = new Semaphore(QUERIES_AT_ONCE);
   private final ControlThread control;
@@ -73,6 +78,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       Secret secret,
       Worker worker,
       JarCache jars,
+      KeptReadNotes readNotes,
       Node.Service service,
       Sampling sampling,
       Consumer<Throwable> onCrash)
@@ -82,6 +88,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.sampling = sampling;
     this.worker = worker;
     this.endpoints = new Endpoints(jars);
+    this.readNotes = readNotes;
     this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
@@ -160,7 +167,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   private void serve(byte[] request, OutputStream reply) throws Exception {
-    if (endpoints.answer(request, reply)) {
+    if (endpoints.answer(request, reply) || readNotes.answer(request, reply)) {
       return;
     }
     if (!queries.tryAcquire(QUERY_WAIT_SECONDS, TimeUnit.SECONDS)) {
@@ -236,6 +243,12 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
+  }
+
+  @Override
+  public String noteRead(History history, Epoch epoch, Map<String, List<FileRead>> read)
+      throws IOException {
+    return readNotes.keep(history, epoch, read);
   }
 
   @Override

@@ -135,8 +135,11 @@ public final class Node implements AutoCloseable {
             own(new DirectoryStore(folder.waitingLogs())), NodeBudget.logDiskBytes(options, store));
     Worker worker = new Worker(store, folder.state(), limits, logDisk);
     parts.push(() -> stop(worker));
+    var readNotes = own(new KeptReadNotes(own(new DirectoryStore(folder.readNotes())), secret));
     environment =
-        own(new LiveEnvironment(store, secret, worker, jars, service, sampling, this::crash));
+        own(
+            new LiveEnvironment(
+                store, secret, worker, jars, readNotes, service, sampling, this::crash));
     Member self = environment.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"

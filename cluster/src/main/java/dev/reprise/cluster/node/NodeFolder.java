@@ -19,6 +19,10 @@ public record NodeFolder(Path dir) {
     return dir.resolve("waiting-logs");
   }
 
+  Path readNotes() {
+    return dir.resolve("read");
+  }
+
   public Path trial() {
     return dir.resolve("try");
   }
@@ -32,7 +36,7 @@ public record NodeFolder(Path dir) {
     for (Path left : List.of(waitingLogs(), trial(), audit())) {
       FileTrees.delete(left);
     }
-    for (Path folder : List.of(code(), state(), waitingLogs())) {
+    for (Path folder : List.of(code(), state(), waitingLogs(), readNotes())) {
       FileTrees.createPrivate(folder);
     }
   }

@@ -6,11 +6,16 @@ import dev.reprise.runtime.Report;
 import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the control plane knows of the world, so that a simulation can stand in for it.
@@ -64,6 +69,15 @@ public interface Environment {
    * it is given has been called.
    */
   <T> T await(Consumer<Consumer<T>> start) throws IOException;
+
+  /**
+   * For {@link Work}: keeps outside the store how far followed files had been read by an epoch's
+   * end, and returns that sealed, for output folders to keep too.
+   */
+  default @Nullable String noteRead(History history, Epoch epoch, Map<String, List<FileRead>> read)
+      throws IOException {
+    return null;
+  }
 
   /** This node's share of publishing. */
   NodeOutputs outputs();

@@ -297,6 +297,55 @@ class RestoredStoreTest {
     }
   }
 
+  @Test
+  void theNodesRememberSuchAFileWhereNoFolderDoes() throws Exception {
+    var backup = new MemoryStore();
+    var table = new Table(dir);
+    Path late = dir.resolve("in/late.jsonl");
+    try (var cluster = new TestCluster(dir, 2)) {
+      table.submit(cluster.client, table.url());
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.stop("p");
+      copy(cluster.store, backup);
+      cluster.client.resume("p");
+      Files.writeString(late, "{\"n\":-2}\n");
+      eventually(() -> Table.rows(table.folder).size() == 2);
+    }
+    Files.delete(late);
+    Files.createFile(table.folder.resolve("ahead"));
+    table.send();
+    restore(backup);
+
+    try (var cluster = new TestCluster(dir, 2)) {
+      ClusterClient client = cluster.client;
+      client.resume("p");
+      Table.awaitProblem(client, "restored from a backup");
+      Path again = dir.resolve("again");
+      Upgrade elsewhere =
+          Upgrade.of(null, Map.of(), Map.of("out", "" + again)).redirecting(List.of("out"));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.upgrade("p", elsewhere))
+          .withMessageEndingWith(" lost=late.jsonl");
+
+      Files.writeString(late, "{\"n\":-2}\n");
+      client.upgrade("p", elsewhere);
+      eventually(() -> Table.rows(again).size() == 2);
+      assertThat(Table.rows(again)).contains("{\"n\":-2}");
+    }
+  }
+
+  @Test
+  void anOutputFolderDoesNotShowTheNamesOfFollowedFiles() throws Exception {
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString());
+      table.awaitPublished(cluster.client, "p");
+    }
+    assertThat(TestCluster.filesUnder(table.folder))
+        .anyMatch(file -> file.toString().contains(".reprise/p/out/"))
+        .allSatisfy(file -> assertThat(file).content().doesNotContain("rows.jsonl"));
+  }
+
   /** Its manifest was copied later than its data. */
   @Test
   void aCopyThatLacksItsStateSaysSoAndNamesAnEpochToGoOnFrom() throws Exception {

@@ -2,7 +2,6 @@ package dev.reprise.runtime.sink;
 
 import dev.reprise.store.Content;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,7 +21,7 @@ public final class FolderSink implements PartSink {
   private final Executor threads;
   private @Nullable OutputFolder claimed;
   private boolean upToDate;
-  private Map<String, List<FileRead>> read = Map.of();
+  private @Nullable String read;
 
   /**
    * The sink closes the folder.
@@ -51,8 +50,8 @@ public final class FolderSink implements PartSink {
   }
 
   @Override
-  public void noteRead(Map<String, List<FileRead>> files) {
-    read = files;
+  public void noteRead(@Nullable String sealed) {
+    read = sealed;
   }
 
   private OutputFolder claimed() throws IOException {

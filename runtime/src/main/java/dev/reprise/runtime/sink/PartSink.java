@@ -1,11 +1,9 @@
 package dev.reprise.runtime.sink;
 
 import dev.reprise.api.connect.Sink;
-import dev.reprise.store.manifest.FileRead;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader gives one output's committed parts to, an epoch at a time. */
 public interface PartSink extends Closeable {
@@ -13,7 +11,7 @@ public interface PartSink extends Closeable {
   default void prepare() throws IOException {}
 
   /** Says how far each followed folder had been read by the end of the epoch that comes next. */
-  default void noteRead(Map<String, List<FileRead>> files) {}
+  default void noteRead(@Nullable String sealed) {}
 
   /** As {@link Sink#publish}. */
   void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt)

@@ -1,11 +1,11 @@
 package dev.reprise.runtime.source;
 
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.SourceLines;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 
 /**
  * A block may have more records than a read may give. A cursor then stays at its start, and counts
@@ -64,7 +64,8 @@ final class BlockShare {
     long given = cursor.skip(limit);
     boolean more = cursor.position() < lines.size();
     if (more) {
-      remember(reader, Bytes.of(Arrays.copyOfRange(lines.array(), cursor.position(), lines.size())));
+      remember(
+          reader, Bytes.of(Arrays.copyOfRange(lines.array(), cursor.position(), lines.size())));
     }
     System.arraycopy(lines.array(), from, lines.array(), 0, cursor.position() - from);
     lines.size(cursor.position() - from);

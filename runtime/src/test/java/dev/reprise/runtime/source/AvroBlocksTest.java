@@ -2,25 +2,25 @@ package dev.reprise.runtime.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
-import java.lang.reflect.Proxy;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.reprise.store.Store;
-import dev.reprise.store.MemoryStore;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.SourceLines;
 import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.avro.Schema;
@@ -89,7 +89,9 @@ class AvroBlocksTest {
                 new Class<?>[] {Store.class},
                 (_, method, arguments) -> {
                   reads.addAndGet(method.getName().equals("read") ? 1 : 0);
-                  return method.getName().equals("version") ? "1" : method.invoke(bucket, arguments);
+                  return method.getName().equals("version")
+                      ? "1"
+                      : method.invoke(bucket, arguments);
                 });
     try (var run = new Followers(in + "?follow=true");
         var bounded = new FolderSource(counting, false, Set.of(), _ -> true, AVRO)) {

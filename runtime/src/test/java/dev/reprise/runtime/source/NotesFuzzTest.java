@@ -9,7 +9,6 @@ import dev.reprise.store.Content;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.MarksUnderWay;
 import dev.reprise.store.manifest.OutputFolder;
@@ -82,13 +81,12 @@ class NotesFuzzTest {
     var bytes = ByteBuffer.wrap(name.getBytes(UTF_8));
     store.put(name, bytes);
     Content content = target -> target.copy(store, Checked.describe(name, bytes));
-    var read = new FileRead("a.jsonl", REACHED.offset(), REACHED.cursor().note(), 3, 0);
     OutputFolder.lead(store, "p", "out", folder, false, 0, new MarksUnderWay())
         .publish(
             epoch,
             Instant.ofEpochMilli(epoch),
             Map.of(name, content),
-            Map.of("in", List.of(read)),
+            "sealed",
             (_, _, _) -> {},
             Map::of,
             Runnable::run);

@@ -7,7 +7,6 @@ import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     0.3.0 left it out
  * @param witness the ticket of a copy that is never shown. If it has gone too, so may the others
  *     have, unseen. Release 0.3.0 left it out
- * @param read for each followed folder, how far its files had been read by then. It outlasts a
- *     store that is restored
+ * @param progress how far followed folders had been read by then, which only the cluster can read.
+ *     It outlasts a store that is restored
  */
 record EpochMark(
     long committedMillis,
@@ -35,7 +34,7 @@ record EpochMark(
     Map<String, String> tickets,
     @Nullable String sample,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String witness,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, List<FileRead>> read) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String progress) {
   EpochMark(
       long committedMillis, long madeMillis, Map<String, String> tickets, @Nullable String sample) {
     this(committedMillis, madeMillis, tickets, sample, null, null);
@@ -60,6 +59,6 @@ record EpochMark(
 
   /** The same, once every file has been shown. */
   EpochMark spent() {
-    return new EpochMark(committedMillis, madeMillis, Map.of(), sample, null, read);
+    return new EpochMark(committedMillis, madeMillis, Map.of(), sample, null, progress);
   }
 }

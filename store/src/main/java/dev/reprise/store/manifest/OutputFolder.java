@@ -234,7 +234,7 @@ public final class OutputFolder {
       long epoch,
       Instant committed,
       Map<String, Content> files,
-      Map<String, List<FileRead>> read,
+      @Nullable String read,
       Commits commits,
       Helpers helpers,
       Executor threads)
@@ -335,8 +335,7 @@ public final class OutputFolder {
   }
 
   /** How far some history had read each followed folder when it published an epoch to an output. */
-  public record Progress(
-      String output, long epoch, long committedMillis, Map<String, List<FileRead>> read) {}
+  public record Progress(String output, long epoch, long committedMillis, String read) {}
 
   /** What the marks say of that, if the folder is the pipeline's. It writes nothing. */
   public static List<Progress> progress(Store store, String pipeline, Store folder)
@@ -348,8 +347,8 @@ public final class OutputFolder {
           .forEachMark(
               _ -> true,
               (output, epoch, mark) -> {
-                if (mark.read() != null) {
-                  found.add(new Progress(output, epoch, mark.committedMillis(), mark.read()));
+                if (mark.progress() != null) {
+                  found.add(new Progress(output, epoch, mark.committedMillis(), mark.progress()));
                 }
               });
     }

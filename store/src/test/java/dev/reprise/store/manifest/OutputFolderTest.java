@@ -120,13 +120,7 @@ class OutputFolderTest {
         Map.of("p-0", to -> to.put(ByteBuffer.wrap("p-0".getBytes(UTF_8))));
     OutputFolder.claim(store, "p", "out", folder)
         .publish(
-            1,
-            Instant.EPOCH,
-            files,
-            Map.of(),
-            commits,
-            helper(local, "out", 1, files),
-            Runnable::run);
+            1, Instant.EPOCH, files, null, commits, helper(local, "out", 1, files), Runnable::run);
     takeFiles(folder);
     assertThat(taken).containsExactly("p-0");
   }
@@ -364,7 +358,7 @@ class OutputFolderTest {
                 1,
                 Instant.EPOCH,
                 files,
-                Map.of(),
+                null,
                 commits,
                 helper(folder, "out", 1, files),
                 Runnable::run);
@@ -576,7 +570,7 @@ class OutputFolderTest {
             epoch,
             Instant.ofEpochMilli(epoch),
             files,
-            Map.of(),
+            null,
             commits,
             helper(folder, output, epoch, files),
             Runnable::run);

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A pipeline publishes only to a sink of its own. After a backup, a followed file arrives, is read and committed, and is deleted. The backup is restored, and the
-# output redirected as status says. No output folder remembers the file, so the new place lacks its records, and the command can only warn that some may be missing.
+# output redirected as status says. The node's disk has gone too, so nothing remembers the file. The new place lacks its records, and the command can only warn that some may be missing.
 # Right: the new place has them, or the redirect names the file. With CONTROL=1, the file is kept.
 # Marks: race
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
@@ -39,7 +39,7 @@ within 30 has_lines 1 || broken "no output"
 down; cp -a c/store backup; up 1 --memory 128m
 sell 2; within 30 has_lines 2 || broken "the second file was not read"
 down; [ -n "${CONTROL:-}" ] || rm in/2.jsonl
-sell 3; rm -rf c/store; mv backup c/store; up 1 --memory 128m
+sell 3; rm -rf c/store c/node-*; mv backup c/store; up 1 --memory 128m
 noticed() { "$R" status p | grep -q backup; }; within 30 noticed || broken "the restore was not noticed"
 "$R" upgrade p --out out=again --redirect out >said 2>&1
 grep -q 2.jsonl said && right "$(<said)"
