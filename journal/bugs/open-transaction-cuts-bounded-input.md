@@ -14,7 +14,7 @@ Models found these in independent checks: of what Reprise assumes of other servi
 | `offline-partition-is-silent` | `status` had no problem. | Only folders could give one. | `Source.holdUp`, after 30 s. | `PartitionReaderTest` |
 | `request-timeout-is-refused` | Kafka's own default was refused. | Another timeout was fixed at 20 s. | That one follows it. | `KafkaIT` |
 
-**What is left.** The group is told after the commit, and not in it. That leaves [an open bug](failure-at-the-end-leaves-the-group-behind.md).
+**What is left.** The group is told after the commit, and not in it. That left [a bug](failure-at-the-end-leaves-the-group-behind.md), since mended.
 After a cut has been skipped with `auto.offset.reset=earliest`, a second cut before the next record goes unnoticed.
 
 **Wrong turns.** Refusing a `fetch.max.wait.ms` above the request's timeout stopped pipelines that 0.3.0 ran, as a model that tested the fix found (`long-fetch-wait-stops-an-old-pipeline`). The timeout now follows it.

@@ -5,6 +5,7 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import java.io.IOException;
+import java.util.Map;
 
 /** Opens {@code kafka://HOST:PORT/TOPIC}. */
 public final class KafkaConnector implements Connector {
@@ -21,6 +22,11 @@ public final class KafkaConnector implements Connector {
   @Override
   public Source source(Address address) throws IOException {
     return new KafkaSource(address);
+  }
+
+  @Override
+  public void settle(Address address, Map<String, Source.Cursor> cursors) throws IOException {
+    KafkaSource.settle(address, cursors);
   }
 
   @Override

@@ -22,6 +22,10 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +71,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     skipsLosses = settings.choice("auto.offset.reset", "none", "earliest").equals("earliest");
     String level = settings.choice("isolation.level", "read_committed", "read_uncommitted");
     isolation = IsolationLevel.valueOf(level.toUpperCase(Locale.ROOT));
-    group = settings.option("group", "reprise-" + address.pipeline() + "-" + address.name());
+    group = group(settings, address);
     fetcher = new BrokerFetcher(settings, isolation);
     topics = new Topics(settings);
     leaders = new Leaders(settings);
@@ -78,6 +82,47 @@ final class KafkaSource implements Source, PartitionReader.Owner {
       close();
       throw e;
     }
+  }
+
+  private static String group(Settings settings, Address address) {
+    return settings.option("group", "reprise-" + address.pipeline() + "-" + address.name());
+  }
+
+  /**
+   * Brings the group up to the cursors, and returns once it has them or Kafka has refused. It
+   * leaves a partition that is further on, as a successor may have moved it.
+   */
+  static void settle(Address address, Map<String, Cursor> cursors) throws IOException {
+    var settings = new Settings(address, OPTIONS);
+    String group = group(settings, address);
+    try (var topics = new Topics(settings)) {
+      Map<TopicPartition, Topics.Place> places = topics.await(topics.partitions());
+      Map<TopicPartition, OffsetAndMetadata> known = topics.offsetsOf(group);
+      Map<String, Cursor> ahead = new HashMap<>();
+      cursors.forEach((name, at) -> {
+        OffsetAndMetadata had = known.get(parse(name));
+        if (isOf(CursorNote.of(at).topicId(), places.get(parse(name)))
+            && (had == null || had.offset() < at.offset())) {
+          ahead.put(name, at);
+        }
+      });
+      if (!ahead.isEmpty()) {
+        topics.await(topics.setOffsets(group, offsets(ahead)));
+      }
+    } catch (IOException e) {
+      Throwable cause = e.getCause();
+      if (cause == null || !isRefusal(cause)) {
+        throw e;
+      }
+      LOG.warn("Kafka refused the last offsets of {}: {}", address.pipeline(), cause.getClass());
+    }
+  }
+
+  /** Whether asking again would not help. A login may fail only because its issuer is down. */
+  private static boolean isRefusal(Throwable cause) {
+    return cause instanceof UnknownTopicOrPartitionException
+        || (cause instanceof ApiException
+            && !(cause instanceof RetriableException || cause instanceof AuthenticationException));
   }
 
   @Override
@@ -227,7 +272,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
 
   private Uuid checkSameTopic(TopicPartition partition, String knownId) throws IOException {
     Topics.Place place = places.get(partition);
-    if (place == null || (!knownId.isEmpty() && !knownId.equals(place.topicId().toString()))) {
+    if (place == null || !isOf(knownId, place)) {
       throw new IOException(
           "%s is not the partition that the pipeline read: its topic was deleted and made again, or this is another cluster. Submit a new pipeline"
               .formatted(partition));
@@ -235,16 +280,24 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     return place.topicId();
   }
 
+  private static boolean isOf(String topicId, Topics.@Nullable Place place) {
+    return place != null && (topicId.isEmpty() || topicId.equals(place.topicId().toString()));
+  }
+
   @Override
   public void committed(Map<String, Cursor> cursors) {
+    if (!cursors.isEmpty()) {
+      groupOffsets.tell(offsets(cursors));
+    }
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> offsets(Map<String, Cursor> cursors) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     cursors.forEach((name, at) -> {
       Optional<Integer> epoch = Optional.of(CursorNote.of(at).leaderEpoch()).filter(it -> it >= 0);
       offsets.put(parse(name), new OffsetAndMetadata(at.offset(), epoch, ""));
     });
-    if (!offsets.isEmpty()) {
-      groupOffsets.tell(offsets);
-    }
+    return offsets;
   }
 
   @Override

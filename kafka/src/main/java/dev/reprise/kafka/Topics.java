@@ -191,8 +191,9 @@ final class Topics implements AutoCloseable {
     } catch (ExecutionException e) {
       String topics = String.join(" or ", settings.topics);
       throw switch (e.getCause()) {
-        case UnknownTopicOrPartitionException _ ->
-            new IOException("Kafka at %s has no topic %s".formatted(settings.brokers(), topics));
+        case UnknownTopicOrPartitionException cause ->
+            new IOException(
+                "Kafka at %s has no topic %s".formatted(settings.brokers(), topics), cause);
         case TimeoutException cause ->
             new IOException(
                 "Kafka at %s did not answer; check its address and security.protocol"

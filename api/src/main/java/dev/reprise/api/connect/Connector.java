@@ -1,6 +1,7 @@
 package dev.reprise.api.connect;
 
 import java.io.IOException;
+import java.util.Map;
 
 /**
  * Opens the inputs and outputs whose URLs have one scheme. To add your own, name its class in
@@ -16,6 +17,14 @@ public interface Connector {
   default Source source(Address address) throws IOException {
     throw new IllegalArgumentException(scheme() + ":// can't be an input");
   }
+
+  /**
+   * Says where an input's last commit left it, once the pipeline has finished, stopped or been
+   * cancelled. {@link Source#committed} may miss that commit; this is called again until it
+   * returns, and the pipeline waits. A leader that was replaced may call it late, so move nothing
+   * back.
+   */
+  default void settle(Address address, Map<String, Source.Cursor> cursors) throws IOException {}
 
   default Sink sink(Address address) throws IOException {
     throw new IllegalArgumentException(scheme() + ":// can't be an output");

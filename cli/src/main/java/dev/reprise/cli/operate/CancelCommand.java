@@ -20,6 +20,10 @@ public final class CancelCommand extends ControlCommand {
       Terminal.note(
           "%s is cancelled, but has yet to publish its last output; `reprise wait %s` waits for that"
               .formatted(name, name));
+    } else if (status.state() == PipelineStatus.State.ENDING) {
+      Terminal.note(
+          "%s is cancelled, but has yet to tell its input how far it read; `reprise wait %s` waits for that"
+              .formatted(name, name));
     }
     return status;
   }

@@ -233,6 +233,11 @@ public final class ClusterClient implements AutoCloseable {
           "%s has stopped, but its output from epoch %d on is not published, and its leader keeps trying: %s"
               .formatted(name, status.published() + 1, status.problem()));
     }
+    if (status.state() == PipelineStatus.State.ENDING && history(name).cursorsOwed()) {
+      throw new IOException(
+          "%s has stopped, but an input does not yet know where, and its leader keeps trying: %s"
+              .formatted(name, status.problem()));
+    }
     return status;
   }
 

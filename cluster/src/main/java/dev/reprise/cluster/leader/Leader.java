@@ -53,6 +53,7 @@ public final class Leader {
   private final Manifest manifest;
   private final BlockingJob writer;
   private final Publisher publisher;
+  private final LastCursors cursors;
   private final Housekeeper housekeeper;
   private final WaitingRequests clients;
   private final MovePolicy movePolicy;
@@ -86,9 +87,10 @@ public final class Leader {
     manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
     writer = new BlockingJob(context, "reach its manifest", this::step);
     publisher = new Publisher(context, manifest, fence, this::step);
+    cursors = new LastCursors(context, this::step);
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
-    clients = new WaitingRequests(context, publisher, housekeeper, () -> attempt);
+    clients = new WaitingRequests(context, publisher, cursors, housekeeper, () -> attempt);
     movePolicy = new MovePolicy(context, pipeline);
     backlog = new Backlog(context);
     overfull = new OverfullEpoch(context, pipeline, this::step);
@@ -165,6 +167,7 @@ public final class Leader {
         || clients.anyWait()
         || !pending.isEmpty()
         || now.published() < now.lastEpoch()
+        || LastCursors.due(now)
         || context.now() - wroteAt < RestPolicy.AFTER_MILLIS) {
       return;
     }
@@ -231,6 +234,7 @@ public final class Leader {
       stepAttempt(attempt, now);
     }
     if (now.state() != History.State.ABSENT) {
+      cursors.step(now, tasksRun());
       housekeeper.step(now, attempt);
       missing.step(now, Stream.of(restarts.failure(), publisher.problem()));
     }
@@ -332,6 +336,9 @@ public final class Leader {
     Seating seating = null;
     if (draft.history().state() != History.State.ABSENT) {
       proposeEpochs(draft);
+      if (!tasksRun()) {
+        cursors.propose(draft);
+      }
       seating = proposeAttempt(draft);
       backlog.propose(draft);
       // The first change is written even if empty, because it fences earlier leaders.
@@ -410,6 +417,7 @@ public final class Leader {
     draft.add(
         new Entry.AttemptStarted(
             next.attempt() + 1, addresses, restarts.reason(next), seating.vacancies()));
+    LastCursors.incur(draft);
     return seating;
   }
 
@@ -418,6 +426,7 @@ public final class Leader {
     boolean finishing =
         next.state() == History.State.ACTIVE
             && next.drained()
+            && !LastCursors.due(next)
             && publisher.published() == next.lastEpoch()
             && next.pending().isEmpty();
     long linger =
@@ -440,7 +449,8 @@ public final class Leader {
   }
 
   private PipelineStatus status(History now) {
-    boolean closing = !pending.isEmpty() || publisher.published() < now.lastEpoch();
+    boolean closing =
+        !pending.isEmpty() || publisher.published() < now.lastEpoch() || LastCursors.due(now);
     Phase phase = attempt == null ? Phase.DEPLOYING : attempt.phase();
     PipelineStatus.State state;
     if (now.ended() && !closing) {
@@ -466,6 +476,7 @@ public final class Leader {
                 publisher.problem(),
                 writer.delay(),
                 publisher.delay(),
+                cursors.problem(),
                 now.ended() || !context.storeFull() ? null : "the store is full",
                 now.ended() ? null : restarts.failure(),
                 attempt == null ? null : attempt.delay(),

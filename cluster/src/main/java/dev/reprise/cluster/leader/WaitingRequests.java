@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class WaitingRequests {
   private final Context context;
   private final Publisher publisher;
+  private final LastCursors cursors;
   private final Housekeeper housekeeper;
   private final Supplier<@Nullable Attempt> attempt;
   private final List<OpenRequest> waiting = new ArrayList<>();
@@ -33,11 +34,13 @@ final class WaitingRequests {
   WaitingRequests(
       Context context,
       Publisher publisher,
+      LastCursors cursors,
       Housekeeper housekeeper,
       Supplier<@Nullable Attempt> attempt) {
     this.attempt = attempt;
     this.context = context;
     this.publisher = publisher;
+    this.cursors = cursors;
     this.housekeeper = housekeeper;
   }
 
@@ -277,8 +280,9 @@ final class WaitingRequests {
       return false;
     }
     return switch (question.request()) {
-      case Request.Await _ -> closed(history);
-      case Request.Cancel _ -> closed(history) || cannotPublish(question);
+      case Request.Await _ -> closed(history) && !LastCursors.due(history);
+      case Request.Cancel _ ->
+          (closed(history) || cannotPublish(question)) && toldOrStuck(question, history);
       case Request.Rescale rescale ->
           (history.version().firstAttempt() <= history.attempt()
                   || history.stopped()
@@ -295,7 +299,10 @@ final class WaitingRequests {
               || history.drained()
               || cannotStart(question, history);
       case Request.Switch _ ->
-          !history.stopped() || (!tasksRun && (atRest(history) || cannotPublish(question)));
+          !history.stopped()
+              || (!tasksRun
+                  && (atRest(history) || cannotPublish(question))
+                  && toldOrStuck(question, history));
       case Request.Purge purge ->
           isCommitted(purge, question, history) && housekeeper.evictionsSwept(history);
       default -> true;
@@ -311,6 +318,10 @@ final class WaitingRequests {
 
   private boolean cannotPublish(OpenRequest question) {
     return question.overdue() && publisher.stuck();
+  }
+
+  private boolean toldOrStuck(OpenRequest question, History history) {
+    return !LastCursors.due(history) || (question.overdue() && cursors.stuck());
   }
 
   private boolean closed(History history) {

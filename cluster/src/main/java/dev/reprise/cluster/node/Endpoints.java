@@ -1,6 +1,7 @@
 package dev.reprise.cluster.node;
 
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.cluster.client.EndpointSurvey;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.runtime.Planner;
@@ -12,9 +13,11 @@ import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * Opens sources and sinks outside any task: to publish, and to answer a client's {@link
+ * Opens sources and sinks outside any task: to publish, to settle, and to answer a client's {@link
  * EndpointSurvey}.
  */
 final class Endpoints {
@@ -38,6 +41,13 @@ final class Endpoints {
       throw e;
     }
     return new LoadedSink(sink, loan);
+  }
+
+  void settle(Submission submission, String input, Map<String, Cursor> cursors) throws IOException {
+    try (var loan = new LoanedCode(jars, submission.code())) {
+      connectors(loan, submission.name())
+          .settle(input, Objects.requireNonNull(submission.inputs().get(input)), cursors);
+    }
   }
 
   /** Answers a query if it is a survey, and returns whether it was. */

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Query;
@@ -212,6 +213,12 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public LoadedSink sink(Submission submission, String output, String url) throws IOException {
     return endpoints.sink(submission, output, url);
+  }
+
+  @Override
+  public void settle(Submission submission, String input, Map<String, Cursor> cursors)
+      throws IOException {
+    endpoints.settle(submission, input, cursors);
   }
 
   @Override

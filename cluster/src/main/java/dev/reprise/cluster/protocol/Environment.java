@@ -1,5 +1,6 @@
 package dev.reprise.cluster.protocol;
 
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
@@ -60,6 +61,9 @@ public interface Environment {
 
   /** Likewise, opens an output that is not a folder. */
   LoadedSink sink(Submission submission, String output, String url) throws IOException;
+
+  /** Likewise, tells an input that is not a folder where the pipeline has come to rest. */
+  void settle(Submission submission, String input, Map<String, Cursor> cursors) throws IOException;
 
   /** Runs {@code work} on a thread of its own, then one of the callbacks. */
   <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);

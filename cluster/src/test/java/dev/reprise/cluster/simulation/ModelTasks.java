@@ -236,7 +236,7 @@ final class ModelTasks implements Deployment {
         long from = positions.get(p);
         long to = Math.min(lines, from + time.now() - readAt);
         positions.put(p, to);
-        read.add(new Position(p, to, to, 0));
+        read.add(new Position(p, "p" + p, to, null, to, 0, false));
         if (to > from) {
           byte[] range = (p + " " + from + " " + to).getBytes(US_ASCII);
           var part = new StagedPart("out", 0, upload(Kind.OUTPUT, range, checkpoint), to - from);

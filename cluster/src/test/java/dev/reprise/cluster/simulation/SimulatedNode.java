@@ -1,5 +1,6 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.protocol.Checkup;
 import dev.reprise.cluster.protocol.ControlMessage;
@@ -15,6 +16,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -111,6 +113,12 @@ final class SimulatedNode extends Host implements Environment {
   @Override
   public LoadedSink sink(Submission submission, String output, String url) {
     return new LoadedSink(new ModelSink(this, submission.name()), () -> {});
+  }
+
+  @Override
+  public void settle(Submission submission, String input, Map<String, Cursor> cursors)
+      throws IOException {
+    ModelQueue.settle(this, submission.name(), cursors);
   }
 
   @Override

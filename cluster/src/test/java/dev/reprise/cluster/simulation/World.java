@@ -30,6 +30,7 @@ final class World {
   final Network network;
   final Bucket shared = new Bucket();
   final Bucket output = new Bucket();
+  final Bucket queues = new Bucket();
   final List<SimulatedNode> nodes = new ArrayList<>();
   final long clockErrorMillis;
 
@@ -38,6 +39,9 @@ final class World {
 
   /** Pipelines whose names start so publish through a {@link ModelSink}. */
   static final String TO_A_SINK = "sunk";
+
+  /** Pipelines whose names end so read from a {@link ModelQueue}. */
+  static final String FROM_A_QUEUE = "Queued";
 
   /** The chance that a deployment's code throws. */
   double crashChance;
@@ -145,7 +149,7 @@ final class World {
             name,
             new StoredObject(Layout.code(name, "0"), 0, 0),
             Map.of("lines", Long.toString(millis)),
-            Map.of(),
+            name.endsWith(FROM_A_QUEUE) ? Map.of("read", "simulated://") : Map.of(),
             Map.of("out", name.startsWith(TO_A_SINK) ? "simulated://" : "simulated:"),
             epochMillis,
             capture,

@@ -62,6 +62,18 @@ public final class Connectors {
     return guard.around(guard.call(() -> connector.source(address)));
   }
 
+  /** As {@link Connector#settle}, for an input that is not a folder. */
+  public void settle(String name, String url, Map<String, Source.Cursor> cursors)
+      throws IOException {
+    Connector connector = connector(url);
+    Address address = address(name, InputUrl.parse(url).url());
+    new ConnectorGuard(connector)
+        .call(() -> {
+          connector.settle(address, cursors);
+          return true;
+        });
+  }
+
   /** Opens a sink that is not a folder. */
   public Sink sink(String name, String url) throws IOException {
     Connector connector = connector(url);

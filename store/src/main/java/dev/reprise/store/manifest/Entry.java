@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.CaptureListed.class),
   @JsonSubTypes.Type(Entry.Gap.class),
   @JsonSubTypes.Type(Entry.Published.class),
+  @JsonSubTypes.Type(Entry.CursorsOwed.class),
   @JsonSubTypes.Type(Entry.Crashed.class),
   @JsonSubTypes.Type(Entry.Lagged.class),
   @JsonSubTypes.Type(Entry.Finished.class),
@@ -100,6 +101,9 @@ public sealed interface Entry {
       this(epoch, null);
     }
   }
+
+  /** Whether the inputs' connectors must still be told where the last commit has left them. */
+  record CursorsOwed(boolean owed) implements Entry {}
 
   record Crashed(Crash crash) implements Entry {}
 

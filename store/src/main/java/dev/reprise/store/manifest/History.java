@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedDeliveries null until a release after 0.3.0 has published
  * @param departedRecords the committed input records that no position counts any more, as their
  *     file has gone, less those that count twice for now, as it is being renamed
+ * @param cursorsOwed as the last {@link Entry.CursorsOwed} said
  */
 public record History(
     long change,
@@ -51,7 +52,8 @@ public record History(
     @Nullable Setbacks storedSetbacks,
     @Nullable List<Integer> storedVacancies,
     @Nullable Deliveries storedDeliveries,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long departedRecords) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long departedRecords,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cursorsOwed) {
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -83,7 +85,8 @@ public record History(
           Setbacks.NONE,
           List.of(),
           null,
-          0);
+          0,
+          false);
 
   /**
    * This history with the next change.

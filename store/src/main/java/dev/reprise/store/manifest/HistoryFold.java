@@ -39,6 +39,7 @@ final class HistoryFold {
   private long departedRecords;
   private long published;
   private @Nullable Deliveries deliveries;
+  private boolean cursorsOwed;
   private long lastEviction;
   private long endMillis;
   private long replacedAttempt;
@@ -62,6 +63,7 @@ final class HistoryFold {
     departedRecords = base.departedRecords();
     published = base.published();
     deliveries = base.storedDeliveries();
+    cursorsOwed = base.cursorsOwed();
     lastEviction = base.lastEviction();
     endMillis = base.endMillis();
     replacedAttempt = base.replacedAttempt();
@@ -114,7 +116,8 @@ final class HistoryFold {
         setbacks,
         vacancies,
         deliveries,
-        departedRecords);
+        departedRecords,
+        cursorsOwed);
   }
 
   private void apply(Entry entry, long now) {
@@ -170,6 +173,7 @@ final class HistoryFold {
         deliveries = done.epoch() < published ? deliveries : done.deliveries();
         published = Math.max(published, done.epoch());
       }
+      case Entry.CursorsOwed(boolean owed) -> cursorsOwed = owed;
       case Entry.Crashed crashed -> {
         crashes.add(crashed.crash());
         dropOldCrashes(now);

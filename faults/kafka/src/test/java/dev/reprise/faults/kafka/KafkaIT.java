@@ -17,6 +17,8 @@ import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.faults.rig.Machine;
 import dev.reprise.kafka.KafkaConnector;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,12 +39,14 @@ import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -310,7 +314,48 @@ class KafkaIT {
     String in = rig.broker.url("last-in") + "?follow=false&group=last";
     rig.submit("last", "copy", in, rig.broker.url("last-out"), Duration.ofHours(1));
     rig.client.await("last");
-    eventually(() -> offsetOf("last", "last-in") == 5);
+    assertThat(offsetOf("last", "last-in")).isEqualTo(5);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void settlingMovesAGroupOnlyOnAndFailsOnlyIfKafkaIsAway() throws Exception {
+    rig.topics("settled", 1);
+    rig.send("settled", 0, 0, 9);
+    var connector = new KafkaConnector();
+    var options = Map.of("group", "settled");
+    var address = new Address(rig.broker.address() + "/settled-in", options, "test", "in");
+    connector.settle(address, Map.of("settled-in-0", new Cursor(5, "")));
+    assertThat(offsetOf("settled", "settled-in")).isEqualTo(5);
+    connector.settle(address, Map.of("settled-in-0", new Cursor(3, "")));
+    connector.settle(address, Map.of("settled-in-0", new Cursor(7, "another-topics-id")));
+    assertThat(offsetOf("settled", "settled-in")).isEqualTo(5);
+
+    var later = Map.of("settled-in-0", new Cursor(9, ""));
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            rig.broker.address(),
+            "group.id",
+            "settled",
+            "enable.auto.commit",
+            false);
+    try (var member =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      member.subscribe(List.of("settled-in"));
+      eventually(() -> !member.poll(SHORT).isEmpty());
+      connector.settle(address, later);
+      assertThat(offsetOf("settled", "settled-in")).as("a group with members").isEqualTo(5);
+    }
+    connector.settle(new Address(rig.broker.address() + "/deleted", options, "test", "in"), later);
+
+    try (var silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      var brief = Map.of("request.timeout.ms", "200", "default.api.timeout.ms", "200");
+      var away =
+          new Address("127.0.0.1:" + silent.getLocalPort() + "/settled-in", brief, "test", "in");
+      assertThatThrownBy(() -> connector.settle(away, later))
+          .hasMessageContaining("did not answer");
+    }
   }
 
   @Test
