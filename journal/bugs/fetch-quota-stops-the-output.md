@@ -1,13 +1,25 @@
-# A low fetch quota stops a Kafka output (open)
+# A low fetch quota stopped a Kafka output
 
-Script: `brokers/fetch-quota-stops-the-output.sh`. The independent check of the brokers, a model, found it. No code was changed, and these designs were only thought through.
+Script: `brokers/fetch-quota-stops-the-output.sh`. The independent check of the brokers, a model, found it.
 
-**Cause.** A lane reads on to its commit, and a broker never sends a batch that is larger than the quota allows in its window.
+**How it showed.** With a fetch quota of 20 KB a second and the default settings, a job published nothing more, for good.
+
+**Cause.** A lane reads on to its commit, past other lanes' batches, and a successor reads all of its predecessor's. A broker never sends a batch that is larger than the quota allows in its window of about ten seconds.
+
+**Fix.** A lane's batches start at 16 KiB. After a transaction that wrote 64 KiB to a partition, it tries to fetch twice `batch.size` of that, and its batches may then be half as large as what came (`BatchLimit`).
+Each trial doubles what must be written before the next, and one that is throttled multiplies it by 16.
+
+**Tests.** `KafkaIT.batchesStaySmallEnoughToReadBackUnderAFetchQuota` failed on the old code with "timed out after 300 seconds". Its first form, with a quota of 5,500 bytes a second, passed there in 175 s: a batch of 64 KiB
+just got through. It now has 4,000. `BatchLimitTest` was written with the fix.
 
 | Design | Why it was not built |
 |---|---|
-| Ask for the following offsets | Each offset inside the batch gives the same empty answer and seconds of throttling, and a batch has hundreds. A takeover must read the lane's own batches in any case. |
+| Ask for the following offsets | Each offset inside the batch gives the same empty answer and seconds of throttling, and a batch has hundreds. |
 | Believe the coordinator, or the partition's state of the producer | Neither tells a commit from an abort that came first, which is what the reading is for. |
-| Begin with small batches, and grow them as fetches of that size succeed | This is the one to try next. It would mend the script, but not another writer's large batches, and it changes the size of every output's batches. There was no time to run the fault tests on it. |
+| Ask, as a consumer of committed records, whether the lane's own batch was aborted | Another writer's open transaction would hold the answer up, and a takeover must read in any case. |
+| Make the trial inside the first transaction | Its throttling could outlast the transaction. |
 
+**What is left.** The output still waits at a batch that the quota can never pass, if that is another writer's, a single record, or one that was written before the quota was lowered. No consumer with that quota could pass it either.
 Nothing is lost or doubled meanwhile, and the output goes on once the quota is raised.
+
+**Cost.** Each new producer sends its first large transaction, of 6 s at most by default, in batches of 16 KiB, and reads up to 512 KiB of it back. Not measured.

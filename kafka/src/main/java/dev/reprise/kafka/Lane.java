@@ -1,5 +1,7 @@
 package dev.reprise.kafka;
 
+import static java.util.Comparator.comparingLong;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
@@ -63,6 +65,7 @@ final class Lane implements AutoCloseable {
   private final String id;
   private final BrokerClient brokerClient;
   private final List<ProducerBatch> batches = new ArrayList<>();
+  private final BatchLimit batchLimit;
   private @Nullable Transactions producer;
 
   /**
@@ -80,6 +83,7 @@ final class Lane implements AutoCloseable {
     this.topics = topics;
     this.id = id;
     this.brokerClient = new BrokerClient(settings);
+    this.batchLimit = new BatchLimit(Math.min(options.batchBytes, ROUND_BYTES));
   }
 
   /** Takes this lane's parts of an epoch. */
@@ -197,7 +201,7 @@ final class Lane implements AutoCloseable {
     /** Never false if the batch is empty. */
     private boolean tryAdd(ProducerBatch batch, byte[] recordId, Message message) {
       long timestamp = message.timestamp() < 0 ? roundMillis : message.timestamp();
-      int bytes = batch.add(recordId, message, timestamp, options.batchBytes);
+      int bytes = batch.add(recordId, message, timestamp, batchLimit.bytes());
       roundBytes += bytes;
       return bytes > 0;
     }
@@ -284,12 +288,16 @@ final class Lane implements AutoCloseable {
                 producer.producerId, producer.producerEpoch, each.getValue().end()));
       }
       producer.commit();
-      new ReadBack(brokerClient, places).read(trails, trail -> !trail.open());
+      var readBack = new ReadBack(brokerClient, places);
+      readBack.read(trails, trail -> !trail.open());
       for (var each : trails.entrySet()) {
         if (each.getValue().committed() == 0) {
           throw torn(each.getKey());
         }
       }
+      // Between transactions, since a trial may be throttled for longer than one may last.
+      var largest = Collections.max(written.entrySet(), comparingLong(it -> it.getValue().bytes()));
+      readBack.tryOut(batchLimit, largest.getKey(), largest.getValue());
       open = false;
       committedBatches += openBatches;
       openBatches = 0;

@@ -47,9 +47,15 @@ final class ReadBack {
     Map<TopicPartition, ProducerTrail> left = new HashMap<>(trails);
     Map<TopicPartition, Long> stops = new HashMap<>();
     for (int bytes = LEAST_BYTES; !left.isEmpty(); ) {
-      Fetched fetched = fetch(left, bytes);
+      Map<TopicPartition, Long> positions = new HashMap<>();
+      left.forEach((partition, trail) -> positions.put(partition, trail.position()));
+      Fetched fetched = fetch(positions, bytes);
       boolean moved = false;
       for (var each : fetched.partitions.entrySet()) {
+        Errors error = Errors.forCode(each.getValue().errorCode());
+        if (error != Errors.NONE) {
+          throw new IOException("reading back " + each.getKey(), error.exception());
+        }
         ProducerTrail trail = Objects.requireNonNull(left.get(each.getKey()));
         long stop = stops.computeIfAbsent(each.getKey(), _ -> each.getValue().highWatermark());
         for (RecordBatch batch : FetchResponse.recordsOrFail(each.getValue()).batches()) {
@@ -72,16 +78,27 @@ final class ReadBack {
     }
   }
 
-  private Fetched fetch(Map<TopicPartition, ProducerTrail> trails, int bytes) throws IOException {
+  /** Lets the limit see how much of a transaction one fetch brings, if it wants to. */
+  void tryOut(BatchLimit limit, TopicPartition partition, Transactions.Span written)
+      throws IOException {
+    int bytes = limit.trialBytes(written.bytes());
+    if (bytes > 0) {
+      Fetched fetched = fetch(Map.of(partition, written.first()), bytes);
+      PartitionData data = fetched.partitions.get(partition);
+      limit.tried(data == null ? 0 : FetchResponse.recordsSize(data), fetched.throttled);
+    }
+  }
+
+  private Fetched fetch(Map<TopicPartition, Long> positions, int bytes) throws IOException {
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> byLeader = new HashMap<>();
-    for (var each : trails.entrySet()) {
+    for (var each : positions.entrySet()) {
       byLeader
           .computeIfAbsent(Topics.leader(each.getKey(), places), _ -> new LinkedHashMap<>())
           .put(
               each.getKey(),
               new FetchRequest.PartitionData(
                   Uuid.ZERO_UUID,
-                  each.getValue().position(),
+                  each.getValue(),
                   FetchRequest.INVALID_LOG_START_OFFSET,
                   bytes,
                   Optional.empty()));
@@ -91,18 +108,12 @@ final class ReadBack {
         requests.put(
             leader,
             FetchRequest.Builder.forConsumer(VERSION, WAIT_MILLIS, 1, from)
-                .setMaxBytes(MAX_BYTES)));
+                .setMaxBytes(Math.max(bytes, MAX_BYTES))));
     Map<TopicPartition, PartitionData> fetched = new HashMap<>();
     boolean throttled = false;
     for (AbstractResponse answer : brokerClient.ask(requests)) {
       throttled |= answer.throttleTimeMs() > 0;
       fetched.putAll(((FetchResponse) answer).responseData(Map.of(), VERSION));
-    }
-    for (var each : fetched.entrySet()) {
-      Errors error = Errors.forCode(each.getValue().errorCode());
-      if (error != Errors.NONE) {
-        throw new IOException("reading back " + each.getKey(), error.exception());
-      }
     }
     return new Fetched(fetched, throttled);
   }

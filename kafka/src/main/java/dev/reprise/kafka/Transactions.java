@@ -78,8 +78,9 @@ final class Transactions {
    *
    * @param first the offset of the first
    * @param end the offset after the last
+   * @param bytes their size as sent
    */
-  record Span(long first, long end) {}
+  record Span(long first, long end, long bytes) {}
 
   /** Those of the open transaction. */
   private final Map<TopicPartition, Span> written = new HashMap<>();
@@ -161,6 +162,7 @@ final class Transactions {
             .filter(partition -> !written.containsKey(partition))
             .toList());
     Map<Integer, Integer> counts = new HashMap<>();
+    Map<Integer, Integer> sizes = new HashMap<>();
     Map<Node, TopicProduceData> byLeader = new HashMap<>();
     for (var batch : batches.entrySet()) {
       var partition = new TopicPartition(topic, batch.getKey());
@@ -169,14 +171,15 @@ final class Transactions {
       int count = batch.getValue().records();
       counts.put(batch.getKey(), count);
       sequences.put(batch.getKey(), DefaultRecordBatch.incrementSequence(sequence, count));
+      var records = batch.getValue().take(producerId, producerEpoch, sequence, compression);
+      sizes.put(batch.getKey(), records.sizeInBytes());
       byLeader
           .computeIfAbsent(leader, _ -> new TopicProduceData().setName(topic))
           .partitionData()
           .add(
               new PartitionProduceData()
                   .setIndex(batch.getKey())
-                  .setRecords(
-                      batch.getValue().take(producerId, producerEpoch, sequence, compression)));
+                  .setRecords(records));
     }
     Map<Node, ProduceRequest.Builder> requests = new HashMap<>();
     byLeader.forEach((leader, data) -> {
@@ -198,8 +201,8 @@ final class Transactions {
           long end = each.baseOffset() + Objects.requireNonNull(counts.get(each.index()));
           written.merge(
               new TopicPartition(topic, each.index()),
-              new Span(each.baseOffset(), end),
-              (earlier, _) -> new Span(earlier.first, end));
+              new Span(each.baseOffset(), end, Objects.requireNonNull(sizes.get(each.index()))),
+              (earlier, last) -> new Span(earlier.first, end, earlier.bytes + last.bytes));
         }
       }
     }

@@ -1,5 +1,6 @@
 package dev.reprise.faults.kafka;
 
+import dev.reprise.api.connect.ParallelSink;
 import static dev.reprise.faults.kafka.Rig.eventually;
 import static dev.reprise.faults.kafka.Rig.items;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -747,10 +748,7 @@ class KafkaIT {
     rig.kafka.create("trickle", 4);
     rig.kafka.admin().fenceProducers(List.of("reprise-test-trickle-0")).all().get();
     rig.kafka.admin().listConsumerGroupOffsets("reprise-test-trickle-0").all().get();
-    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "trickling"));
-    var rate = new ClientQuotaAlteration.Op("producer_byte_rate", 10_000.0);
-    var quota = new ClientQuotaAlteration(client, List.of(rate));
-    rig.kafka.admin().alterClientQuotas(List.of(quota)).all().get();
+    limit("trickling", "producer_byte_rate", 10_000);
     var options = Map.of("client.id", "trickling", "transaction.timeout.ms", "20000");
     var address = new Address(rig.broker.address() + "/trickle", options, "test", "trickle");
     List<Sink.Part> parts =
@@ -768,10 +766,7 @@ class KafkaIT {
     rig.kafka.create("quota", 1);
     rig.kafka.admin().fenceProducers(List.of("reprise-test-quota-0")).all().get();
     rig.kafka.admin().listConsumerGroupOffsets("reprise-test-quota-0").all().get();
-    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "rationed"));
-    var rate = new ClientQuotaAlteration.Op("consumer_byte_rate", 4_000.0);
-    var quota = new ClientQuotaAlteration(client, List.of(rate));
-    rig.kafka.admin().alterClientQuotas(List.of(quota)).all().get();
+    limit("rationed", "consumer_byte_rate", 4_000);
     var options = Map.of("client.id", "rationed", "batch.size", "2000");
     var address = new Address(rig.broker.address() + "/quota", options, "test", "quota");
     Sink.Part whole = new Part(1, -1, null);
@@ -785,5 +780,33 @@ class KafkaIT {
           new Sink.Output("test", 1, Instant.now(), List.of(whole, new Part(2, -1, null))));
     }
     assertThat(rig.values("quota")).isEqualTo(items(1000, 3000));
+  }
+
+  /** A broker never sends a batch that is larger than ten seconds of the quota. */
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void batchesStaySmallEnoughToReadBackUnderAFetchQuota() throws Exception {
+    rig.kafka.create("narrow", 1);
+    rig.kafka.admin().fenceProducers(List.of("reprise-test-narrow-0")).all().get();
+    rig.kafka.admin().listConsumerGroupOffsets("reprise-test-narrow-0").all().get();
+    limit("narrowed", "consumer_byte_rate", 4_000);
+    var options = Map.of("client.id", "narrowed");
+    var address = new Address(rig.broker.address() + "/narrow", options, "test", "narrow");
+    List<Sink.Part> parts =
+        IntStream.range(1, 6).<Sink.Part>mapToObj(n -> new Part(n, -1, null)).toList();
+    var output = new Sink.Output("test", 1, Instant.now(), parts);
+    // The second sink takes over, and so reads all that the first has written.
+    for (int i = 0; i < 2; i++) {
+      try (var sink = (ParallelSink) new KafkaConnector().sink(address)) {
+        sink.publishShares(output);
+      }
+    }
+    assertThat(rig.values("narrow")).isEqualTo(items(1000, 6000));
+  }
+
+  private static void limit(String clientId, String quota, double rate) throws Exception {
+    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId));
+    var change = new ClientQuotaAlteration(client, List.of(new ClientQuotaAlteration.Op(quota, rate)));
+    rig.kafka.admin().alterClientQuotas(List.of(change)).all().get();
   }
 }
