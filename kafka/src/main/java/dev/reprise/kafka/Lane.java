@@ -1,8 +1,7 @@
 package dev.reprise.kafka;
 
-import static java.util.Comparator.comparingLong;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -176,10 +176,7 @@ final class Transactions {
       byLeader
           .computeIfAbsent(leader, _ -> new TopicProduceData().setName(topic))
           .partitionData()
-          .add(
-              new PartitionProduceData()
-                  .setIndex(batch.getKey())
-                  .setRecords(records));
+          .add(new PartitionProduceData().setIndex(batch.getKey()).setRecords(records));
     }
     Map<Node, ProduceRequest.Builder> requests = new HashMap<>();
     byLeader.forEach((leader, data) -> {

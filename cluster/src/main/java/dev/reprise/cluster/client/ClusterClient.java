@@ -305,7 +305,13 @@ public final class ClusterClient implements AutoCloseable {
       throws IOException {
     checkRange(from, to);
     Hold hold = new Hold(from.toEpochMilli(), to.toEpochMilli(), until.toEpochMilli());
-    return ask(new Request.Keep(name, hold));
+    while (true) {
+      try {
+        return ask(new Request.Keep(name, hold, history(name).change()));
+      } catch (Outdated _) {
+        // Another hold has got in first, so each try that fails is another's that succeeds.
+      }
+    }
   }
 
   /** Erases the captures from {@code from} to {@code to}, or refuses if the store would not. */

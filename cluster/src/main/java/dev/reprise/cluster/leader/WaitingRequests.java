@@ -146,7 +146,7 @@ final class WaitingRequests {
               when rescale.parallelism() < 1
                   || rescale.parallelism() > version.plan().keyGroups() ->
               "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
-          case Request.Rescale rescale when overtaken(rescale, version) ->
+          case Request.Rescale rescale when overtaken(rescale, history) ->
               name + " was rescaled by someone else meanwhile; look, and try again";
           case Request.Switch(_, boolean stop, long seen)
               when seen != history.switches() && stop != history.stopped() ->
@@ -159,16 +159,20 @@ final class WaitingRequests {
       String news = Upgrades.news(upgrade, history);
       return news == null ? null : new Reply.Outdated(news);
     }
+    if (question.request() instanceof Request.Keep keep
+        && history.lastHold() > keep.seenChange()
+        && !keeps(history, keep.hold())) {
+      return new Reply.Outdated("its holds have changed");
+    }
     return why == null ? null : new Reply.Refused(why);
   }
 
-  private static boolean overtaken(Request.Rescale rescale, Version version) {
+  private static boolean overtaken(Request.Rescale rescale, History history) {
+    Version version = history.version();
     Request.Seen seen = rescale.seen();
     return seen != null
         && !version.plan().rescaled(rescale.parallelism()).equals(version.plan())
-        && (version.width() != seen.width()
-            || (version.request().equals(seen.version())
-                && version.firstAttempt() > seen.attempt() + 1));
+        && (version.width() != seen.width() || history.lastRescale() > seen.change());
   }
 
   private @Nullable String held(Request.Purge purge, History history) {

@@ -88,13 +88,16 @@ public sealed interface Request {
   /**
    * What the client of an {@link Upgrade} or a {@link Rescale} went by.
    *
+   * @param change the last of the manifest
    * @param version the id of the request that made the newest version
    * @param committed likewise, of the version whose state it tried the new code against
    * @param judged the operators whose state it tried, or was told to keep
    */
-  record Seen(String version, int width, long attempt, String committed, List<String> judged) {
+  record Seen(
+      long change, String version, int width, long attempt, String committed, List<String> judged) {
     public static Seen in(History history, List<String> kept) {
       return new Seen(
+          history.change(),
           history.version().request(),
           history.version().width(),
           history.attempt(),
@@ -136,8 +139,18 @@ public sealed interface Request {
     }
   }
 
-  /** Replaces any hold on the same range, so one that has already ended releases it. */
-  record Keep(String pipeline, Hold hold) implements OfPipeline {}
+  /**
+   * Replaces any hold on the same range, so one that has already ended releases it.
+   *
+   * @param seenChange the last that the client saw in the manifest. If a hold has changed since, it
+   *     gets {@link Reply.Outdated} and asks again, which a late repeat does not
+   */
+  record Keep(String pipeline, Hold hold, long seenChange) implements OfPipeline {
+    /** Whatever has happened. */
+    public Keep(String pipeline, Hold hold) {
+      this(pipeline, hold, Long.MAX_VALUE);
+    }
+  }
 
   /** Expires the epochs that overlap the range; done once their objects are deleted. */
   record Purge(String pipeline, long fromMillis, long toMillis) implements OfPipeline {}

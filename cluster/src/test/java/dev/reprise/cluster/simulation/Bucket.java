@@ -13,6 +13,7 @@ final class Bucket {
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private long usedBytes;
 
+  final String url;
   long capacityBytes = Long.MAX_VALUE;
   boolean down;
 
@@ -21,6 +22,17 @@ final class Bucket {
 
   BiConsumer<String, byte[]> written = (_, _) -> {};
   Consumer<String> deleted = _ -> {};
+
+  Bucket(String url) {
+    this.url = url;
+  }
+
+  /** Makes it hold just what the other does, and tells nobody. */
+  void copy(Bucket other) {
+    objects.clear();
+    objects.putAll(other.objects);
+    usedBytes = other.usedBytes;
+  }
 
   byte[] get(String name) {
     return objects.get(name);

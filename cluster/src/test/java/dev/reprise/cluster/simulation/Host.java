@@ -11,6 +11,10 @@ abstract class Host {
   final Timeline time;
   final Member member;
   final RemoteStore store;
+
+  /** Whether the path of the output's directory leads to a bare mount point. */
+  boolean mountDropped;
+
   private final List<Runnable> overdue = new ArrayList<>();
   private boolean paused;
   private boolean dead;

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * The truth about one pipeline, and the invariants that are checked whenever it could change. The
@@ -42,6 +43,18 @@ final class Ledger {
 
     /** Until when it may be fetched, by the time of day. */
     long fetchableUntil;
+
+    Committed copy() {
+      var copy = new Committed();
+      copy.runs.addAll(runs);
+      copy.staged.addAll(staged);
+      copy.logs.addAll(logs);
+      copy.unpublished.addAll(unpublished);
+      copy.listed = listed;
+      copy.open = open;
+      copy.fetchableUntil = fetchableUntil;
+      return copy;
+    }
   }
 
   private final World world;
@@ -70,9 +83,42 @@ final class Ledger {
   /** Changes that a stale leader created under a number that had been trimmed. */
   int forgeries;
 
+  final Places places;
+
+  /** Sees each change, after the history that it follows. */
+  BiConsumer<History, Change> changing = (_, _) -> {};
+
   Ledger(World world, String pipeline) {
     this.world = world;
     this.pipeline = pipeline;
+    places = new Places(world);
+  }
+
+  /** For a backup of a pipeline that no user has changed. */
+  Ledger copy() {
+    var copy = new Ledger(world, pipeline);
+    copy.histories.addAll(histories.subList(1, histories.size()));
+    epochs.forEach(epoch -> copy.epochs.add(epoch.copy()));
+    copy.epochOfFile.putAll(epochOfFile);
+    copy.recorded.putAll(recorded);
+    copy.fence = fence;
+    return copy;
+  }
+
+  /** Takes in what was published after this copy was made. */
+  void restored() {
+    for (var file : world.output.list(pipeline + "-", "")) {
+      Integer number = epochOfFile.get(file.name());
+      places.found(file.name(), number != null, epochs.size());
+      if (number != null) {
+        epoch(number).unpublished.remove(file.name());
+      }
+    }
+  }
+
+  /** The histories from the one with so many changes on. */
+  List<History> since(long change) {
+    return histories.subList((int) change, histories.size());
   }
 
   History history() {
@@ -107,7 +153,9 @@ final class Ledger {
     check(!fence.outranks(change.fence()), "a fenced leader writes nothing", change.fence());
     fence = change.fence();
     History before = history();
+    changing.accept(before, change);
     histories.add(before.after(change));
+    places.changed(history());
     boolean restores =
         change.entries().stream()
             .anyMatch(entry ->
@@ -128,11 +176,27 @@ final class Ledger {
         case Entry.Gap gap -> epoch(gap.epoch()).open = false;
         case Entry.Published done ->
             check(publishedUpTo(done.epoch()), "output is published before it is said to be", done);
+        case Entry.Finished _ -> checkInputKnows();
+        case Entry.CursorsOwed(boolean owed) when !owed -> checkInputKnows();
         case Entry.Expired expired -> expired(before, expired, change.timeMillis());
         case Entry.Purged purged -> purged(before, purged, change.timeMillis());
         case Entry.Crashed(var crash) -> durable(crash.evidence(), "crash evidence is durable");
         default -> {}
       }
+    }
+  }
+
+  /** A step back or a restore may have left the input ahead. */
+  private void checkInputKnows() {
+    if (pipeline.endsWith(World.FROM_A_QUEUE)
+        && (history().state() != History.State.CANCELLED || !world.queues.down)) {
+      Map<String, Long> known = ModelQueue.offsets(world, pipeline);
+      ModelQueue.committed(history())
+          .forEach((partition, offset) ->
+              check(
+                  known.getOrDefault(partition, 0L) >= offset,
+                  "an input learns of the last commit",
+                  partition));
     }
   }
 
@@ -176,11 +240,12 @@ final class Ledger {
         name);
   }
 
-  void published(String file) {
+  void published(Bucket place, String file) {
     Integer number = epochOfFile.get(file);
     check(number != null, "only committed output is published", file);
     check(publishedUpTo(number - 1), "output is published in epoch order", file);
-    check(epoch(number).unpublished.remove(file), "a file comes into view once", file);
+    places.published(place, file, number);
+    epoch(number).unpublished.remove(file);
   }
 
   void deploying(Member leader, Assignment assignment) {
@@ -260,10 +325,11 @@ final class Ledger {
     check(history().ended(), "a pipeline ends only once that is durable", pipeline);
     check(epochs.stream().noneMatch(e -> e.open), "every epoch is listed or a gap", pipeline);
     Map<Integer, TreeMap<Long, Long>> ranges = new TreeMap<>();
-    for (var file : world.output.list(pipeline + "-", "")) {
-      String[] words = new String(world.output.get(file.name()), US_ASCII).split(" ", -1);
-      if (takenBack(
-          epochOfFile.get(file.name()), Integer.parseInt(words[0]), Long.parseLong(words[1]))) {
+    for (String file : epochOfFile.keySet()) {
+      byte[] content = places.read(file);
+      check(content != null, "no output is lost", file);
+      String[] words = new String(content, US_ASCII).split(" ", -1);
+      if (takenBack(epochOfFile.get(file), Integer.parseInt(words[0]), Long.parseLong(words[1]))) {
         continue;
       }
       Long other =

@@ -17,8 +17,9 @@ final class RemoteFolder {
 
   private RemoteFolder() {}
 
-  static Store open(Host host) {
-    return host.world.outputRenames ? new Directory(host) : new S3(host);
+  static Store open(Host host, String url) {
+    Bucket place = host.world.place(url);
+    return host.world.outputRenames ? new Directory(host, place, null) : new S3(host, place);
   }
 
   private static boolean move(Bucket bucket, String from, String to) throws IOException {
@@ -31,15 +32,28 @@ final class RemoteFolder {
   }
 
   private static final class Directory extends RemoteStore implements RenamingStore {
-    Directory(Host host) {
-      super(host, host.world.output);
+    private final String anchor;
+
+    Directory(Host host, Bucket place, String anchor) {
+      super(host, place);
+      this.anchor = anchor;
+    }
+
+    @Override
+    Bucket reached() throws IOException {
+      Bucket here =
+          host.mountDropped && bucket.equals(host.world.output) ? host.world.mountPoint : bucket;
+      if (anchor != null && !here.has(anchor)) {
+        throw new IOException("the directory lacks its anchor");
+      }
+      return here;
     }
 
     @Override
     public Set<String> rename(Map<String, String> names) throws IOException {
       Set<String> absent = new HashSet<>();
       for (var name : names.entrySet()) {
-        if (!call(name.getValue(), () -> move(bucket, name.getKey(), name.getValue()))) {
+        if (!call(name.getValue(), () -> move(reached(), name.getKey(), name.getValue()))) {
           absent.add(name.getKey());
         }
       }
@@ -48,7 +62,7 @@ final class RemoteFolder {
 
     @Override
     public RenamingStore anchoredAt(String anchor) {
-      return this;
+      return new Directory(host, bucket, anchor);
     }
 
     @Override
@@ -58,8 +72,8 @@ final class RemoteFolder {
   }
 
   private static final class S3 extends RemoteStore implements Deferring {
-    S3(Host host) {
-      super(host, host.world.output);
+    S3(Host host, Bucket place) {
+      super(host, place);
     }
 
     @Override

@@ -15,7 +15,7 @@ class RemoteStore implements Store {
     T apply() throws IOException;
   }
 
-  private final Host host;
+  final Host host;
   final Bucket bucket;
   boolean cutOff;
 
@@ -26,7 +26,7 @@ class RemoteStore implements Store {
 
   @Override
   public String url() {
-    return "simulated:";
+    return bucket.url;
   }
 
   @Override
@@ -43,10 +43,11 @@ class RemoteStore implements Store {
         name,
         () -> {
           checkWritable();
-          if (!bucket.has(name)) {
-            bucket.put(name, content);
+          Bucket here = reached();
+          if (!here.has(name)) {
+            here.put(name, content);
           }
-          return Arrays.equals(bucket.get(name), content);
+          return Arrays.equals(here.get(name), content);
         });
   }
 
@@ -55,10 +56,10 @@ class RemoteStore implements Store {
     return call(
         name,
         () -> {
-          if (!bucket.has(name)) {
+          if (!reached().has(name)) {
             throw new NoSuchFileException(name);
           }
-          return bucket.get(name);
+          return reached().get(name);
         });
   }
 
@@ -77,7 +78,7 @@ class RemoteStore implements Store {
 
   @Override
   public List<Listed> list(String prefix, String startAfter) throws IOException {
-    return call(prefix, () -> bucket.list(prefix, startAfter));
+    return call(prefix, () -> reached().list(prefix, startAfter));
   }
 
   @Override
@@ -94,7 +95,7 @@ class RemoteStore implements Store {
     call(
         name,
         () -> {
-          bucket.delete(name);
+          reached().delete(name);
           return true;
         });
   }
@@ -107,12 +108,17 @@ class RemoteStore implements Store {
   @Override
   public void close() {}
 
+  /** Where its URL leads at this moment. */
+  Bucket reached() throws IOException {
+    return bucket;
+  }
+
   private void write(String name, byte[] bytes) throws IOException {
     call(
         name,
         () -> {
           checkWritable();
-          bucket.put(name, bytes);
+          reached().put(name, bytes);
           return true;
         });
   }
@@ -135,7 +141,14 @@ class RemoteStore implements Store {
     if (mishap == 0) {
       throw new IOException("409: the call conflicted with another, and did nothing");
     } else if (mishap == 1) {
-      time.after(time.between(0, time.chance(0.7) ? 100 : 30_000), () -> landLate(effect));
+      int restores = host.world.restores;
+      time.after(
+          time.between(0, time.chance(0.7) ? 100 : 30_000),
+          () -> {
+            if (restores == host.world.restores) {
+              landLate(effect);
+            }
+          });
       throw new IOException("the call timed out");
     }
     T result = effect.apply();

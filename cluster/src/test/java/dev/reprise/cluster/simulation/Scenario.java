@@ -12,10 +12,13 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -38,7 +41,17 @@ final class Scenario {
   private final Set<String> rewound = new HashSet<>();
   private int upgrades;
 
-  private Scenario(long seed) {
+  /**
+   * Whether requests also race and are repeated late, mounts drop, inputs are away, and sinks hang
+   * for a while or for good.
+   */
+  private final boolean harsh;
+
+  private final Map<String, Orders> orders = new HashMap<>();
+  private Hold lastHold;
+
+  private Scenario(long seed, boolean harsh) {
+    this.harsh = harsh;
     var shape = new SplittableRandom(~seed);
     world = new World(seed, shape.nextInt(1, 6), shape.nextBoolean() ? 0 : 2_000);
     time = world.time;
@@ -46,26 +59,39 @@ final class Scenario {
 
   /** Returns the world as it ended, or throws an error that says how to run the seed again. */
   static World run(long seed) {
-    var scenario = new Scenario(seed);
+    var scenario = new Scenario(seed, false);
+    return explaining(seed, scenario.world, scenario::run);
+  }
+
+  static World runHarsh(long seed) {
+    var scenario = new Scenario(seed, true);
+    return explaining(seed, scenario.world, scenario::run);
+  }
+
+  static World explaining(long seed, World world, Runnable run) {
     try {
-      scenario.run();
-      return scenario.world;
+      run.run();
+      return world;
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
           "seed %d: %s%nRepeat it with -Dtest=SimulationTest -DfirstSeed=%d -Dseeds=1. It ended:%s"
-              .formatted(seed, e, seed, scenario.time.story()),
+              .formatted(seed, e, seed, world.time.story()),
           e);
     }
   }
 
   private void run() {
-    var faults = new Faults(world);
-    submit(time.chance(0.3) ? World.TO_A_SINK : "first");
+    var faults = new Faults(world, harsh);
+    String first = time.chance(harsh ? 0.5 : 0.3) ? World.TO_A_SINK : "first";
+    submit(harsh && time.chance(0.5) ? first + World.FROM_A_QUEUE : first);
     if (time.chance(0.3)) {
       submit("second");
     }
     time.run(STORM_MILLIS);
     faults.stop();
+    if (world.sinkHangsUntil != Long.MAX_VALUE) {
+      world.sinkHangsUntil = 0;
+    }
     check(
         time.runUntil(() -> unanswered == 0, CALM_MILLIS),
         "pipelines end once faults stop",
@@ -93,6 +119,9 @@ final class Scenario {
 
   private void submit(String name) {
     pipelines.add(name);
+    if (harsh) {
+      orders.put(name, new Orders(world, name));
+    }
     long budget = time.chance(0.2) ? time.between(10_000, 300_000) : Retention.NO_BUDGET;
     List<String> capture =
         time.chance(0.8) ? World.OPERATORS : World.OPERATORS.subList(time.random.nextInt(3), 2);
@@ -110,13 +139,86 @@ final class Scenario {
           check(reply instanceof Reply.Done, "a repeated submission is not refused", reply);
           ask(new Request.Await(name), _ -> world.ledger(name).closed());
           for (int i = 0; i < 5; i++) {
-            unanswered++;
-            time.after(
-                time.between(0, Math.max(0, STORM_MILLIS - time.now())),
-                () -> {
-                  unanswered--;
-                  meddle(name);
-                });
+            inTheStorm(() -> meddle(name));
+          }
+          if (harsh) {
+            inTheStorm(() -> race(name));
+            inTheStorm(() -> race(name));
+            if (time.chance(0.4)) {
+              inTheStorm(() -> giveUpThePlace(name));
+            }
+          }
+        });
+  }
+
+  private void inTheStorm(Runnable action) {
+    later(time.between(0, Math.max(0, STORM_MILLIS - time.now())), action);
+  }
+
+  private void later(long millis, Runnable action) {
+    unanswered++;
+    time.after(
+        millis,
+        () -> {
+          unanswered--;
+          action.run();
+        });
+  }
+
+  /** Several users at once, or in quick succession. */
+  private void race(String name) {
+    long within = time.chance(0.5) ? 20 : 3_000;
+    for (int i = time.random.nextInt(2, 7); i > 0; i--) {
+      later(
+          time.between(0, within),
+          () -> {
+            switch (time.random.nextInt(7)) {
+              case 0, 1, 2 -> rescale(name);
+              case 3, 4 -> holdAgain(name);
+              case 5 -> upgrade(name);
+              default -> stopAndResume(name);
+            }
+          });
+    }
+  }
+
+  /** A sink's calls never return from now on, and in time its user redirects the output. */
+  private void giveUpThePlace(String name) {
+    if (name.startsWith(World.TO_A_SINK)) {
+      time.note("the sink hangs for good");
+      world.sinkHangsUntil = Long.MAX_VALUE;
+    }
+    unanswered++;
+    time.after(
+        time.between(0, 15_000),
+        () -> Versions.redirect(world, name, this::ask, () -> unanswered--));
+  }
+
+  private void rescale(String name) {
+    var seen = harsh ? Request.Seen.in(world.ledger(name).history(), List.of()) : null;
+    ask(new Request.Rescale(name, time.random.nextInt(1, 5), seen), _ -> {});
+  }
+
+  /** Extends, shortens or releases the last hold. */
+  private void holdAgain(String name) {
+    long now = Timeline.START_MILLIS + time.now();
+    long until = time.chance(0.3) ? 0 : now + time.between(0, 30_000);
+    hold(
+        name,
+        lastHold == null
+            ? new Hold(now - 5_000, now, until)
+            : new Hold(lastHold.fromMillis(), lastHold.toMillis(), until));
+  }
+
+  private void hold(String name, Hold hold) {
+    lastHold = hold;
+    ask(
+        harsh
+            ? new Request.Keep(name, hold, world.ledger(name).history().change())
+            : new Request.Keep(name, hold),
+        reply -> {
+          if (reply instanceof Reply.Outdated) {
+            hold(name, hold);
           }
         });
   }
@@ -130,9 +232,8 @@ final class Scenario {
           ask(
               new Request.Cancel(name),
               _ -> check(world.ledger(name).history().ended(), "a cancellation is durable", name));
-      case 1, 2, 3 -> ask(new Request.Rescale(name, time.random.nextInt(1, 5)), _ -> {});
-      case 4, 5, 6 ->
-          ask(new Request.Keep(name, new Hold(from, to, now + time.between(0, 30_000))), _ -> {});
+      case 1, 2, 3 -> rescale(name);
+      case 4, 5, 6 -> hold(name, new Hold(from, to, now + time.between(0, 30_000)));
       case 7, 8 -> purge(name, from, to);
       case 20, 21, 22 -> upgrade(name);
       case 23, 24, 25 -> stopAndResume(name);
@@ -167,13 +268,9 @@ final class Scenario {
               && status.state() == PipelineStatus.State.STOPPED) {
             ledger.stopped(status.epoch());
           }
-          unanswered++;
-          time.after(
+          later(
               time.between(0, 5_000),
-              () -> {
-                unanswered--;
-                ask(new Request.Switch(name, false, ledger.history().switches()), _ -> {});
-              });
+              () -> ask(new Request.Switch(name, false, ledger.history().switches()), _ -> {}));
         });
   }
 
@@ -198,7 +295,9 @@ final class Scenario {
   private void ask(Request request, Consumer<Reply> then) {
     unanswered++;
     time.note("ask", request instanceof Request.Submit ? "Submit" : request);
-    world.ask(
+    Orders checked = orders.get(((Request.OfPipeline) request).pipeline());
+    BiConsumer<Request, Consumer<Reply>> way = checked == null ? world::ask : checked::ask;
+    way.accept(
         request,
         reply -> {
           unanswered--;

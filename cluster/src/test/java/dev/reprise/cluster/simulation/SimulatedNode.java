@@ -112,7 +112,7 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public LoadedSink sink(Submission submission, String output, String url) {
-    return new LoadedSink(new ModelSink(this, submission.name()), () -> {});
+    return new LoadedSink(new ModelSink(this, submission.name(), url), () -> {});
   }
 
   @Override
@@ -123,7 +123,7 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public Store open(String url) {
-    return RemoteFolder.open(this);
+    return RemoteFolder.open(this, url);
   }
 
   @Override

@@ -4,20 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the real control plane through seeded faults. {@link Ledger} has the invariants. */
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
-  private static final long SEEDS = Long.getLong("seeds", 2_000);
 
   @Test
   void invariantsHoldUnderFaultsAndPipelinesEndOnceTheyStop() {
+    runSeeds(2_000, Scenario::run);
+  }
+
+  @Test
+  void soTheyDoIfRequestsRaceAndEndpointsFail() {
+    runSeeds(1_000, Scenario::runHarsh);
+  }
+
+  @Test
+  void aRestoredStoreLosesNothingAndRepeatsNothingUnasked() {
+    runSeeds(1_000, RestoreScenario::run);
+  }
+
+  private static void runSeeds(long byDefault, LongConsumer scenario) {
+    long seeds = Long.getLong("seeds", byDefault);
     List<AssertionError> failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
             .parallel()
-            .mapToObj(SimulationTest::failure)
+            .mapToObj(seed -> failure(scenario, seed))
             .filter(Objects::nonNull)
             .toList();
     if (!failures.isEmpty()) {
@@ -28,23 +44,26 @@ class SimulationTest {
               .toList();
       throw new AssertionError(
           "%d of %d seeds failed:%n%s"
-              .formatted(failures.size(), SEEDS, String.join("\n", headlines)),
+              .formatted(failures.size(), seeds, String.join("\n", headlines)),
           failures.getFirst());
     }
   }
 
   @Test
   void aSeedAlwaysRunsTheSame() {
-    for (long seed = 1; seed <= 20; seed++) {
-      assertThat(Scenario.run(seed).time.fingerprint())
-          .isEqualTo(Scenario.run(seed).time.fingerprint())
-          .isNotEqualTo(Scenario.run(seed + 1).time.fingerprint());
+    for (var scenario :
+        List.<LongFunction<World>>of(Scenario::run, Scenario::runHarsh, RestoreScenario::run)) {
+      for (long seed = 1; seed <= 20; seed++) {
+        assertThat(scenario.apply(seed).time.fingerprint())
+            .isEqualTo(scenario.apply(seed).time.fingerprint())
+            .isNotEqualTo(scenario.apply(seed + 1).time.fingerprint());
+      }
     }
   }
 
-  private static AssertionError failure(long seed) {
+  private static AssertionError failure(LongConsumer scenario, long seed) {
     try {
-      Scenario.run(seed);
+      scenario.accept(seed);
       return null;
     } catch (AssertionError e) {
       return e;

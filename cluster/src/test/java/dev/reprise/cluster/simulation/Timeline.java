@@ -52,6 +52,7 @@ final class Timeline {
       now = event.at;
       fingerprint = fingerprint * 31 + event.at + event.order;
       event.action.run();
+      Thread.interrupted(); // It was meant for a blocked call, and the simulated ones ignore it.
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Other versions of the simulated pipeline. */
 final class Versions {
@@ -45,6 +48,39 @@ final class Versions {
             .toList());
   }
 
+  /** Gives the output another place, asking until that is done or no output is left. */
+  static void redirect(
+      World world, String name, BiConsumer<Request, Consumer<Reply>> ask, Runnable then) {
+    History seen = world.ledger(name).history();
+    Submission was = seen.version().submission();
+    if (was.redirected() != null || (seen.ended() && seen.published() == seen.lastEpoch())) {
+      then.run();
+      return;
+    }
+    var submission =
+        new Submission(
+            name,
+            was.code(),
+            was.parameters(),
+            was.inputs(),
+            Map.of("out", was.outputs().get("out").replace(world.output.url, world.elsewhere.url)),
+            was.epochMillis(),
+            was.capture(),
+            was.retention(),
+            Map.of("out", seen.attempt()),
+            null,
+            null);
+    ask.accept(
+        new Request.Upgrade(
+            "redirect-" + world.time.now(),
+            Request.Seen.in(seen, List.of()),
+            submission,
+            seen.version().plan(),
+            List.of(EXTRA),
+            null),
+        _ -> world.time.after(500, () -> redirect(world, name, ask, then)));
+  }
+
   /** An upgrade to a new jar, which has a third operator if {@code extra}. */
   static Request.Upgrade next(History seen, String id, boolean extra, Request.Origin origin) {
     Submission was = seen.version().submission();
@@ -64,7 +100,10 @@ final class Versions {
             was.outputs(),
             was.epochMillis(),
             was.capture(),
-            was.retention());
+            was.retention(),
+            was.redirected(),
+            null,
+            null);
     return new Request.Upgrade(
         id,
         Request.Seen.in(seen, List.of()),

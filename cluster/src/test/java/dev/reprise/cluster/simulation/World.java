@@ -28,9 +28,16 @@ final class World {
 
   final Timeline time;
   final Network network;
-  final Bucket shared = new Bucket();
-  final Bucket output = new Bucket();
-  final Bucket queues = new Bucket();
+  final Bucket shared = new Bucket("simulated:");
+  final Bucket output = new Bucket("simulated:");
+
+  /** The place of an output that has been redirected. */
+  final Bucket elsewhere = new Bucket("elsewhere:");
+
+  /** What lies beneath the output's directory. */
+  final Bucket mountPoint = new Bucket("simulated:");
+
+  final Bucket queues = new Bucket("simulated:");
   final List<SimulatedNode> nodes = new ArrayList<>();
   final long clockErrorMillis;
 
@@ -39,6 +46,14 @@ final class World {
 
   /** Pipelines whose names start so publish through a {@link ModelSink}. */
   static final String TO_A_SINK = "sunk";
+
+  /** Whether such a sink keeps each epoch's time, by which it notices a restore. */
+  boolean sinksCheck;
+
+  /** Calls to the sink in the first place block until this simulated time. */
+  long sinkHangsUntil;
+
+  int restores;
 
   /** Pipelines whose names end so read from a {@link ModelQueue}. */
   static final String FROM_A_QUEUE = "Queued";
@@ -98,12 +113,16 @@ final class World {
             ledgerOf(name).jarDeleted(name);
           }
         };
-    output.written =
-        (name, _) -> {
-          if (!name.startsWith(".")) {
-            ledger(name.substring(0, name.indexOf('-'))).published(name);
-          }
-        };
+    for (Bucket place : List.of(output, elsewhere)) {
+      place.written =
+          (name, _) -> {
+            if (!name.startsWith(".")) {
+              ledger(name.substring(0, name.indexOf('-'))).published(place, name);
+            }
+          };
+    }
+    mountPoint.written =
+        (name, _) -> Violation.check(name.startsWith("."), "no file goes beneath a mount", name);
     for (int i = 0; i < size; i++) {
       addNode();
     }
@@ -159,6 +178,39 @@ final class World {
 
   Ledger ledger(String pipeline) {
     return ledgers.computeIfAbsent(pipeline, _ -> new Ledger(this, pipeline));
+  }
+
+  Set<String> pipelines() {
+    return ledgers.keySet();
+  }
+
+  Bucket place(String url) {
+    return url.startsWith(elsewhere.url) ? elsewhere : output;
+  }
+
+  boolean sinkHangs() {
+    return time.now() < sinkHangsUntil;
+  }
+
+  /** The store at one moment, and the truth about its one pipeline then. */
+  record Backup(Bucket objects, String pipeline, Ledger ledger) {}
+
+  Backup backUp(String pipeline) {
+    time.note("back up");
+    var objects = new Bucket(shared.url);
+    objects.copy(shared);
+    return new Backup(objects, pipeline, ledger(pipeline).copy());
+  }
+
+  /** Stops every node, waits for their calls to end, puts the backup in place and starts them. */
+  void restore(Backup backup) {
+    time.note("restore");
+    nodes.forEach(node -> kill(node, false));
+    restores++;
+    shared.copy(backup.objects);
+    ledgers.put(backup.pipeline, backup.ledger);
+    backup.ledger.restored();
+    restart();
   }
 
   void ask(Request request, Consumer<Reply> then) {

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param departedRecords the committed input records that no position counts any more, as their
  *     file has gone, less those that count twice for now, as it is being renamed
  * @param cursorsOwed as the last {@link Entry.CursorsOwed} said
+ * @param lastHold the last change that made, changed or released a hold, or 0
+ * @param lastRescale the last change that rescaled it, or 0
  */
 public record History(
     long change,
@@ -53,7 +55,9 @@ public record History(
     @Nullable List<Integer> storedVacancies,
     @Nullable Deliveries storedDeliveries,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long departedRecords,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cursorsOwed) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cursorsOwed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastHold,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastRescale) {
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -86,7 +90,9 @@ public record History(
           List.of(),
           null,
           0,
-          false);
+          false,
+          0,
+          0);
 
   /**
    * This history with the next change.

@@ -40,6 +40,8 @@ final class HistoryFold {
   private long published;
   private @Nullable Deliveries deliveries;
   private boolean cursorsOwed;
+  private long lastHold;
+  private long lastRescale;
   private long lastEviction;
   private long endMillis;
   private long replacedAttempt;
@@ -64,6 +66,8 @@ final class HistoryFold {
     published = base.published();
     deliveries = base.storedDeliveries();
     cursorsOwed = base.cursorsOwed();
+    lastHold = base.lastHold();
+    lastRescale = base.lastRescale();
     lastEviction = base.lastEviction();
     endMillis = base.endMillis();
     replacedAttempt = base.replacedAttempt();
@@ -76,6 +80,7 @@ final class HistoryFold {
     require(!fence.outranks(next.fence()), "comes from a fenced leader");
     for (Entry entry : next.entries()) {
       require(state != State.ABSENT || entry instanceof Entry.Submitted, "precedes the submission");
+      lastRescale = isRescale(entry) ? next.number() : lastRescale;
       apply(entry, next.timeMillis());
     }
     holds.removeIf(hold -> hold.untilMillis() <= next.timeMillis());
@@ -91,6 +96,12 @@ final class HistoryFold {
     change = next.number();
     fence = next.fence();
     return this;
+  }
+
+  private boolean isRescale(Entry entry) {
+    return entry instanceof Entry.Submitted submitted
+        && !versions.isEmpty()
+        && submitted.request().equals(versions.getLast().request());
   }
 
   /** The result shares its epochs with this fold. */
@@ -117,7 +128,9 @@ final class HistoryFold {
         vacancies,
         deliveries,
         departedRecords,
-        cursorsOwed);
+        cursorsOwed,
+        lastHold,
+        lastRescale);
   }
 
   private void apply(Entry entry, long now) {
@@ -188,6 +201,7 @@ final class HistoryFold {
       case Entry.Held(Hold hold) -> {
         holds.removeIf(hold::sameRange);
         holds.add(hold);
+        lastHold = change + 1;
       }
       case Entry.Expired(long first, long last, long deleteAt) -> {
         epochs.replaceAll(e -> first <= e.number() && e.number() <= last ? e.expired(deleteAt) : e);

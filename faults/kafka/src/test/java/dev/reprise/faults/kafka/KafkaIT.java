@@ -1,6 +1,5 @@
 package dev.reprise.faults.kafka;
 
-import dev.reprise.api.connect.ParallelSink;
 import static dev.reprise.faults.kafka.Rig.eventually;
 import static dev.reprise.faults.kafka.Rig.items;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
@@ -806,7 +806,8 @@ class KafkaIT {
 
   private static void limit(String clientId, String quota, double rate) throws Exception {
     var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId));
-    var change = new ClientQuotaAlteration(client, List.of(new ClientQuotaAlteration.Op(quota, rate)));
+    var change =
+        new ClientQuotaAlteration(client, List.of(new ClientQuotaAlteration.Op(quota, rate)));
     rig.kafka.admin().alterClientQuotas(List.of(change)).all().get();
   }
 }
