@@ -21,7 +21,7 @@ Refusing every sink that leaves parts unread would stop one that throws its outp
 | Script | Cause | Fix and test in `RestoredStoreTest` |
 |---|---|---|
 | `restored-sink-is-taken-for-one-that-discards.sh` | The habit was first learnt in any version's first attempt, which a restored store can run again. | Only the pipeline's first counts: `aSinkThatComesLaterIsRefusedIfItSkipsButNotIfItDiscards`. |
-| `discarding-sink-is-stopped-after-a-restart.sh` | This fix caused it: a sink that discards was refused if its first output came in a later attempt. | Before such a refusal, the sink is offered an epoch that nobody can have, whose part throws when read. One that leaves that unread too goes on. The same test shows it. A sink that skips may leave an empty file for that offer. |
+| `discarding-sink-is-stopped-after-a-restart.sh` | This fix caused it: a sink that discards was refused if its first output came in a later attempt. | Before such a refusal, the sink is offered an epoch that nobody can have, whose part throws when read. One that leaves that unread too goes on. The same test shows it. That offer did harm, and [is gone](probe-poisons-a-dry-run-sink.md). |
 | `fork-after-a-restore-repeats-output.sh` | A handover wrote its note and checked nothing. | It checks the old name's epochs first: `aForkOfARestoredPipelineRepeatsNothingUntilItIsRedirected`. A fork with `--republish` neither checks nor leaves a note. |
 | `fork-to-another-s3-server-never-publishes.sh` | This fix caused it: a bucket of the same name on another server passed for the parent's place, whose server was gone. | The endpoint is part of a folder's place: `EpochDeliveryTest`. |
 | `fork-into-an-emptied-folder-never-publishes.sh` | This fix caused it: the handover claimed the folder as the parent. | A folder that is not the parent's gets no note: `aForkPublishesToAFolderThatWasEmptiedAfterItsParentEnded`. |

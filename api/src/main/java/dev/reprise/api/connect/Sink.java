@@ -26,20 +26,34 @@ public interface Sink extends Closeable {
     public Output(String publisher, long epoch, Instant committed, List<Part> parts) {
       this(publisher, epoch, committed, parts, (_, _) -> {});
     }
+
+    @Override
+    public long epoch() {
+      commits.identified();
+      return epoch;
+    }
+
+    @Override
+    public Instant committed() {
+      commits.identified();
+      return committed;
+    }
   }
 
   /**
    * The pipeline's committed epochs. A store that is restored from a backup uses their numbers
    * again, for other records. So a sink should keep each epoch's {@code committed} with its number,
    * and check the newest that it has before it skips or writes anything. The output stops if a sink
-   * that makes no such check leaves parts unread of an epoch that it has never been given. If it
-   * has yet to read any, it is first offered one of the publisher {@code reprise-probe}, whose part
-   * throws when read. One that leaves that unread too just discards its output, and goes on.
+   * that makes no such check leaves parts unread of an epoch that it has never been given. One that
+   * has not asked for the epoch's number or time, nor a part's name, just discards it, and goes on.
    */
   @FunctionalInterface
   interface Commits {
     /** Throws if the pipeline has yet to commit that epoch, or committed it at another time. */
     void check(long epoch, @Nullable Instant committed) throws IOException;
+
+    /** How Reprise hears that the sink has asked which epoch it is given. No sink need call it. */
+    default void identified() {}
   }
 
   /** Some consecutive records of one task. Any threads may read parts, side by side. */

@@ -15,7 +15,6 @@ import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.ForeignEpoch;
 import dev.reprise.runtime.sink.GivenNote;
 import dev.reprise.runtime.sink.OutgoingPart;
-import dev.reprise.runtime.sink.PartSink;
 import dev.reprise.runtime.sink.PublishingNodes;
 import dev.reprise.runtime.sink.Receipt;
 import dev.reprise.store.Parallel;
@@ -61,6 +60,7 @@ final class EpochDelivery {
   private final Manifest manifest;
   private final Epoch epoch;
   private final Deliveries before;
+  private final Set<Destination> original;
 
   /** The outputs of which nobody can have been given this epoch yet. */
   private final Set<String> fresh = ConcurrentHashMap.newKeySet();
@@ -74,14 +74,21 @@ final class EpochDelivery {
   /** One that is under way, to a connector's place from which the epoch has been redirected. */
   private final AtomicReference<@Nullable Handover> leaving = new AtomicReference<>();
 
-  /** {@code own} says whether this leader committed the epoch. */
+  /**
+   * {@code own} says whether this leader committed the epoch.
+   *
+   * @param original the places that the pipeline was submitted with, if this leader has led it ever
+   *     since, so that its store has not been restored
+   */
   EpochDelivery(
       Context context,
       Manifest manifest,
       History history,
       Epoch epoch,
       Deliveries before,
-      boolean own) {
+      boolean own,
+      Set<Destination> original) {
+    this.original = original;
     this.context = context;
     this.manifest = manifest;
     this.epoch = epoch;
@@ -230,7 +237,7 @@ final class EpochDelivery {
             sink.publish(parts, nodes, receipt);
             if (receipt.skipped()
                 && (mustTake || wasNeverGiven(history, parts, receipt))
-                && (receipt.claimed() || !discards(target, sink))) {
+                && (receipt.claimed() || !discards(target))) {
               owed.add(output);
               throw ForeignEpoch.skipped(target.to(), epoch());
             }
@@ -263,14 +270,14 @@ final class EpochDelivery {
   }
 
   /**
-   * A sink that throws its output away looks like one that skips. No other history can have come
-   * before the pipeline's first attempt. Later, one that has shown no habit has to be asked.
+   * A sink that notes its epochs and throws them away looks like one that skips. It is believed
+   * only if it began so where no other history can have come before.
    */
-  private boolean discards(Target target, PartSink sink) {
+  private boolean discards(Target target) {
     Habit habit = habit(target);
     return !owed.contains(target.output())
         && (habit == Habit.UNKNOWN
-            ? epoch.attempt() == 1 || sink.discards()
+            ? epoch.attempt() == 1 || original.contains(target.to())
             : habit == Habit.DISCARDS);
   }
 

@@ -13,11 +13,17 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +45,7 @@ final class OutputSinks {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(OutputSinks.class);
+  private static final long CLOSING_SECONDS = 4;
 
   private final Environment env;
   private final Map<Target, PartSink> sinks = new ConcurrentHashMap<>();
@@ -106,12 +113,34 @@ final class OutputSinks {
     }
   }
 
+  /**
+   * Waits a little, as a successor may need what they hold, but not for long, as a sink may have
+   * been left just because its server hangs.
+   */
   void closeAllBut(Collection<Target> kept) throws IOException {
+    List<CompletableFuture<?>> closing = new ArrayList<>();
     for (Target target : Set.copyOf(sinks.keySet())) {
       PartSink sink = kept.contains(target) ? null : sinks.remove(target);
       if (sink != null) {
-        sink.close();
+        closing.add(CompletableFuture.runAsync(() -> close(target, sink), env.threads()));
       }
+    }
+    try {
+      CompletableFuture.allOf(closing.toArray(CompletableFuture<?>[]::new))
+          .get(CLOSING_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException | ExecutionException e) {
+      LOG.warn("Going on, though a sink has not closed: {}", e.toString());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private static void close(Target target, PartSink sink) {
+    try {
+      sink.close();
+    } catch (IOException e) {
+      LOG.warn("The sink of '{}' did not close: {}", target.output(), e.toString());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.leader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.leader.OutputSinks.Target;
@@ -8,6 +9,7 @@ import dev.reprise.cluster.protocol.BlockingJob;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.PartSink;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Entry;
@@ -60,6 +62,12 @@ final class Publisher {
 
   /** This leader committed the epochs after this one. */
   private long inherited = Long.MAX_VALUE;
+
+  /** Whether the manifest has been seen with no pipeline, and not yet with one. */
+  private boolean awaitsSubmission;
+
+  /** As {@link EpochDelivery} takes it. */
+  private Set<Destination> original = Set.of();
 
   /** The epoch after {@link #published}, once it has been tried, and where that try sent it. */
   private @Nullable EpochDelivery next;
@@ -141,6 +149,14 @@ final class Publisher {
   }
 
   void step(History history) {
+    if (awaitsSubmission && history.state() != History.State.ABSENT) {
+      Submission first = history.version().submission();
+      original =
+          first.outputs().entrySet().stream()
+              .map(output -> new Destination(first.name(), output.getKey(), output.getValue()))
+              .collect(toSet());
+    }
+    awaitsSubmission = history.state() == History.State.ABSENT;
     if (history.published() > published) {
       published = history.published();
       deliveries = history.deliveries();
@@ -183,7 +199,13 @@ final class Publisher {
         next != null
             ? next
             : new EpochDelivery(
-                context, manifest, history, epoch, deliveries, epoch.number() > inherited);
+                context,
+                manifest,
+                history,
+                epoch,
+                deliveries,
+                epoch.number() > inherited,
+                original);
     next = delivery;
     tried = delivery.targets(history);
     opened = true;

@@ -45,9 +45,13 @@ final class Table {
   }
 
   void submit(ClusterClient client, String url, String output) throws Exception {
+    send();
+    submitEmpty(client, url, output);
+  }
+
+  void submitEmpty(ClusterClient client, String url, String output) throws Exception {
     Path services = Files.createDirectories(dir.resolve("library/META-INF/services"));
     Files.writeString(services.resolve(Connector.class.getName()), Tabling.class.getName());
-    send();
     client.submit(
         new Job(
             "p",

@@ -231,6 +231,21 @@ class WaitingOutputTest {
   }
 
   @Test
+  void aSinkThatDoesNotCloseHoldsUpNoOther() throws Exception {
+    table.submit(client, table.url());
+    table.awaitPublished(client, "p");
+    Files.createFile(table.folder.resolve("hangs-in-close"));
+    Path standby = dir.resolve("standby");
+
+    client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("out", "" + standby)));
+    table.send();
+    table.awaitPublished(client, "p");
+
+    assertThat(Table.rows(standby)).containsExactly(table.sent().getLast());
+    assertThat(Files.deleteIfExists(table.folder.resolve("closing"))).isTrue();
+  }
+
+  @Test
   void aRedirectGetsPastAHandoverThatNeverReturns() throws Exception {
     table.submit(client, table.url());
     table.awaitPublished(client, "p");

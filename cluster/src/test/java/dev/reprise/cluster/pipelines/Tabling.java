@@ -17,11 +17,13 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Copies numbers to the output that the parameter "output" names. As a connector, it appends them
  * to the file "rows" of a folder, skips the epochs that it has, and checks nothing. Other files in
- * that folder make {@code publish} misbehave: "fails", "hangs", "mute", "ahead" and "discards".
+ * that folder make {@code publish} misbehave: "fails", "hangs", "mute", "ahead", "dry" and
+ * "discards".
  */
 public final class Tabling implements PipelineDefinition, Connector {
   public record Row(long n) {}
@@ -58,6 +60,10 @@ public final class Tabling implements PipelineDefinition, Connector {
       if (Files.exists(folder.resolve("hangs"))) {
         hang();
       }
+      if (Files.exists(folder.resolve("dry"))) {
+        Files.writeString(folder.resolve("dry"), output.epoch() + "\n", APPEND);
+        return;
+      }
       Path newest = folder.resolve("." + output.publisher());
       if (Files.exists(folder.resolve("discards"))
           || (Files.exists(folder.resolve("ahead")) && output.epoch() < 1_000_000)
@@ -76,6 +82,16 @@ public final class Tabling implements PipelineDefinition, Connector {
     public void handOver(Output next) throws IOException {
       if (Files.exists(folder.resolve("hangs-in-handover"))) {
         hang();
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (Files.deleteIfExists(folder.resolve("hangs-in-close"))) {
+        Files.writeString(folder.resolve("closing"), "");
+        while (Files.exists(folder.resolve("closing"))) {
+          LockSupport.parkNanos(50_000_000);
+        }
       }
     }
 

@@ -76,7 +76,7 @@ public record CommittedParts(
         epoch,
         committed(),
         StagedOutput.of(bytes, this, receipt, progress),
-        (found, time) -> receipt.check(this::checkOwn, found, time));
+        receipt.watching(this::checkOwn));
   }
 
   /** As {@link Sink.Commits}. A leader that has been replaced may be refused here too. */

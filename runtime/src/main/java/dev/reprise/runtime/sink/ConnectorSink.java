@@ -52,7 +52,7 @@ public final class ConnectorSink implements PartSink {
       }
       receipt.finish(parts);
     } else if (sink.has(output)) {
-      receipt.leaveUnread();
+      receipt.passOver();
     } else {
       receipt.handOut();
       Map<Integer, PublishingErrand> errands = new TreeMap<>();
@@ -88,11 +88,6 @@ public final class ConnectorSink implements PartSink {
       part.readInto(writer);
     }
     writer.flush();
-  }
-
-  @Override
-  public boolean discards() {
-    return DiscardProbe.discards(loaded.sink());
   }
 
   @Override

@@ -30,6 +30,10 @@ public final class ForeignEpoch extends IOException {
 
   public static ForeignEpoch skipped(Destination to, long epoch) {
     return new ForeignEpoch(
-        to, "passed over epoch %d, which it had never been given".formatted(epoch));
+        to,
+        ("passed over epoch %d, which it had never been given. A sink that means to must first call"
+             + " `commits().check` with that epoch and its time. Otherwise it has another of that"
+             + " number")
+            .formatted(epoch));
   }
 }

@@ -20,11 +20,6 @@ public interface PartSink extends Closeable {
   /** Deletes what was written ahead for epochs that will never come. It may follow the close. */
   default void clear() throws IOException {}
 
-  /** Whether it reads no epoch at all. Ask only where the output would otherwise be stopped. */
-  default boolean discards() {
-    return false;
-  }
-
   /** As {@link Sink#handOver}. */
   void handOver(CommittedParts next) throws IOException;
 }

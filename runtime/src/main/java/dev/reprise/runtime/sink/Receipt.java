@@ -16,6 +16,7 @@ public final class Receipt {
   private final Set<String> touched = ConcurrentHashMap.newKeySet();
   private volatile boolean handedOut;
   private volatile boolean leftUnread;
+  private volatile boolean identified;
   private volatile boolean vouched;
   private volatile boolean keepsTimes;
   private volatile boolean claimed;
@@ -58,6 +59,31 @@ public final class Receipt {
     leftUnread = true;
   }
 
+  void identify() {
+    identified = true;
+  }
+
+  /** A sink that never asked what it was given can't have taken it for something that it has. */
+  void passOver() {
+    leftUnread = leftUnread || identified;
+  }
+
+  /** The same checks, as a sink gets them. */
+  Sink.Commits watching(Sink.Commits commits) {
+    return new Sink.Commits() {
+      @Override
+      public void check(long found, @Nullable Instant committed) throws IOException {
+        identify();
+        Receipt.this.check(commits, found, committed);
+      }
+
+      @Override
+      public void identified() {
+        identify();
+      }
+    };
+  }
+
   void touch(OutgoingPart part, GivenNote given) throws IOException {
     if (!keepsTimes) {
       given.write();
@@ -69,7 +95,7 @@ public final class Receipt {
   /** The sink has returned from these parts. */
   void finish(CommittedParts given) {
     if (!given.parts().stream().map(OutgoingPart::name).allMatch(touched::contains)) {
-      leaveUnread();
+      passOver();
     }
   }
 

@@ -70,6 +70,7 @@ public final class StagedOutput implements Sink.Part {
 
   @Override
   public String name() {
+    receipt.identify();
     return part.name();
   }
 
