@@ -48,12 +48,16 @@ public final class Kafka implements AutoCloseable {
   }
 
   public void create(String topic, int partitions) throws ExecutionException, InterruptedException {
-    admin.createTopics(List.of(new NewTopic(topic, partitions, replicas))).all().get();
+    create(new NewTopic(topic, partitions, replicas));
+  }
+
+  public void create(NewTopic topic) throws ExecutionException, InterruptedException {
+    admin.createTopics(List.of(topic)).all().get();
     // A batch sent before its partition has a leader can be overtaken by the next, and is then
     // lost.
     Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
-    for (int partition = 0; partition < partitions; partition++) {
-      ends.put(new TopicPartition(topic, partition), OffsetSpec.latest());
+    for (int partition = 0; partition < topic.numPartitions(); partition++) {
+      ends.put(new TopicPartition(topic.name(), partition), OffsetSpec.latest());
     }
     while (admin
         .listOffsets(ends)

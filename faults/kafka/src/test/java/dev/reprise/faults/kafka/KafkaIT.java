@@ -350,7 +350,7 @@ class KafkaIT {
     }
     connector.settle(new Address(rig.broker.address() + "/deleted", options, "test", "in"), later);
 
-    try (var silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var brief = Map.of("request.timeout.ms", "200", "default.api.timeout.ms", "200");
       var away =
           new Address("127.0.0.1:" + silent.getLocalPort() + "/settled-in", brief, "test", "in");
@@ -425,7 +425,7 @@ class KafkaIT {
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void atLeastOnceSendsWhateverTheTopicTakes() throws Exception {
     var topic = new NewTopic("large", 1, (short) 1).configs(Map.of("max.message.bytes", "3000000"));
-    rig.kafka.admin().createTopics(List.of(topic)).all().get();
+    rig.kafka.create(topic);
     var address = new Address(rig.broker.address() + "/large", Map.of(), "test", "large");
     try (Sink sink = new KafkaConnector().sink(address)) {
       Sink.Writer writer = sink.writer();
@@ -729,7 +729,7 @@ class KafkaIT {
     var topic =
         new NewTopic("keyless", Optional.of(1), Optional.empty())
             .configs(Map.of("cleanup.policy", "compact"));
-    rig.kafka.admin().createTopics(List.of(topic)).all().get();
+    rig.kafka.create(topic);
     var address = new Address(rig.broker.address() + "/keyless", Map.of(), "test", "keyless");
     var output = new Sink.Output("test", 1, Instant.now(), List.of(new Part(1, -1, null)));
     // The topic may not have a leader yet.
