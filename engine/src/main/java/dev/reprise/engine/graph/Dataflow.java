@@ -15,7 +15,7 @@ public final class Dataflow {
 
   private final Class<?> definedBy;
   private final List<Stage> stages;
-  private final boolean hasLookups;
+  private final List<Class<?>> lookupTypes;
   private final String chosen;
   private final ParameterUse parameterUse;
 
@@ -23,11 +23,11 @@ public final class Dataflow {
       Class<?> definedBy,
       String chosen,
       List<Stage> stages,
-      boolean hasLookups,
+      List<Class<?>> lookupTypes,
       ParameterUse parameterUse) {
     this.chosen = chosen;
     this.parameterUse = parameterUse;
-    this.hasLookups = hasLookups;
+    this.lookupTypes = lookupTypes;
     this.definedBy = definedBy;
     this.stages = stages;
   }
@@ -52,7 +52,7 @@ public final class Dataflow {
         definition.getClass(),
         parameters.getOrDefault(PipelineChoice.PARAMETER, definition.getClass().getName()),
         builder.finish(),
-        builder.hasLookups(),
+        builder.lookupTypes(),
         builder.parameterUse());
   }
 
@@ -130,7 +130,12 @@ public final class Dataflow {
   }
 
   public boolean hasLookups() {
-    return hasLookups;
+    return !lookupTypes.isEmpty();
+  }
+
+  /** The types of its lookups' questions and answers. */
+  public List<Class<?>> lookupTypes() {
+    return lookupTypes;
   }
 
   /** Each stage comes after the one that feeds it. */

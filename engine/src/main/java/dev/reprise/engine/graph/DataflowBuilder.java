@@ -35,6 +35,7 @@ final class DataflowBuilder implements Pipeline {
   private final Map<String, String> parameters;
   private final List<Stage> stages = new ArrayList<>();
   private final Set<String> lookups = new HashSet<>();
+  private final List<Class<?>> lookupTypes = new ArrayList<>();
   private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
 
   /** The parameters that have been asked for. Null once only functions, on any thread, can ask. */
@@ -135,11 +136,12 @@ final class DataflowBuilder implements Pipeline {
     if (!lookups.add(name)) {
       throw new IllegalArgumentException("two lookups are called '" + name + "'");
     }
+    lookupTypes.addAll(List.of(question, answer));
     return new DeclaredLookup.Settings<>(name, question, answer);
   }
 
-  boolean hasLookups() {
-    return !lookups.isEmpty();
+  List<Class<?>> lookupTypes() {
+    return List.copyOf(lookupTypes);
   }
 
   @Override

@@ -20,9 +20,9 @@ import org.apache.avro.Schema;
 
 /** Which of a pipeline's fields are maps. In JSON their keys, which are data, look like names. */
 final class MapFields {
-  /** Keys of other kinds, such as enums and dates, can have no stand-in. */
-  private static final Set<Kind> FREE =
-      Set.of(Kind.STRING, Kind.INT, Kind.LONG, Kind.UUID, Kind.BIG_INTEGER);
+  private static final Set<Kind> NUMBERS =
+      Set.of(Kind.BYTE, Kind.SHORT, Kind.INT, Kind.LONG, Kind.BIG_INTEGER, Kind.FLOAT, Kind.DOUBLE, Kind.DECIMAL);
+  private static final Set<Kind> TEXTS = Set.of(Kind.STRING, Kind.CHAR, Kind.UUID, Kind.BYTES);
 
   /** A key of an object that no class would have as a field, such as an address or a number. */
   private static final Pattern NOT_A_NAME = Pattern.compile("\\d.*|.+[@.].*");
@@ -40,13 +40,23 @@ final class MapFields {
     try (var entries = new ZipInputStream(new ByteArrayInputStream(jar))) {
       for (ZipEntry entry; (entry = entries.getNextEntry()) != null; ) {
         if (entry.getName().endsWith(".class")) {
-          for (var constant : ClassFile.of().parse(entries.readAllBytes()).constantPool()) {
-            if (constant instanceof StringEntry text) {
-              constants.add(text.stringValue());
-            }
-          }
+          constants.addAll(constantsOf(entries.readAllBytes()));
         }
       }
+    }
+  }
+
+  private static List<String> constantsOf(byte[] classFile) {
+    List<String> texts = new ArrayList<>();
+    try {
+      for (var constant : ClassFile.of().parse(classFile).constantPool()) {
+        if (constant instanceof StringEntry text) {
+          texts.add(text.stringValue());
+        }
+      }
+      return texts;
+    } catch (IllegalArgumentException _) {
+      return List.of(); // It can't have run here, as when it is a library's for a later JDK.
     }
   }
 
@@ -58,7 +68,17 @@ final class MapFields {
   /** Whether an object's key is data. {@code maps} is empty if the object is no declared map. */
   boolean isData(String key, List<Kind> maps) {
     return !constants.contains(key)
-        && (maps.isEmpty() ? NOT_A_NAME.matcher(key).matches() : FREE.contains(maps.getFirst()));
+        && (maps.isEmpty() ? NOT_A_NAME.matcher(key).matches() : isFree(maps.getFirst()));
+  }
+
+  /** Whether a key's stand-in must be a number too. */
+  static boolean isNumber(String key, List<Kind> maps) {
+    return key.matches("-?[1-9][0-9]*") || (!maps.isEmpty() && NUMBERS.contains(maps.getFirst()));
+  }
+
+  /** Keys of other kinds, such as enums and dates, can have no stand-in. */
+  private static boolean isFree(Kind key) {
+    return NUMBERS.contains(key) || TEXTS.contains(key);
   }
 
   private void add(Shape shape) {
@@ -86,7 +106,7 @@ final class MapFields {
   }
 
   private static long freeIn(List<Kind> maps) {
-    return maps.stream().filter(FREE::contains).count();
+    return maps.stream().filter(MapFields::isFree).count();
   }
 
   private static boolean hasElements(Shape shape) {

@@ -11,9 +11,11 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.TableChange;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
@@ -73,9 +75,9 @@ public record Pseudonymiser(
         Tape tape = parts.all().getFirst().tape()) {
       if (tape.next() instanceof Frame.Opening opening) {
         for (Supplier<PipelineDefinition> code : data.versions()) {
-          Code.define(code, opening)
-              .stages()
-              .forEach(it -> GainedFields.schemas(it).forEach(maps::add));
+          Dataflow dataflow = Code.define(code, opening);
+          dataflow.stages().forEach(it -> GainedFields.schemas(it).forEach(maps::add));
+          dataflow.lookupTypes().forEach(it -> maps.add(Codecs.of(it).schema()));
         }
       }
     }

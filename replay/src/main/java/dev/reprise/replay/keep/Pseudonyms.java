@@ -95,8 +95,8 @@ final class Pseudonyms {
       String key = field.getKey();
       if (maps.isData(key, keys) && wanted.test(key)) {
         texts.add(key);
-        if (key.matches("-?[1-9][0-9]*")) {
-          numbers.add(key); // It must still be a number.
+        if (MapFields.isNumber(key, keys)) {
+          numbers.add(key);
         }
       }
       noteAll(
@@ -229,7 +229,9 @@ final class Pseudonyms {
           }
           for (int i = 0; i < TRIES; i++) {
             String drawn = numbers.contains(value) ? drawNumber(value) : draw(value);
-            if (!texts.contains(drawn)
+            // Its type may be a byte or a short. If it is not, those may be too few.
+            if ((i > TRIES / 2 || bitsFor(drawn) <= bitsFor(value))
+                && !texts.contains(drawn)
                 && !numbers.contains(drawn)
                 && !standIns.containsValue(drawn)) {
               return drawn;
@@ -238,6 +240,12 @@ final class Pseudonyms {
           throw new IllegalArgumentException(
               "these fields' values are too short for each to have a pseudonym");
         });
+  }
+
+  /** The size of a byte or a short, if the value fits one. */
+  private static int bitsFor(String value) {
+    int number = value.matches("-?[0-9]{1,5}") ? Integer.parseInt(value) : Integer.MAX_VALUE;
+    return number == (byte) number ? Byte.SIZE : number == (short) number ? Short.SIZE : Integer.SIZE;
   }
 
   /** Keeps the sign, the exponent and the length, and fits any type that the value did. */
