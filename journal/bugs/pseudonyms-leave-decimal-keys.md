@@ -13,3 +13,6 @@ Scripts: `pseudonyms-leave-decimal-keys.sh`, `pseudonyms-leave-keys-of-a-lookups
 **What failed on the way.** The test's first question was made up by the code, so that no replay could ask its pseudonym. It now comes from the input, and that row was not seen to fail.
 
 **Cost.** A stand-in shows whether its number was under 128 or 32,768, beside its length.
+
+**A relative.** That first question showed that `keep` blamed the bundle, with `a step that numbers other events than it has`, if production's code threw on the pseudonyms. It copied the unfinished step.
+It now says what was thrown, and `aQuestionThatTheCodeNoLongerAsksIsNamed` has it.

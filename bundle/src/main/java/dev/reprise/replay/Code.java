@@ -64,7 +64,7 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
   public static Dataflow define(Supplier<PipelineDefinition> code, Frame.Opening opening) {
     return code instanceof Answers.Supplied supplied
         ? supplied.define(opening)
-        : Dataflow.of(definition(code, opening), opening.header().parameters());
+        : Dataflow.of(definition(code, opening), opening.header().parameters(), opening.plan());
   }
 
   static PipelineDefinition definition(Supplier<PipelineDefinition> code, Frame.Opening opening) {

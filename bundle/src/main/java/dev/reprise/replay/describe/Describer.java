@@ -32,6 +32,7 @@ public final class Describer {
   private static final long MOST_ELEMENTS = 10_000;
 
   private final boolean oldRules;
+  private final Plan plan;
   private final Plan.Operator operator;
   private final List<Plan.Route> routes;
   private final Map<Bytes, Plan.Operator> tables = new HashMap<>();
@@ -49,6 +50,7 @@ public final class Describer {
    */
   public Describer(Plan plan, Plan.Task task, boolean oldRules) {
     this.oldRules = oldRules;
+    this.plan = plan;
     this.operator = task.operator();
     this.routes = plan.routes(task);
     plan.tablesReadBy(operator.name()).forEach(it -> tables.put(TableChange.keyOf(it.name()), it));
@@ -56,6 +58,12 @@ public final class Describer {
 
   public Plan.Operator operator() {
     return operator;
+  }
+
+  /** Whether the pipeline has an operator of this name that adds up a window's hot keys. */
+  public boolean isAdder(String name) {
+    return plan.operators().stream()
+        .anyMatch(it -> it.name().equals(name) && plan.spreadBy(it) != null);
   }
 
   public List<Plan.Route> routes() {

@@ -33,8 +33,17 @@ public final class Dataflow {
   }
 
   public static Dataflow of(PipelineDefinition code, Map<String, String> parameters) {
+    return of(code, parameters, null);
+  }
+
+  /**
+   * As the shorter form, but to replay what ran by a plan. Spreading changes a window's input and
+   * no result, so each window that the plan has is spread only if it was then.
+   */
+  public static Dataflow of(
+      PipelineDefinition code, Map<String, String> parameters, @Nullable Plan ran) {
     PipelineDefinition definition = PipelineChoice.resolve(code, parameters);
-    var builder = new DataflowBuilder(parameters);
+    var builder = new DataflowBuilder(parameters, ran);
     try (var _ = new ContextLoader(definition.getClass().getClassLoader())) {
       definition.define(builder);
     } catch (IllegalArgumentException refusal) {

@@ -11,6 +11,7 @@ import dev.reprise.engine.effects.Redirected;
 import dev.reprise.engine.graph.Logic.EventTime;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.SetAside;
+import dev.reprise.store.manifest.Plan;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class DataflowBuilder implements Pipeline {
 
   final MutableValues mutableValues = new MutableValues();
   private final Map<String, String> parameters;
+  private final @Nullable Plan ran;
   private final List<Stage> stages = new ArrayList<>();
   private final Set<String> lookups = new HashSet<>();
   private final List<Class<?>> lookupTypes = new ArrayList<>();
@@ -44,7 +46,8 @@ final class DataflowBuilder implements Pipeline {
   /** Added after a stage's other ports, which then keep their numbers with or without these. */
   private final List<Runnable> lastPorts = new ArrayList<>();
 
-  DataflowBuilder(Map<String, String> parameters) {
+  DataflowBuilder(Map<String, String> parameters, @Nullable Plan ran) {
+    this.ran = ran;
     this.parameters = parameters;
   }
 
@@ -152,6 +155,16 @@ final class DataflowBuilder implements Pipeline {
   @Override
   public RandomGenerator random() {
     return Redirected.generator();
+  }
+
+  /** Whether to spread a window's keys, given whether the code asks for that. */
+  boolean spreads(String window, boolean wanted) {
+    if (ran == null
+        || ran.operators().stream().noneMatch(it -> it.name().equals(window))
+        || stages.stream().anyMatch(it -> it.name().equals(window + "-hot"))) {
+      return wanted;
+    }
+    return ran.feeding(window).stream().anyMatch(it -> ran.spreadBy(it) != null);
   }
 
   /** Adds a stage, and returns its results. */

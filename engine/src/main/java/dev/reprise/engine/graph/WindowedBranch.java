@@ -82,14 +82,14 @@ record WindowedBranch<K, T>(
     List<Aggregate<T, ?>> aggregates =
         given.stream().<Aggregate<T, ?>>map(MutableValues::onCopies).toList();
     Logic logic = division.of(aggregates, result, latenessMillis, lateSteps);
-    if (hot != null) {
-      if (!(logic instanceof Logic.Windowed<?, ?, ?> windowed)) {
-        throw new IllegalArgumentException(
-            name
-                + " can't spread its keys: where a session ends depends on all of a key's records");
+    if (logic instanceof Logic.Windowed<?, ?, ?> windowed) {
+      if (feeds.builder().spreads(name, hot != null)) {
+        return new SpreadWindows<K, T>(feeds, windowed.windows(), hot == null ? _ -> false : hot)
+            .add(name, resultType, aggregates, result, latenessMillis, late);
       }
-      return new SpreadWindows<>(feeds, windowed.windows(), hot)
-          .add(name, resultType, aggregates, result, latenessMillis, late);
+    } else if (hot != null) {
+      throw new IllegalArgumentException(
+          name + " can't spread its keys: where a session ends depends on all of a key's records");
     }
     Branch<R> results = feeds.into(name, logic, resultType);
     feeds.late(results, lateSteps, late);

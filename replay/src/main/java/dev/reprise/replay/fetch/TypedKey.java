@@ -43,7 +43,7 @@ public record TypedKey(String text) {
   /** The same, with those that stand for it where hot keys were added up by so many tasks. */
   public List<byte[]> in(Plan plan, Plan.Operator operator, Set<Integer> widths) {
     List<byte[]> keys = new ArrayList<>(in(operator));
-    Plan.Operator window = spreadBy(plan, operator);
+    Plan.Operator window = plan.spreadBy(operator);
     for (byte[] own : window == null ? List.<byte[]>of() : in(window)) {
       for (int width : widths) {
         for (int task = 0; task < width; task++) {
@@ -56,20 +56,9 @@ public record TypedKey(String text) {
     return keys;
   }
 
-  /** The window whose hot keys an operator adds up, if that is what it does. */
-  public static Plan.@Nullable Operator spreadBy(Plan plan, Plan.Operator adder) {
-    return adder.kind() != Plan.Kind.WINDOW || !"\"bytes\"".equals(adder.keySchema())
-        ? null
-        : adder.ports().stream()
-            .filter(it -> !it.sink() && adder.name().equals(it.target() + "-hot"))
-            .map(it -> plan.operator(it.target()))
-            .findAny()
-            .orElse(null);
-  }
-
   /** Whether an operator is the one with a name, or adds up its hot keys. Null names them all. */
   public static boolean isNamed(@Nullable String name, Plan plan, Plan.Operator operator) {
-    Plan.Operator window = spreadBy(plan, operator);
+    Plan.Operator window = plan.spreadBy(operator);
     return name == null
         || operator.name().equals(name)
         || (window != null && window.name().equals(name));

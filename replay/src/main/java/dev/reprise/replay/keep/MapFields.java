@@ -21,7 +21,15 @@ import org.apache.avro.Schema;
 /** Which of a pipeline's fields are maps. In JSON their keys, which are data, look like names. */
 final class MapFields {
   private static final Set<Kind> NUMBERS =
-      Set.of(Kind.BYTE, Kind.SHORT, Kind.INT, Kind.LONG, Kind.BIG_INTEGER, Kind.FLOAT, Kind.DOUBLE, Kind.DECIMAL);
+      Set.of(
+          Kind.BYTE,
+          Kind.SHORT,
+          Kind.INT,
+          Kind.LONG,
+          Kind.BIG_INTEGER,
+          Kind.FLOAT,
+          Kind.DOUBLE,
+          Kind.DECIMAL);
   private static final Set<Kind> TEXTS = Set.of(Kind.STRING, Kind.CHAR, Kind.UUID, Kind.BYTES);
 
   /** A key of an object that no class would have as a field, such as an address or a number. */

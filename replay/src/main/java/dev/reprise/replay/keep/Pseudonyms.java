@@ -245,7 +245,9 @@ final class Pseudonyms {
   /** The size of a byte or a short, if the value fits one. */
   private static int bitsFor(String value) {
     int number = value.matches("-?[0-9]{1,5}") ? Integer.parseInt(value) : Integer.MAX_VALUE;
-    return number == (byte) number ? Byte.SIZE : number == (short) number ? Short.SIZE : Integer.SIZE;
+    return number == (byte) number
+        ? Byte.SIZE
+        : number == (short) number ? Short.SIZE : Integer.SIZE;
   }
 
   /** Keeps the sign, the exponent and the length, and fits any type that the value did. */

@@ -30,8 +30,11 @@ final class Rerecording {
         ChainParts parts = ChainParts.of(bundle, scratch);
         var rerun = new Rerun(parts, production, scratch, Rerun.NO_STATES)) {
       Map<Integer, List<Frame>> frames = new HashMap<>();
-      rerun.tap((part, frame) ->
-          frames.computeIfAbsent(part, _ -> new ArrayList<>()).add(BundleWriter.copy(frame)));
+      rerun.tap((part, frame) -> {
+        if (rerun.failure() == null) { // A step that threw is unfinished.
+          frames.computeIfAbsent(part, _ -> new ArrayList<>()).add(BundleWriter.copy(frame));
+        }
+      });
       rerun.finish();
       EventFailed failure = rerun.failure();
       if (failure != null) {

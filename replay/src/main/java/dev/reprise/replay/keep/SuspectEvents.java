@@ -118,6 +118,8 @@ final class SuspectEvents implements EventChanges.Listener {
         new LinkedHashSet<>(
             is == null && event.event().kind() == Event.Kind.RECORD ? Set.of() : Voice.allOf(was));
     silenced.removeIf(it -> voices.contains(it) || !hasRoute(it));
+    // A key that is no longer spread goes straight to its window, and no result is lost.
+    silenced.removeIf(it -> event.reads().isAdder(it.operator()) || event.reads().isAdder(it.to()));
     all.add(
         new Suspect(
             part,

@@ -90,7 +90,7 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
       if (!TypedKey.isNamed(operator, plan, each)) {
         continue;
       }
-      Plan.Operator window = TypedKey.spreadBy(plan, each);
+      Plan.Operator window = plan.spreadBy(each);
       if (window != null) {
         // It has only the hot keys, each under a number for every task that ever added it up.
         Describer keys = describer(window);
@@ -152,7 +152,7 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
   /** Shows cells as the code would find them, and none for one that has wholly expired. */
   private Function<Cell, Optional<Row>> rows(Plan.Operator operator) {
     Describer task = describer(operator);
-    Plan.Operator window = TypedKey.spreadBy(plan, operator);
+    Plan.Operator window = plan.spreadBy(operator);
     Describer keys = window == null ? task : describer(window);
     long watermark =
         snapshots.stream()

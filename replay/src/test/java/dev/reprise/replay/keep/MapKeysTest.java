@@ -2,17 +2,19 @@ package dev.reprise.replay.keep;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.api.Pipeline;
 import dev.reprise.data.codec.Kind;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.show.Listing;
+import java.io.ByteArrayOutputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
-import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +43,7 @@ class MapKeysTest {
         Map<Character, Long> initials,
         Map<byte[], Long> prints) {}
 
-    public record Query(Map<String, String> hours) {}
+    public record Query(Map<String, String> hours, int floor) {}
 
     public record Staff(Map<String, Long> wages) {}
 
@@ -61,9 +63,7 @@ class MapKeysTest {
               Long.class,
               String.class,
               (it, _, out) ->
-                  out.emit(
-                      staff.get(new Query(Map.of(it.clerk(), ""))).wages().size()
-                          + fix))
+                  out.emit(staff.get(new Query(Map.of(it.clerk(), ""), 4040)).wages().size() + fix))
           .writeTo("posted");
     }
   }
@@ -105,6 +105,16 @@ class MapKeysTest {
     assertThat(shown(Path.of(kept.files().get(1)))).contains(field).doesNotContain('"' + key + '"');
   }
 
+  @Test
+  void aQuestionThatTheCodeNoLongerAsksIsNamed(@TempDir Path project) {
+    var options = new Keeper.Options(null, List.of("floor"), null, Map.of("fix", "!"));
+
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(() -> Keeper.keep(fetched, null, project, options, Progress.NONE))
+        .withMessageContaining("production's code throws")
+        .withMessageContaining("staff");
+  }
+
   private static String shown(Path bundle) throws Exception {
     var text = new StringBuilder();
     Listing.show(bundle, null, text::append);
@@ -121,7 +131,8 @@ class MapKeysTest {
       out.write("no class".getBytes(UTF_8));
       out.putNextEntry(new ZipEntry("Spelt.class"));
       out.write(
-          ClassFile.of().build(ClassDesc.of("Spelt"), it -> it.constantPool().stringEntry("email")));
+          ClassFile.of()
+              .build(ClassDesc.of("Spelt"), it -> it.constantPool().stringEntry("email")));
     }
     var maps = new MapFields();
     maps.addConstantsOf(jar.toByteArray());

@@ -126,6 +126,17 @@ public record Plan(int keyGroups, List<Operator> operators) {
         .toList();
   }
 
+  /** The window whose hot keys an operator adds up, if that is what it does. */
+  public @Nullable Operator spreadBy(Operator adder) {
+    return adder.kind != Kind.WINDOW || !"\"bytes\"".equals(adder.keySchema)
+        ? null
+        : adder.ports.stream()
+            .filter(it -> !it.sink() && adder.name.equals(it.target() + "-hot"))
+            .map(it -> operator(it.target()))
+            .findAny()
+            .orElse(null);
+  }
+
   /** The operators whose broadcast tables this one has a copy of. */
   public List<Operator> tablesReadBy(String name) {
     return feeding(name).stream().filter(it -> it.kind == Kind.BROADCAST).toList();
