@@ -13,3 +13,12 @@
 **Test.** `IdlenessTest.aDeletedFileLeavesItsWatermarkForWhenTheRestAreIdle`, with and without a restart. Both "timed out after 20 seconds" before the fix.
 
 **Cost.** None is expected. Not measured.
+
+## Bugs of the fix
+
+The third landing's tester of the core, a model, found both.
+
+| Script | Cause | Fix | Test, and how it failed first |
+|---|---|---|---|
+| `last-deleted-file-takes-the-watermark` | A task said nothing once its last file had gone. | It speaks if it has ever had a partition in the attempt. If no task has any, the first one speaks. | `IdlenessTest.soDoesItIfAllFilesGoAtOnce` timed out. |
+| `try-forgets-a-deleted-files-watermark` | What the source said is in no log of its own, so a trial with another lag left it out, and withdrew right windows. | Production and a trial share `IdleWatermark`. | `QuietSpellTest.aDeletedFileLeavesItsWatermark` found withdrawals. |

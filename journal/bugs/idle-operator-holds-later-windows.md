@@ -26,5 +26,22 @@ The `-hot` operator of a window that may be moved on now names its own watermark
 The same tester found two more.
 
 - `try-never-moves-an-idle-operator-on`: once a fix changed an idle operator's watermarks, `try` and `repair` left it where it was, and withdrew the windows behind it. They now move it on wherever production did. `MovedOnTest` found those withdrawals before that.
-  **Half of this is open:** if only the fixed code gives the idle operator a window, production never moved it, and a trial still withdraws the later windows. A trial runs each task before its consumers, so it would have to learn their wishes ahead. That was not tried. [The case](../../faults/known/time-fixes/try-never-moves-an-idle-operator-on.sh) stays.
+  The other half has [a file of its own](try-never-moves-an-idle-operator-on.md).
 - `second-reader-keeps-idle-window-from-moving`: an operator with two readers stays if one of them has no other input. That is the conflict under "What can't be mended", since that reader would lose records. The manual now says so.
+
+## Bugs of that fix
+
+The third landing's tester of the core, a model, found `spreading-makes-a-quiet-input-late` and `empty-spread-window-holds-live-windows`. The `-hot` operator's claim to owe results was passed on to the window's readers.
+So they moved a window on that held nothing, which made its records late, or waited for ever if it could not be moved.
+
+The `-hot` operator now says only what it really owes. Its window knows from the graph that it must never pass it, and asks it to go first.
+`IdlenessTest.aSpreadWindowThatOwesNothingHoldsNothingBackAndStays` had a watermark of 499 in one shape, and timed out in the other.
+The first mend hung at a parallelism of 3, since the `-hot` operator waited for all of the window's tasks to ask, and those that owe nothing no longer do. It now goes for any of them.
+
+A reader also moved one idle operator on while another, which keeps its own time, held it anyway. That made records late for no gain. It now asks for no more than such operators allow.
+`IdlenessTest.noOperatorIsMovedOnForAReaderThatAnotherHoldsAnyway` found two late records before that. An operator that is kept in place only by a second reader is not known to the first, which may still ask in vain.
+
+## Why a published window still waits
+
+One rule for all idle operators was weighed again. Never moving any on would break the promise for every such union. Always moving them on would keep it, but the quiet input's own output would then lose records that 0.3.0 published.
+Three things are wanted: that output is whole, the second window has the first one's result, and the second does not wait. The result is not known until the input wakes, so no design has all three. Waiting is the only choice that loses nothing.

@@ -1,11 +1,16 @@
 package dev.reprise.history;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.Windows;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Stage;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
@@ -13,67 +18,158 @@ import dev.reprise.replay.sample.Bank;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Production moved an idle operator on for its consumer, and so does a trial. */
+/** A trial moves an idle operator on for its consumers wherever a real run of the fix does. */
 @Timeout(60)
 class MovedOnTest {
-  /** Unites a quiet input's windows with a live input. */
+  private static final List<String> OUTPUTS = List.of("posted", "turnover", "large", "running");
+
+  /** Unites the windows or timers of a quiet input with a live input. */
   public static class United extends Bank {
     @Override
     public void define(Pipeline pipeline) {
       Windows seconds = Windows.tumbling(Duration.ofSeconds(1));
-      Duration lag = Duration.ofMillis(Long.parseLong(pipeline.parameter("lag", "0")));
-      Flow<Long> live = pipeline.read("live", Long.class).eventTime(it -> it, Duration.ZERO);
-      List.of("posted", "turnover", "large").forEach(live.filter(_ -> false)::writeTo);
-      pipeline
-          .read("in", Long.class)
-          .eventTime(it -> it, lag)
-          .keyBy(_ -> "key")
-          .window(seconds)
-          .aggregate("first", Long.class, Aggregate.count(), (_, window, _) -> window.start())
+      long least = Long.parseLong(pipeline.parameter("least"));
+      String shape = pipeline.parameter("shape");
+      Flow<Long> live = read(pipeline, "live");
+      OUTPUTS.forEach(live.filter(_ -> false)::writeTo);
+      var keyed = read(pipeline, "in").filter(it -> it >= least).keyBy(_ -> "key");
+      var windowed = keyed.window(seconds).lateTo("large");
+      Flow<Long> first =
+          shape.contains("timer")
+              ? keyed.process(
+                  "first",
+                  Long.class,
+                  Long.class,
+                  (it, state, _) -> state.wakeAt(it + 300),
+                  (_, state, out) -> out.emit(state.time()))
+              : (shape.contains("spread") ? windowed.spreading(_ -> true) : windowed)
+                  .aggregate("first", Long.class, Aggregate.count(), (_, it, _) -> it.start());
+      if (shape.contains("published")) {
+        first.writeTo("posted");
+      }
+      (shape.contains("between") ? first.operator("between") : first)
           .union(live)
           .keyBy(_ -> "key")
-          .window(seconds)
+          .window(Windows.tumbling(Duration.ofMillis(500)))
+          .lateTo("turnover")
           .aggregate("second", Long.class, Aggregate.count(), (_, window, n) -> window.start() + n)
           .writeTo("running");
     }
+
+    private static Flow<Long> read(Pipeline pipeline, String input) {
+      Duration lag = Duration.ofMillis(Long.parseLong(pipeline.parameter(input + "Lag")));
+      return pipeline.read(input, Long.class).eventTime(it -> it, lag);
+    }
   }
 
-  @Test
-  void aLongerLagOnTheQuietInputWithdrawsNothing(@TempDir Path dir) throws Exception {
-    Path live = Files.createDirectory(dir.resolve("live"));
-    Files.write(live.resolve("a"), List.of("0", "1000", "2000", "9000"));
-    Map<String, String> inputs =
-        Map.of(
-            "in",
-            dir.resolve("in") + "?follow=true&idle=50ms",
-            "live",
-            live + "?follow=true&idle=never");
-    try (var run = new Recording(dir, 1).use(United.class, inputs)) {
-      run.feedLine("600").start(1, Set.of("in", "live", "first", "second"));
-      do {
-        run.commitAfter(0);
-        Thread.sleep(20);
-      } while (run.history.snapshots().stream()
-          .noneMatch(it -> it.operator().equals("second") && it.watermark() == 8999));
-      run.commitAfter(0).stop();
-      Path corrections = dir.resolve("corrections");
+  @TempDir Path dir;
 
-      Trial.run(
-          run.store,
-          Recording.NAME,
-          new Trial.Subject(null, new Answers().set(Map.of("lag", "500"))),
-          EpochRange.fromEpoch(1),
-          corrections,
-          Progress.NONE);
+  static Stream<Arguments> changes() {
+    return Stream.of(
+            "least=0 > inLag=500",
+            "least=700 > least=0",
+            "least=0 > least=700",
+            "least=0 > liveLag=8500",
+            "liveLag=8500 > least=0",
+            "shape=published > least=0",
+            "least=0 > shape=published",
+            "shape=published > shape=published,least=700",
+            "shape=published > shape=published,liveLag=200",
+            "shape=timer,least=700 > shape=timer",
+            "shape=timer > shape=timer,least=700",
+            "shape=between,least=700 > shape=between",
+            "shape=between > shape=between,liveLag=8500",
+            "shape=spread,least=700 > shape=spread",
+            "shape=spread > shape=spread,least=700",
+            "least=0 > inLag=8500,liveLag=8500",
+            "least=0 > shape=between")
+        .flatMap(change -> Stream.of(Arguments.of(change, 1), Arguments.of(change, 2)));
+  }
 
-      assertThat(corrections).content().isEmpty();
+  @ParameterizedTest
+  @MethodSource("changes")
+  void theCorrectionsLeadToWhatARealRunPublishes(String change, int width) throws Exception {
+    Map<String, String> bug = parameters(change.split(" > ", -1)[0]);
+    Map<String, String> fix = parameters(change.split(" > ", -1)[1]);
+    try (var production = start("production", bug, width);
+        var real = start("real", fix, width)) {
+      for (String line :
+          List.of("in 600", "live 0", "live 9000", "in 3500", "in 9500", "live 20000")) {
+        give(production, line.split(" ", -1));
+        give(real, line.split(" ", -1));
+        if (line.startsWith("live") && !line.equals("live 0")) {
+          attempt(production, fix);
+          Published corrected = new Published(production).corrected(dir.resolve("corrections"));
+          for (String output : OUTPUTS) {
+            assertThat(corrected.lines(output))
+                .as("%s after %s, with %s at %s", output, line, change, width)
+                .containsExactlyInAnyOrderElementsOf(new Published(real).lines(output));
+          }
+        }
+      }
+      assertThat(attempt(production, Map.of("unused", "")).toString()).startsWith("identical");
     }
+  }
+
+  private static Map<String, String> parameters(String text) {
+    Map<String, String> all =
+        new HashMap<>(Map.of("shape", "window", "least", "0", "inLag", "0", "liveLag", "0"));
+    for (String pair : text.split(",", -1)) {
+      all.put(pair.split("=", -1)[0], pair.split("=", -1)[1]);
+    }
+    return all;
+  }
+
+  private Recording start(String name, Map<String, String> parameters, int width) throws Exception {
+    Path inputs = dir.resolve(name).resolve("inputs");
+    Files.createFile(Files.createDirectories(inputs.resolve("in")).resolve("a"));
+    Files.createFile(Files.createDirectories(inputs.resolve("live")).resolve("a"));
+    var stages = Dataflow.of(new United(), parameters).stages();
+    return new Recording(dir.resolve(name), 1)
+        .set(parameters)
+        .use(
+            United.class,
+            Map.of(
+                "in", inputs.resolve("in") + "?follow=true&idle=20ms",
+                "live", inputs.resolve("live") + "?follow=true&idle=never"))
+        .start(width, stages.stream().map(Stage::name).collect(toSet()));
+  }
+
+  /** Once the line is read and the quiet input is idle, each barrier passes word on by one task. */
+  private static void give(Recording run, String[] line) throws Exception {
+    Path file = run.dir.resolve("inputs").resolve(line[0]).resolve("a");
+    Files.write(file, List.of(line[1]), CREATE, APPEND);
+    long length = Files.size(file);
+    do {
+      Thread.sleep(10);
+      run.commitAfter(0);
+    } while (run.history.snapshots().stream()
+        .filter(it -> it.operator().equals(line[0]))
+        .flatMap(it -> it.positions().stream())
+        .noneMatch(it -> it.offset() == length && (it.idle() || line[0].equals("live"))));
+    for (int i = 0; i < 6; i++) {
+      run.commitAfter(0);
+    }
+  }
+
+  private Trial attempt(Recording run, Map<String, String> parameters) throws Exception {
+    Files.deleteIfExists(dir.resolve("corrections"));
+    return Trial.run(
+        run.store,
+        Recording.NAME,
+        new Trial.Subject(null, new Answers().set(parameters)),
+        EpochRange.fromEpoch(1),
+        dir.resolve("corrections"),
+        Progress.NONE);
   }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,16 @@ class QuietSpellTest {
             payments
                 .keyBy(Payment::account)
                 .process("check", Long.class, Payment.class, (it, _, out) -> out.emit(it));
+      } else if (fix.equals("timed step")) {
+        payments =
+            payments
+                .keyBy(Payment::account)
+                .process(
+                    "check",
+                    Long.class,
+                    Payment.class,
+                    (it, _, out) -> out.emit(it),
+                    (_, _, _) -> {});
       }
       payments
           .keyBy(Payment::account)
@@ -80,13 +91,21 @@ class QuietSpellTest {
   }
 
   private static void pay(int partition, long fromSecond, long toSecond) throws IOException {
+    Files.write(
+        dir.resolve("in/" + partition + ".jsonl"),
+        payments(partition, fromSecond, toSecond),
+        APPEND);
+  }
+
+  private static List<String> payments(int partition, long fromSecond, long toSecond)
+      throws IOException {
     List<String> lines = new ArrayList<>();
     for (long second = fromSecond; second <= toSecond; second++) {
       lines.add(
           Json.MAPPER.writeValueAsString(
               new Payment(second, "k" + partition, "", second * 1000, 1)));
     }
-    Files.write(dir.resolve("in/" + partition + ".jsonl"), lines, APPEND);
+    return lines;
   }
 
   @AfterAll
@@ -96,16 +115,44 @@ class QuietSpellTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"lag", "step"})
+  @Timeout(60)
+  void aDeletedFileLeavesItsWatermark(String fix, @TempDir Path own) throws Exception {
+    Map<String, String> input = Map.of("in", own.resolve("in") + "?follow=true&idle=never");
+    try (var other = new Recording(own, 1).use(Counts.class, input)) {
+      Files.write(own.resolve("in/0.jsonl"), payments(0, 0, 9));
+      other.start(1, Set.of("in", "count")).commitAfter(20);
+      Files.delete(own.resolve("in/0.jsonl"));
+      do {
+        other.commitAfter(0);
+      } while (other.history.snapshots().getFirst().positions().size() > 2);
+      Files.delete(own.resolve("in/1.jsonl"));
+      Files.delete(own.resolve("in/2.jsonl"));
+      while (new Published(other).lines("running").size() < 8) {
+        other.commitAfter(0);
+      }
+      other.stop();
+
+      attempt(other, fix, own.resolve("corrections"));
+
+      assertThat(own.resolve("corrections")).content().isEmpty();
+    }
+  }
+
+  private static Trial attempt(Recording recorded, String fix, Path corrections) throws Exception {
+    return Trial.run(
+        recorded.store,
+        Recording.NAME,
+        new Trial.Subject(null, new Answers().set(Map.of("fix", fix))),
+        EpochRange.fromEpoch(1),
+        corrections,
+        Progress.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lag", "step", "timed step"})
   void noRecordIsMadeLate(String fix, @TempDir Path own) throws Exception {
     Path corrections = own.resolve("corrections");
-    Trial trial =
-        Trial.run(
-            run.store,
-            Recording.NAME,
-            new Trial.Subject(null, new Answers().set(Map.of("fix", fix))),
-            EpochRange.fromEpoch(1),
-            corrections,
-            Progress.NONE);
+    Trial trial = attempt(run, fix, corrections);
 
     assertThat(trial.toString()).contains("3 epochs");
     assertThat(corrections).content().isEmpty();

@@ -3,7 +3,6 @@ package dev.reprise.runtime;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
@@ -13,7 +12,6 @@ import dev.reprise.engine.task.TaskStart;
 import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
-import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateSpec;
@@ -98,6 +96,8 @@ final class KeyedRunner extends TaskRunner {
       inbox.awaitTasksOf(source);
     }
     TableCopies.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
+    WaitingConsumers.fixedChannels(dataflow, plan, self).forEach(inbox::noteFixed);
+    WaitingConsumers.leadingChannels(dataflow, plan, self).forEach(inbox::noteLeading);
     return task;
   }
 
@@ -165,8 +165,9 @@ final class KeyedRunner extends TaskRunner {
     Inbox.Arrival arrival = polled == null && idle() ? moveOn() : polled;
     if (arrival != null) {
       Batch batch = arrival.batch();
-      long said = Idleness.is(batch.watermark()) ? Batch.IDLE : batch.watermark();
-      var input = new LogEntry.Input(arrival.channel(), said, inbox.watermark(), batch.records());
+      var input =
+          new LogEntry.Input(
+              arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
       keysAhead.prepare(arrival);
       taskEffects.prepare(input, inbox);
       restoreCalls = taskEffects.outside.keepCalls();
@@ -178,8 +179,8 @@ final class KeyedRunner extends TaskRunner {
 
   /** Goes as far as its consumers would, if they are waiting for what it owes. */
   private Inbox.@Nullable Arrival moveOn() {
-    long wanted = shipper.wantedOn(waitingPorts);
-    return wanted > owedAfter() ? inbox.moveOn(wanted) : null;
+    long wanted = WaitingConsumers.agreed(shipper.wantedOn(waitingPorts), goesFirst);
+    return goesFirst || wanted > owedAfter() ? inbox.moveOn(wanted) : null;
   }
 
   private void fireSlice() {
@@ -222,9 +223,7 @@ final class KeyedRunner extends TaskRunner {
   /** A clock timer's results come just after the watermark, so then consumers must wait there. */
   @Override
   long owedAfter() {
-    if (goesFirst) {
-      owedAfter = Math.max(task.emittedWatermark(), -Logic.MAX_TIME);
-    } else if (owedAfter == null) {
+    if (owedAfter == null) {
       owedAfter =
           clockTimerIndex != null && !clockTimerIndex.isEmpty()
               ? task.emittedWatermark()

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -344,13 +345,11 @@ final class Shipper {
     return edges.isEmpty() ? Long.MAX_VALUE : consumersWatermark.get();
   }
 
-  /** The watermark that every consumer on these ports has or waits for, if there is any. */
-  long wantedOn(Set<Integer> ports) {
+  /** The watermarks that the consumers on these ports have or wait for. */
+  LongStream wantedOn(Set<Integer> ports) {
     return edges.stream()
         .filter(edge -> ports.contains(edge.port))
-        .mapToLong(edge -> edge.outlet.consumersTime())
-        .min()
-        .orElse(Long.MIN_VALUE);
+        .mapToLong(edge -> edge.outlet.consumersTime());
   }
 
   /** Has one consumer send its watermark, which wakes this task. */

@@ -7,6 +7,7 @@ import dev.reprise.data.host.Background;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.task.IdleWatermark;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.formats.SchemaRegistry;
@@ -27,7 +28,6 @@ import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
-import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -97,10 +97,7 @@ final class SourceRunner extends TaskRunner {
 
   private boolean discovered;
 
-  /**
-   * The watermark of a partition that went in an earlier attempt, if it was ahead of all others.
-   */
-  private final long departedWatermark;
+  private final IdleWatermark idleWatermark;
 
   private volatile boolean hasPartitions;
   private volatile boolean ended;
@@ -121,7 +118,7 @@ final class SourceRunner extends TaskRunner {
   SourceRunner(RunningTasks owner, Plan.Task self, int rank) {
     super(owner, self);
     this.rank = rank;
-    this.departedWatermark = departedWatermark(restored());
+    this.idleWatermark = new IdleWatermark(self.index(), restored());
     this.url =
         Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
     this.input = InputUrl.parse(url);
@@ -133,22 +130,6 @@ final class SourceRunner extends TaskRunner {
             () -> objectName(Layout.Kind.SEEN));
     this.lead = new SourceLeadLimit(owner.assignment.tasksOf(self.operator()));
     this.hasPartitions = self.index() < self.operator().partitions().size();
-  }
-
-  private static long departedWatermark(List<TaskSnapshot> restored) {
-    long highest = highestWatermark(restored);
-    boolean isStillThere =
-        restored.stream()
-            .flatMap(it -> it.positions().stream())
-            .anyMatch(it -> it.watermark() >= highest);
-    return isStillThere ? Long.MIN_VALUE : highest;
-  }
-
-  private static long highestWatermark(List<TaskSnapshot> ofSource) {
-    return ofSource.stream()
-        .map(TaskSnapshot::lastWatermark)
-        .filter(Objects::nonNull)
-        .reduce(Long.MIN_VALUE, Math::max);
   }
 
   @Override
@@ -204,7 +185,7 @@ final class SourceRunner extends TaskRunner {
             .filter(it -> it.watermark() != Long.MIN_VALUE || it.partition() < planned)
             .mapToLong(Position::watermark)
             .min()
-            .orElse(highestWatermark(restored()));
+            .orElse(IdleWatermark.highestIn(restored()));
     return owner.assignment.submission().inputs().size() > 1
         ? () -> atStart
         : () -> Math.max(atStart, EndOfInput.last(shipper.consumersWatermark()));
@@ -213,7 +194,7 @@ final class SourceRunner extends TaskRunner {
   /** The highest that this input has committed, on any task. */
   private long committedWatermark() {
     try {
-      return highestWatermark(
+      return IdleWatermark.highestIn(
           new Manifest(owner.worker.store, owner.pipeline())
               .read().snapshots().stream()
                   .filter(it -> it.operator().equals(self.operator().name()))
@@ -286,9 +267,9 @@ final class SourceRunner extends TaskRunner {
   @Override
   long step(long now) throws IOException {
     seenFiles.write(now);
-    if (intake.idle() && hasPartitions) {
-      // The task's own watermark goes only by the partitions that are still there.
-      shipper.sayAtLeast(Math.max(task.lastWatermark(), departedWatermark));
+    long onceIdle = idleWatermark.after(task);
+    if (idle()) {
+      shipper.sayAtLeast(onceIdle);
     }
     // Consumers take a task's first word for whether it has a partition.
     boolean early = (!bounded && !discovered) || (now - readUntil < 0 && behind());

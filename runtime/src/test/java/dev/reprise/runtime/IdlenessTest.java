@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +169,22 @@ class IdlenessTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "z"})
+  @Timeout(20)
+  void soDoesItIfAllFilesGoAtOnce(String ahead) throws Exception {
+    write("behind", 1, 10);
+    write(ahead, 100, 200);
+    try (var run = new LocalPipeline(TWO_STEPS, in + "?follow=true&idle=never").start(1)) {
+      until(run, () -> lines(run) == 111);
+      run.stopAtTheCommit();
+      Files.delete(in.resolve(ahead));
+      Files.delete(in.resolve("behind"));
+      run.start(1);
+      until(run, () -> watermark(run.snapshots) == 199);
+    }
+  }
+
   @Test
   void aTimerThatIsDueFiresBeforeTheRecordsOfAFileThatWakes() throws Exception {
     PipelineDefinition alerts =
@@ -287,6 +304,42 @@ class IdlenessTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(20)
+  void aSpreadWindowThatOwesNothingHoldsNothingBackAndStays(boolean rollsUp, @TempDir Path other)
+      throws Exception {
+    PipelineDefinition code =
+        pipeline -> {
+          Flow<Tick> windows =
+              pipeline
+                  .read("in", Tick.class)
+                  .eventTime(Tick::ts, Duration.ZERO)
+                  .filter(tick -> tick.ts() > 1)
+                  .keyBy(_ -> "hot")
+                  .window(Windows.tumbling(Duration.ofMillis(100)))
+                  .spreading("hot"::equals)
+                  .aggregate(
+                      "first", Tick.class, Aggregate.count(), (_, w, _) -> new Tick(w.start()));
+          if (rollsUp) {
+            windows
+                .keyBy(_ -> "key")
+                .window(Windows.tumbling(Duration.ofHours(1)))
+                .aggregate("hours", Long.class, Aggregate.count(), (_, _, n) -> n)
+                .writeTo("own");
+          }
+          countByFifties(
+              windows.union(pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO)));
+        };
+    try (var run = besideALiveInput(code, other).start(2)) {
+      until(run, () -> lines(run) == 2 && watermark(run.snapshots) == 499);
+
+      assertThat(run.snapshots)
+          .filteredOn(it -> it.operator().startsWith("first"))
+          .allMatch(it -> it.watermark() == 0);
+    }
+  }
+
   @Test
   @Timeout(20)
   void anIdleOperatorsClockTimerHoldsNoWindowBack(@TempDir Path other) throws Exception {
@@ -322,6 +375,40 @@ class IdlenessTest {
 
       assertThat(run.committed.get("out")).containsExactly("\"50:1\"", "\"100:2\"");
       assertThat(run.late).isZero();
+    }
+  }
+
+  @Test
+  @Timeout(20)
+  void noOperatorIsMovedOnForAReaderThatAnotherHoldsAnyway(@TempDir Path other) throws Exception {
+    PipelineDefinition code =
+        pipeline -> {
+          var ticks = pipeline.read("in", Tick.class).eventTime(Tick::ts, Duration.ZERO);
+          Function<String, Flow<Tick>> counted =
+              name ->
+                  ticks
+                      .keyBy(_ -> "key")
+                      .window(Windows.tumbling(Duration.ofMillis(100)))
+                      .lateTo("late")
+                      .aggregate(
+                          name, Tick.class, Aggregate.count(), (_, w, _) -> new Tick(w.start()));
+          Flow<Tick> published = counted.apply("published");
+          published.writeTo("own");
+          countByFifties(
+              counted
+                  .apply("movable")
+                  .union(published)
+                  .union(pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO)));
+        };
+    try (var run = besideALiveInput(code, other).start(1)) {
+      until(run, () -> lines(run) > 0);
+      for (int hops = 0; hops < 4; hops++) {
+        watermark(run);
+      }
+      append(in.resolve("a"), 50, 150);
+      until(run, () -> lines(run) > 1);
+
+      assertThat(run.committed).doesNotContainKey("late");
     }
   }
 

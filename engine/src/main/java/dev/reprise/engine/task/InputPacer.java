@@ -244,7 +244,9 @@ public final class InputPacer {
     from = piece.to();
     long watermark = more ? Math.max(task.watermark(), implied(cursor.time())) : whole.watermark();
     batch = more ? whole : null;
-    return new LogEntry.Input(whole.channel(), EndOfInput.plain(watermark), watermark, piece);
+    // An empty batch may say that its channel is idle, which a trial needs to know.
+    long said = records.length() == 0 ? whole.channelWatermark() : EndOfInput.plain(watermark);
+    return new LogEntry.Input(whole.channel(), said, watermark, piece);
   }
 
   /**

@@ -360,6 +360,10 @@ public final class SourceTask implements Task {
     return List.copyOf(positions.values());
   }
 
+  boolean hasPartitions() {
+    return !positions.isEmpty();
+  }
+
   /** The partitions that are neither idle nor ended, lowest watermark first. */
   public Iterable<Position> active() {
     return furthestBehindFirst;

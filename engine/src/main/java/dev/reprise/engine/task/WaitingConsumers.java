@@ -6,8 +6,10 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Which consumers may move an idle operator's watermark on, so that its windows and timers fire and
@@ -30,6 +32,27 @@ public final class WaitingConsumers {
   }
 
   /**
+   * How far to go for consumers that want these watermarks. One that {@link #mustGoFirst} goes for
+   * any of its window's tasks, since those that owe nothing never ask.
+   */
+  public static long agreed(LongStream wanted, boolean goesFirst) {
+    return (goesFirst ? wanted.max() : wanted.min()).orElse(Long.MIN_VALUE);
+  }
+
+  /** The names of the operators on those ports. */
+  public static Set<String> names(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    return of(dataflow, plan, operator).stream()
+        .map(port -> operator.ports().get(port).target())
+        .collect(Collectors.toSet());
+  }
+
+  /** The numbers of a task's channels whose producers can't be moved on. */
+  public static IntStream fixedChannels(Dataflow dataflow, Plan plan, Plan.Task task) {
+    return channels(
+        plan, task, it -> it.kind() == Plan.Kind.SOURCE || of(dataflow, plan, it).isEmpty());
+  }
+
+  /**
    * Whether the operator adds up the hot keys of a window that may be moved on. That window must
    * not pass it, or would drop the totals of records that were never called late.
    */
@@ -37,6 +60,22 @@ public final class WaitingConsumers {
     return dataflow.stage(operator.name()).logic() instanceof Logic.Windowed<?, ?, ?> it
         && it.result() instanceof Logic.PassingLate
         && !of(dataflow, plan, plan.operator(operator.ports().getFirst().target())).isEmpty();
+  }
+
+  /** The numbers of a task's channels whose producers {@link #mustGoFirst}. */
+  public static IntStream leadingChannels(Dataflow dataflow, Plan plan, Plan.Task task) {
+    return channels(plan, task, it -> mustGoFirst(dataflow, plan, it));
+  }
+
+  private static IntStream channels(Plan plan, Plan.Task task, Predicate<Plan.Operator> from) {
+    Set<String> names =
+        plan.feeding(task.operator().name()).stream()
+            .filter(from)
+            .map(Plan.Operator::name)
+            .collect(Collectors.toSet());
+    List<Plan.Channel> channels = plan.channels(task);
+    return IntStream.range(0, channels.size())
+        .filter(it -> names.contains(channels.get(it).producer().operator().name()));
   }
 
   /** Whether anything from this port on goes by the watermark. */

@@ -272,7 +272,8 @@ final class Departures implements Closeable {
     if (next.was() != stand.was()
         || next.is() != stand.is()
         || next.idle() != stand.idle()
-        || next.owedAfter() != stand.owedAfter()) {
+        || next.owedAfter() != stand.owedAfter()
+        || next.course() != stand.course()) {
       stand = next;
       for (Departure way : all) {
         if (way.channel != null) {

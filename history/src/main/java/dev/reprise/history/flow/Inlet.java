@@ -7,11 +7,12 @@ import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.history.flow.Passage.Course;
 import dev.reprise.history.flow.Passage.Sent;
 import dev.reprise.history.flow.Passage.Stand;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
-import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ final class Inlet {
   long is;
   boolean idle;
 
+  /** The time after which its sender owed results as it last fell idle, in production and now. */
+  private long wasOwed = Long.MAX_VALUE;
+
+  private long isOwed = Long.MAX_VALUE;
+
   /** The highest watermark, short of the end, that it has had. */
   long last = Long.MIN_VALUE;
 
@@ -40,6 +46,9 @@ final class Inlet {
 
   /** Whether production's watermark has risen beyond the channel's since it last spoke. */
   boolean passedBy;
+
+  /** Whether the watermark never passes it, even if it owes nothing. */
+  boolean leading;
 
   private boolean heard;
 
@@ -117,8 +126,8 @@ final class Inlet {
   }
 
   private void hear(LogEntry.Input batch) {
-
-    idle = batch.channelWatermark() == Batch.IDLE;
+    idle = Idleness.is(batch.channelWatermark());
+    wasOwed = idle ? Idleness.limit(batch.channelWatermark()) : Long.MAX_VALUE;
     was = idle ? was : Math.max(was, batch.channelWatermark());
     passedBy = false;
     heard |= idle || was == Long.MAX_VALUE;
@@ -204,9 +213,11 @@ final class Inlet {
 
   private void pass(Stand next) {
     waiting.remove();
-
     stand = next;
+    isOwed = next.idle() ? next.owedAfter() : isOwed;
     idle = recorded ? idle : next.idle();
+    heard |= !recorded && idle;
+    silent &= !heard;
     last = Math.max(last, next.last());
   }
 
@@ -228,14 +239,29 @@ final class Inlet {
 
   /** How much of a watermark it allows, where production's passed it by as idle. */
   long allowed(long watermark) {
-    long limit = idle ? Math.max(is, stand.owedAfter()) : holding ? is : Long.MAX_VALUE;
-    holding = limit < watermark;
+    long limit = idle ? Math.max(is, limit()) : holding ? is : Long.MAX_VALUE;
+    holding = limit < watermark && isOwn();
     return Math.min(limit, watermark);
   }
 
-  /** The time after which its sender, if idle, has results that production lacked. */
+  /** The time after which its sender, if idle, still has results. */
   long owedAfter() {
-    return idle ? stand.owedAfter() : Long.MAX_VALUE;
+    return !idle ? Long.MAX_VALUE : isOwn() ? isOwed : wasOwed;
+  }
+
+  /** How far it lets the watermark go while it is idle. */
+  long limit() {
+    return idle && leading ? is : owedAfter();
+  }
+
+  /** The same in production. */
+  long wasLimit() {
+    return idle && leading ? was : wasOwed;
+  }
+
+  /** Whether its sender may owe other results than production's did. */
+  boolean isOwn() {
+    return !recorded || stand.course() != Course.RECORDED;
   }
 
   /**
@@ -255,7 +281,10 @@ final class Inlet {
     boolean waits =
         next instanceof Stand it
             ? it.was() > was
-            : next instanceof Sent some && some.delay() > 0 && some.due() > was;
+            : next instanceof Sent some
+                && some.delay() > 0
+                && some.due() > was
+                && stand.course() != Course.MOVING;
     return waits && recorded && !ending ? null : next;
   }
 

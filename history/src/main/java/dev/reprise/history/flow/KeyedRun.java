@@ -12,10 +12,13 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.TaskStart;
+import dev.reprise.engine.task.WaitingConsumers;
+import dev.reprise.history.flow.Passage.Course;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
@@ -58,6 +61,14 @@ final class KeyedRun extends TaskRun {
   private @Nullable RecordedMerge merge;
   private @Nullable InputPacer pacer;
   private @Nullable Capture capture;
+  private @Nullable Asking asking;
+  private @Nullable Readers readers;
+  private boolean goesFirst;
+
+  /** Whether production's log may say other things of what it owes, whatever its state. */
+  private boolean unguided;
+
+  private boolean moving;
 
   /** Read only once the state has changed. */
   private @Nullable ClockVisits clockVisits;
@@ -93,6 +104,10 @@ final class KeyedRun extends TaskRun {
     return requireNonNull(merge);
   }
 
+  private Readers readers() {
+    return requireNonNull(readers);
+  }
+
   @Override
   KeyedState state() {
     if (state == null) {
@@ -120,19 +135,34 @@ final class KeyedRun extends TaskRun {
       pacer =
           production.hasOldRules() ? null : new InputPacer(dataflow, wiring.is, self.operator());
       cutsFiner = pacer != null && cutsFiner(pacer, production);
+      asking = new Asking(setting.wishes(), dataflow, wiring.is, self);
+      goesFirst = WaitingConsumers.mustGoFirst(dataflow, wiring.is, self.operator());
+      readers =
+          new Readers(
+              WaitingConsumers.names(dataflow, wiring.is, self.operator()).stream()
+                  .flatMap(it -> wiring.is.tasks(it).stream())
+                  .toList(),
+              goesFirst,
+              setting.wishes());
+      unguided = setting.wishes().areUnguided() || production.rules() != setting.rules(production);
       merge =
           new RecordedMerge(
               wiring,
               dataflow,
               self,
+              asking,
               production.watermark(),
               task().recordedWatermark(),
               setting.isOtherCode() && pacer != null,
               cutsFiner && requireNonNull(pacer).source() != null,
               pacer != null && pacer.cuts());
+      if (setting.rules(production) == LogHeader.RULES) {
+        WaitingConsumers.leadingChannels(dataflow, wiring.is, self).forEach(merge::noteLeading);
+      }
       clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
     }
     merge.beginEpoch(run.traffic(), departures().clock);
+    readers().beginEpoch(epoch());
     visits = 0;
     nextEvent = 0;
     capture = run.capture();
@@ -163,7 +193,7 @@ final class KeyedRun extends TaskRun {
     out.clock = clock;
     out.begin(step);
     switch (step.cause()) {
-      case LogEntry.Input batch -> feed(step, merge().take(step, batch));
+      case LogEntry.Input batch -> feed(step, merge().take(step, batch, clock, this::followsMove));
       case LogEntry.Timers _ -> pairTimers(step, fired(play(step)));
       case LogEntry.DueKeys due -> visit(step, due);
       case LogEntry.Lines _ -> throw new Malformed("a keyed operator's log has a source's lines");
@@ -176,22 +206,64 @@ final class KeyedRun extends TaskRun {
     boolean rose = step.result().watermark() > wasEmitted;
     wasEmitted = Math.max(wasEmitted, step.result().watermark());
     settle(rose || (changed && !(next instanceof Step it && it.kind() == Event.Kind.TIMER)));
+    if (!(next instanceof Step it && it.kind() == Event.Kind.TIMER)) {
+      moveOn();
+    }
+  }
+
+  /** Whether it makes production's moves, which it does until a pass has cast doubt on them. */
+  private boolean followsMove() {
+    if (!unguided) {
+      setting.wishes().noteFollowed();
+    }
+    return !unguided;
+  }
+
+  /** Goes as far as its consumers would, if it is idle and they are waiting for what it owes. */
+  private void moveOn() throws IOException {
+    long wanted = readers().wanted();
+    if (wanted > task().watermark() && isIdle() && (goesFirst || wanted > owedAfter())) {
+      LogEntry.Input batch = merge().moveOn(wanted, departures().clock);
+      if (batch != null) {
+        feedUnplaced(batch);
+      }
+    }
   }
 
   /** Handles all that is due before a time, and that production's log has no place for. */
   private void catchUp(long clock) throws IOException {
+    for (long asked; (asked = readers().nextClock()) < clock; ) {
+      takeUnplaced(asked);
+      departures().clock = Math.max(departures().clock, asked);
+      readers().hearNext();
+      moveOn();
+    }
+    takeUnplaced(clock);
+  }
+
+  private void takeUnplaced(long clock) throws IOException {
     for (LogEntry.Input batch; (batch = merge().takeUnplaced(clock)) != null; ) {
-      ring(merge().clock());
-      departures().clock = Math.max(departures().clock, merge().clock());
-      Step step = unrecorded(batch, List.of());
-      departures().begin(step);
-      feed(step, batch);
-      changed |= departures().differed();
-      settle(true);
+      feedUnplaced(batch);
+      moveOn();
     }
     if (clock != Long.MAX_VALUE) {
       ring(clock);
     }
+  }
+
+  private void feedUnplaced(LogEntry.Input batch) throws IOException {
+    ring(merge().clock());
+    departures().clock = Math.max(departures().clock, merge().clock());
+    Step step = unrecorded(batch, List.of());
+    departures().begin(step);
+    moving = isIdle();
+    if (moving) {
+      stand();
+    }
+    feed(step, batch);
+    changed |= departures().differed();
+    settle(true);
+    moving = false;
   }
 
   private Step unrecorded(LogEntry.Cause cause, List<Long> numbers) {
@@ -434,16 +506,24 @@ final class KeyedRun extends TaskRun {
 
   @Override
   long owedAfter() {
-    long own =
-        !changed
-            ? Long.MAX_VALUE
-            : clockTimers != null && !clockTimers.isEmpty() ? Long.MIN_VALUE : task().owedAfter();
-    return pacer == null ? Long.MAX_VALUE : Math.min(own, merge().owedAfter());
+    long own = clockTimers != null && !clockTimers.isEmpty() ? isEmitted : task().owedAfter();
+    long owed = Math.min(own, merge().owedAfter());
+    return pacer == null || owed >= Logic.MAX_TIME ? Long.MAX_VALUE : owed;
+  }
+
+  @Override
+  Course course() {
+    return moving
+        ? Course.MOVING
+        : changed || unguided || merge().hasOwnTime() || merge().owesItsOwn()
+            ? Course.OWN
+            : Course.RECORDED;
   }
 
   @Override
   void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException {
     catchUp(Long.MAX_VALUE);
+    requireNonNull(asking).endEpoch(epoch());
     LogEntry.Trailer own = player().trailer();
     if (trailer != null
         && (own.events() != trailer.events() || own.stateDigest() != trailer.stateDigest())) {

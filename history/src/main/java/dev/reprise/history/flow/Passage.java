@@ -27,16 +27,27 @@ sealed interface Passage {
       boolean told)
       implements Passage {}
 
+  /** How a sender stands to production's. */
+  enum Course {
+    /** While it is idle, it owes what production's said. */
+    RECORDED,
+    OWN,
+    /** It is idle, and does what production's did not. No batch of production's comes with that. */
+    MOVING
+  }
+
   /**
    * How the sender stands from here on: the watermark that it had in production, and its own.
    *
-   * @param owedAfter while it is idle, the time after which it has results that production lacked
+   * @param owedAfter while it is idle, the time after which it still has results
    * @param last at its end, its last watermark before that
    */
-  record Stand(long was, long is, boolean idle, long owedAfter, long last, long clock)
+  record Stand(
+      long was, long is, boolean idle, long owedAfter, long last, long clock, Course course)
       implements Passage {
     static Stand awake(long was, long is) {
-      return new Stand(was, is, false, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+      return new Stand(
+          was, is, false, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Course.RECORDED);
     }
   }
 }

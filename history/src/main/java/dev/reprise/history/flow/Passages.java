@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.history.flow.Passage.Course;
 import dev.reprise.history.flow.Passage.Sent;
 import dev.reprise.history.flow.Passage.Stand;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Passages {
   private static final int CHUNK_BYTES = 16 << 10;
   private static final int NUMBERS = 6;
+  private static final List<Course> COURSES = List.of(Course.values());
 
   /** A queue in which each number is stored as its difference from the one before in its place. */
   private static final class Packed {
@@ -50,7 +53,16 @@ final class Passages {
           to.write(it.records().array(), it.records().from(), it.records().length());
         }
         case Stand it ->
-            write(to, 1, it.idle(), it.was(), it.is(), it.owedAfter(), it.last(), it.clock(), 0);
+            write(
+                to,
+                1,
+                it.idle(),
+                it.was(),
+                it.is(),
+                it.owedAfter(),
+                it.last(),
+                it.clock(),
+                COURSES.indexOf(it.course()));
       }
       if (to.size() >= CHUNK_BYTES) {
         flush(holder);
@@ -86,7 +98,7 @@ final class Passages {
         }
         head =
             first / 2 == 1
-                ? new Stand(n[0], n[1], flag, n[2], n[3], n[4])
+                ? new Stand(n[0], n[1], flag, n[2], n[3], n[4], COURSES.get((int) n[5]))
                 : new Sent(
                     (int) n[0],
                     (int) n[1],
@@ -122,6 +134,7 @@ final class Passages {
     }
     any = true;
     added |= passage instanceof Sent it && it.replaced() == 0;
+    added |= passage instanceof Stand it && it.course() == Course.MOVING;
     active |= !(passage instanceof Stand it && (it.idle() || it.is() == Long.MAX_VALUE));
   }
 
@@ -131,7 +144,7 @@ final class Passages {
     stands.flush(holder);
   }
 
-  /** Whether any of its records takes the place of none of production's. */
+  /** Whether any of its records or moves takes the place of none of production's. */
   boolean hasAdded() {
     return added;
   }

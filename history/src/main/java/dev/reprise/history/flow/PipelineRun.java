@@ -11,6 +11,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.TaskStart;
+import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
@@ -105,6 +106,7 @@ public final class PipelineRun implements Closeable {
   private final Progress progress;
   private final RecordedAnswers answers;
   private final LineChanges lines;
+  private final Wishes wishes;
   private final Drift drift = new Drift();
   private final GraphChanges graphs = new GraphChanges();
   private final Traffic.Slabs slabs = new Traffic.Slabs();
@@ -130,8 +132,14 @@ public final class PipelineRun implements Closeable {
   private volatile boolean closed;
   private final AtomicLong events = new AtomicLong();
 
-  /** {@code scratch} must be over the store that has the captures. */
-  public PipelineRun(Candidate candidate, Scratch scratch, LineChanges lines, Progress progress) {
+  /**
+   * Makes one pass, whose findings stand only if the wishes then call for no other.
+   *
+   * @param scratch must be over the store that has the captures
+   */
+  public PipelineRun(
+      Candidate candidate, Scratch scratch, LineChanges lines, Wishes wishes, Progress progress) {
+    this.wishes = wishes;
     this.candidate = candidate;
     this.scratch = scratch;
     this.jars = new Jars(scratch);
@@ -202,8 +210,11 @@ public final class PipelineRun implements Closeable {
     }
 
     Dataflow production = isOtherCode ? define(jars.of(capture), ran.parameters(), log) : null;
+    if (production != null) {
+      noteRewired(wires, production, dataflow);
+    }
     attemptLog = log;
-    var setting = new TaskRun.Setting(wires, code, parameters, answers, drift, production);
+    var setting = new TaskRun.Setting(wires, code, parameters, answers, drift, wishes, production);
     for (Plan.Task task : wires.is.tasks()) {
       if (!wires.runs(task.operator())) {
         continue;
@@ -214,6 +225,18 @@ public final class PipelineRun implements Closeable {
           task.operator().kind() == Plan.Kind.SOURCE
               ? new SourceRun(setting, task, from.of(task), scratch)
               : new KeyedRun(setting, start, own == null ? null : watermark(own, task), scratch));
+    }
+  }
+
+  private void noteRewired(Wiring wires, Dataflow production, Dataflow dataflow) {
+    for (Plan.Operator is : wires.is.operators()) {
+      Plan.Operator was = wires.recorded(is);
+      if (was != null
+          && is.kind() != Plan.Kind.SOURCE
+          && !WaitingConsumers.names(production, wires.was, was)
+              .equals(WaitingConsumers.names(dataflow, wires.is, is))) {
+        wishes.noteRewired();
+      }
     }
   }
 
@@ -408,6 +431,15 @@ public final class PipelineRun implements Closeable {
     return graphs.findings(drift, upTo, answers.borrowed());
   }
 
+  /** Waits until no task is running, as some may be after an exception. */
+  public void halt() throws IOException {
+    closed = true;
+    for (Running epoch; (epoch = running.poll()) != null; ) {
+      epoch.tasks.forEach(task -> task.handle((_, _) -> true).join());
+      epoch.epoch.traffic().close();
+    }
+  }
+
   private void closeTasks() {
     tasks.values().forEach(TaskRun::close);
     tasks.clear();
@@ -416,11 +448,7 @@ public final class PipelineRun implements Closeable {
 
   @Override
   public void close() throws IOException {
-    closed = true;
-    for (Running epoch : running) {
-      epoch.tasks.forEach(task -> task.handle((_, _) -> true).join());
-      epoch.epoch.traffic().close();
-    }
+    halt();
     threads.close();
     closeTasks();
     jars.close();

@@ -7,9 +7,8 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.TableCopies;
-import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.replay.bundle.Step;
-import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,19 +50,23 @@ final class RecordedMerge {
   /** The highest watermark that any of production's channels has brought. */
   private long highestHeard;
 
-  /** How far beyond that production's consumers moved the task on while it was idle. */
+  /**
+   * How far beyond that its consumers moved the task on while it was idle, in production and now.
+   */
+  private long wasMovedTo = Long.MAX_VALUE;
+
   private long movedTo = Long.MIN_VALUE;
 
   private long was;
   private long is;
   private long clock;
 
-  /** When the grace of the channels that production lacked ends, by their senders' clocks. */
+  /** When the grace ends by the clocks, for where production's watermark does not show it. */
   private long graceEnd = NO_GRACE;
 
   private long epochStart;
 
-  private final boolean movable;
+  private final Asking asking;
   private final boolean ownEnd;
   private final boolean skipsSilent;
   private final boolean paces;
@@ -70,6 +74,7 @@ final class RecordedMerge {
   /**
    * Starts at production's watermark and the task's own.
    *
+   * @param asking hears how far the task would go
    * @param ownEnd whether the last watermark before the end may be another than production's
    * @param skipsSilent whether the task, unlike production's, would wait to hear which of a
    *     source's tasks have nothing to read
@@ -79,6 +84,7 @@ final class RecordedMerge {
       Wiring wiring,
       Dataflow dataflow,
       Plan.Task task,
+      Asking asking,
       long was,
       long is,
       boolean ownEnd,
@@ -87,7 +93,7 @@ final class RecordedMerge {
     this.paces = paces;
     this.ownEnd = ownEnd;
     this.skipsSilent = skipsSilent;
-    this.movable = !WaitingConsumers.of(dataflow, wiring.is, task.operator()).isEmpty();
+    this.asking = asking;
     this.highestHeard = was;
     this.was = was;
     this.is = is;
@@ -115,6 +121,10 @@ final class RecordedMerge {
     }
   }
 
+  void noteLeading(int channel) {
+    timed.forEach(it -> it.leading |= it.number == channel);
+  }
+
   void beginEpoch(Traffic traffic, long startClock) {
     epochStart = startClock;
     feed.beginEpoch();
@@ -126,9 +136,16 @@ final class RecordedMerge {
     }
   }
 
-  /** What stands in place of one of production's batches. Its events are those of the feed. */
-  LogEntry.Input take(Step step, LogEntry.Input batch) throws Damaged {
+  /**
+   * What stands in place of one of production's batches. Its events are those of the feed.
+   *
+   * @param follows says whether the task goes to a watermark to which production's was moved on
+   */
+  LogEntry.Input take(Step step, LogEntry.Input batch, long at, BooleanSupplier follows)
+      throws Damaged {
     feed.clear();
+    clock = at;
+    boolean wasIdle = isIdle();
     boolean rises = batch.watermark() > was;
     was = Math.max(was, batch.watermark());
     Inlet inlet = byRecordedChannel.get(batch.channel());
@@ -137,11 +154,13 @@ final class RecordedMerge {
     } else if (inlet != null) {
       inlet.take(step, batch, feed);
     }
-    if (batch.channelWatermark() != Batch.IDLE) {
+    noteWaking(wasIdle);
+    if (!Idleness.is(batch.channelWatermark())) {
       highestHeard = Math.max(highestHeard, EndOfInput.last(batch.channelWatermark()));
     }
-    if (movable && rises && was > highestHeard && !EndOfInput.is(was) && isIdle()) {
-      movedTo = was;
+    if (rises && was > highestHeard && !EndOfInput.is(was) && isIdle()) {
+      wasMovedTo = was;
+      movedTo = follows.getAsBoolean() ? Math.max(movedTo, was) : movedTo;
     }
     if (rises) {
       timed.forEach(it -> it.passedBy = it.was < EndOfInput.plain(was));
@@ -167,6 +186,7 @@ final class RecordedMerge {
         }
       }
       feed.clear();
+      boolean standsOtherwise = false;
       if (graceEnd <= (clock == Long.MAX_VALUE ? epochStart : clock)) {
         clock = graceEnd;
         graceEnd = NO_GRACE;
@@ -174,26 +194,52 @@ final class RecordedMerge {
         return null;
       } else {
         boolean wasIdle = isIdle();
+        long owed = first.owedAfter();
         first.takeUnplaced(feed);
-        graceEnd = wasIdle && !isIdle() ? clock + Logic.GRACE_MILLIS : graceEnd;
+        standsOtherwise = isIdle() != wasIdle || (wasIdle && first.owedAfter() != owed);
+        noteWaking(wasIdle);
       }
       long reached = is;
       LogEntry.Input input = input(first == null ? 0 : first.number);
-      if (feed.count() > 0 || is > reached) {
+      if (feed.count() > 0 || is > reached || standsOtherwise) {
         return input;
       }
     }
   }
 
-  /** When the last of {@link #takeUnplaced} was sent. */
+  private void noteWaking(boolean wasIdle) {
+    graceEnd = wasIdle && !isIdle() ? clock + Logic.GRACE_MILLIS : graceEnd;
+  }
+
+  /** An empty batch that takes the idle task as near to a watermark as it can go, or null. */
+  LogEntry.@Nullable Input moveOn(long watermark, long at) {
+    if (watermark <= movedTo) {
+      return null;
+    }
+    feed.clear();
+    clock = at;
+    movedTo = watermark;
+    long reached = is;
+    LogEntry.Input input = input(0);
+    return is > reached ? input : null;
+  }
+
+  /** When the last batch was sent. */
   long clock() {
     return clock;
   }
 
   private LogEntry.Input input(int channel) {
-    long lowest = Math.max(lowestWatermark(), movedTo);
+    long wanted = lowestWatermark();
+    boolean moved = movedTo > wanted && isIdle();
+    wanted = moved ? movedTo : wanted;
+    long lowest = wanted;
     for (Inlet inlet : timed) {
       lowest = inlet.allowed(lowest);
+    }
+    asking.compare(timed, wanted, Math.max(wanted, is) < EndOfInput.plain(was));
+    if (lowest < wanted) {
+      asking.isHeld(timed, wanted, moved, clock);
     }
     if (!EndOfInput.is(lowest)) {
       is = Math.max(is, lowest);
@@ -207,9 +253,18 @@ final class RecordedMerge {
     return timed.stream().mapToLong(it -> it.last).reduce(is, Math::max);
   }
 
-  /** Of production's channels, those count that could have been holding its watermark back. */
+  /**
+   * Of production's channels, those count that could have been holding its watermark back. That
+   * watermark says nothing of them while it waits for an idle sender's results, or was moved on.
+   */
   private long lowestWatermark() {
     long production = EndOfInput.plain(was);
+    boolean held = false;
+    for (Inlet inlet : timed) {
+      held |= inlet.idle && inlet.wasLimit() <= production && production != Long.MAX_VALUE;
+    }
+    boolean leftBehind = production == wasMovedTo && is < production && !EndOfInput.is(was);
+    boolean guided = !held && !leftBehind;
     boolean asRecorded = true;
     boolean counted = false;
     long lowest = Long.MAX_VALUE;
@@ -219,7 +274,8 @@ final class RecordedMerge {
     for (Inlet inlet : timed) {
       boolean skipped = skipsSilent && inlet.silent;
       asRecorded &= inlet.recorded && inlet.is == inlet.was && !skipped;
-      if (!skipped && (inlet.recorded ? couldHold(inlet, production) : holdsAsNew(inlet))) {
+      if (!skipped
+          && ((inlet.recorded && guided) ? couldHold(inlet, production) : holdsAsNew(inlet))) {
         counted = true;
         lowest = Math.min(lowest, inlet.is);
         lowestRecorded = inlet.recorded ? Math.min(lowestRecorded, inlet.was) : lowestRecorded;
@@ -228,13 +284,14 @@ final class RecordedMerge {
         lowestIdle = inlet.recorded && !skipped ? Math.min(lowestIdle, inlet.is) : lowestIdle;
       }
     }
-    if (asRecorded) {
+    if (asRecorded && guided) {
       return production;
     }
-    if (production < lowestRecorded && lowestRecorded < Long.MAX_VALUE) {
+    if (guided && production < lowestRecorded && lowestRecorded < Long.MAX_VALUE) {
       lowest = Math.min(lowest, lowestIdle); // Production waits for those too, as in their grace.
     }
-    return counted && (lowest < Long.MAX_VALUE || !isWaiting()) ? lowest : highestIdle;
+    lowest = counted && (lowest < Long.MAX_VALUE || !isWaiting()) ? lowest : highestIdle;
+    return asRecorded && !leftBehind ? Math.max(lowest, production) : lowest;
   }
 
   private static boolean couldHold(Inlet inlet, long production) {
@@ -262,9 +319,14 @@ final class RecordedMerge {
     return isIdle() || timed.stream().anyMatch(it -> it.silent && it.is != Long.MAX_VALUE);
   }
 
-  /** The time after which idle senders have results that production lacked. */
+  /** The time after which idle senders still have results. */
   long owedAfter() {
     return timed.stream().mapToLong(Inlet::owedAfter).reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** Whether an idle sender may owe other results than production's did. */
+  boolean owesItsOwn() {
+    return timed.stream().anyMatch(it -> it.idle && it.isOwn());
   }
 
   /** Whether the task's watermark is not the one that production had at this point. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.task.IdleWatermark;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Frame;
@@ -16,7 +18,6 @@ import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class SourceRun extends TaskRun {
   /** A source has none, but a player wants one. */
   private final KeyedState state;
 
+  private final IdleWatermark idleWatermark;
   private long last;
 
   /** Whether the run starts it from positions whose watermarks are not production's. */
@@ -33,11 +35,8 @@ final class SourceRun extends TaskRun {
   /** {@code restored} has the snapshots of its operator. */
   SourceRun(Setting setting, Plan.Task self, List<TaskSnapshot> restored, Scratch scratch) {
     super(setting, self);
-    this.last =
-        restored.stream()
-            .map(TaskSnapshot::lastWatermark)
-            .filter(Objects::nonNull)
-            .reduce(Long.MIN_VALUE, Math::max);
+    this.last = IdleWatermark.highestIn(restored);
+    this.idleWatermark = new IdleWatermark(self.index(), restored);
     int groups = setting.wiring().is.keyGroups();
     this.state = scratch.state(groups, 0, groups - 1, List.of());
   }
@@ -66,9 +65,24 @@ final class SourceRun extends TaskRun {
   @Override
   void begin(EpochRun run, LogHeader production) {
     isEmitted = restartsElsewhere ? task().emittedWatermark() : isEmitted;
-    if (player().dataflow().stage(self.operator().name()).logic() instanceof Logic.Source<?> it
-        && it.eventTime() != null) {
-      departures().delay = it.eventTime().watermarkDelay();
+    departures().delay = delayIn(player().dataflow());
+    sayIdleWatermark();
+  }
+
+  private long delayIn(Dataflow dataflow) {
+    return dataflow.stage(self.operator().name()).logic() instanceof Logic.Source<?> it
+            && it.eventTime() != null
+        ? it.eventTime().watermarkDelay()
+        : 0;
+  }
+
+  /** No log has what production said, but the two lags tell. */
+  private void sayIdleWatermark() {
+    Dataflow production = setting.production();
+    long onceIdle = idleWatermark.after(task());
+    if (production != null && isIdle() && onceIdle > Math.max(isEmitted, isAtLeast)) {
+      isAtLeast = onceIdle;
+      wasAtLeast = onceIdle + departures().delay - delayIn(production);
     }
   }
 
@@ -81,6 +95,7 @@ final class SourceRun extends TaskRun {
     out.addWhole(play(step));
     wasEmitted = step.result().watermark();
     isEmitted = task().emittedWatermark();
+    sayIdleWatermark();
     if (isEmitted != wasEmitted) {
       setting.drift().watermarks.merge(self.operator().name(), epoch(), Math::min);
     }
@@ -102,6 +117,11 @@ final class SourceRun extends TaskRun {
   @Override
   long owedAfter() {
     return Long.MAX_VALUE;
+  }
+
+  @Override
+  Passage.Course course() {
+    return Passage.Course.RECORDED;
   }
 
   @Override

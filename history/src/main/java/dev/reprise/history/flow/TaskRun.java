@@ -19,6 +19,7 @@ import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.verify.Player;
+import dev.reprise.runtime.JvmSettings;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -46,6 +47,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
       Map<String, String> parameters,
       RecordedAnswers answers,
       Drift drift,
+      Wishes wishes,
       @Nullable Dataflow production) {
     boolean isOtherCode() {
       return production != null;
@@ -74,6 +76,11 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
 
   long isEmitted = Long.MIN_VALUE;
 
+  /** What consumers are told in place of those two, while they are lower. */
+  long wasAtLeast = Long.MIN_VALUE;
+
+  long isAtLeast = Long.MIN_VALUE;
+
   TaskRun(Setting setting, Plan.Task self) {
     this.setting = setting;
     this.self = self;
@@ -96,8 +103,10 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
 
   abstract boolean isIdle();
 
-  /** The time after which it has results that production lacked, were it to stay idle. */
+  /** The time after which it still has results, were it to stay idle. */
   abstract long owedAfter();
+
+  abstract Passage.Course course();
 
   /** The highest watermark that it has had, short of the end. */
   abstract long lastWatermark();
@@ -118,7 +127,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     LogHeader production =
         tape == null ? headerOfNew(run.capture()) : ((Frame.Opening) next(tape)).header();
     Start start = start(production);
-    player = new Player(setting.code, opening(production, start), state(), player);
+    player = new Player(setting.code, opening(run, production, start), state(), player);
     player.task().allowKernels();
     player.supply(this::answer);
     player.drawAsIn(production);
@@ -175,7 +184,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
         other.rules());
   }
 
-  private Frame.Opening opening(LogHeader production, Start start) {
+  private Frame.Opening opening(EpochRun run, LogHeader production, Start start) {
     return new Frame.Opening(
         new LogHeader(
             production.pipeline(),
@@ -189,7 +198,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
             start.emittedWatermark,
             start.positions,
             production.captured(),
-            production.environment(),
+            JvmSettings.withFolders(production.environment(), run.capture().version().submission()),
             production.origin(),
             setting.rules(production)),
         setting.wiring.is);
@@ -261,12 +270,13 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     departures()
         .stand(
             new Passage.Stand(
-                wasEmitted,
-                isEmitted,
+                Math.max(wasEmitted, wasAtLeast),
+                Math.max(isEmitted, isAtLeast),
                 idle,
                 idle ? owedAfter() : Long.MAX_VALUE,
                 isEmitted == Long.MAX_VALUE ? lastWatermark() : Long.MIN_VALUE,
-                departures().clock));
+                departures().clock,
+                course()));
   }
 
   final long epoch() {

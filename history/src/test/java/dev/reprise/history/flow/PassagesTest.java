@@ -11,7 +11,14 @@ import org.junit.jupiter.api.io.TempDir;
 class PassagesTest {
   private static Passage passage(int n) {
     return n % 5 == 0
-        ? new Passage.Stand(Long.MIN_VALUE, n, n % 2 == 0, Long.MAX_VALUE, -n, n / 7)
+        ? new Passage.Stand(
+            Long.MIN_VALUE,
+            n,
+            n % 2 == 0,
+            Long.MAX_VALUE,
+            -n,
+            n / 7,
+            n % 3 == 0 ? Passage.Course.MOVING : Passage.Course.OWN)
         : new Passage.Sent(
             n % 2,
             n % 3,

@@ -31,7 +31,7 @@ public final class Idleness {
   }
 
   /** The inverse of {@link #upTo}. */
-  static long limit(long said) {
+  public static long limit(long said) {
     return said == Batch.IDLE ? Long.MAX_VALUE : said - BASE;
   }
 }

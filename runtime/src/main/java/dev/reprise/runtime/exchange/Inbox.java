@@ -93,6 +93,16 @@ public final class Inbox {
     tablesBehind.clear(channel);
   }
 
+  /** Notes that a channel is never to be passed, so its producer must be moved on first. */
+  public void noteLeading(int channel) {
+    watermarks.noteLeading(channel);
+  }
+
+  /** Notes that a channel's producer can't be moved on, so no other is asked to go beyond it. */
+  public void noteFixed(int channel) {
+    watermarks.noteFixed(channel);
+  }
+
   /**
    * Has a source's records wait while they may be those of its only partition, but its other tasks
    * still hold the watermark back. That ends once each has spoken, which it does before it reads or
@@ -204,7 +214,8 @@ public final class Inbox {
     watermarks.forEachHolder(askToMoveOn);
     for (int channel = 0; watermarks.merged() > before && channel < aligned.length; channel++) {
       if (!aligned[channel] && watermarks.countsAsIdle(channel)) {
-        return new Arrival(channel, new Batch(new byte[0], Batch.IDLE, null), clock.getAsLong());
+        var again = new Batch(new byte[0], Idleness.upTo(watermarks.owedOn(channel)), null);
+        return new Arrival(channel, again, clock.getAsLong());
       }
     }
     return null;

@@ -22,10 +22,17 @@ final class Watermarks {
   private final BitSet idleChannels = new BitSet();
   private final BitSet awakeGroups = new BitSet();
 
-  /** How far each idle channel lets the watermark go. */
-  private final long[] limits;
+  /** The time after which each idle channel still owes results. */
+  private final long[] owed;
+
+  /** The channels that the watermark never passes, even if they owe nothing. */
+  private final BitSet leading = new BitSet();
 
   private final BitSet tables = new BitSet();
+
+  /** The channels whose producers can't be moved on. */
+  private final BitSet fixed = new BitSet();
+
   private long merged;
   private long highest;
 
@@ -36,8 +43,9 @@ final class Watermarks {
   private long highestEnded = Long.MIN_VALUE;
 
   private long limit = Long.MAX_VALUE;
+  private long leastOwed = Long.MAX_VALUE;
 
-  /** Where the watermark would be but for the limit. */
+  /** Where the watermark would be but for the limits of producers that can be moved on. */
   private long wanted = Long.MIN_VALUE;
 
   /** How far the task's own consumers have asked it to go while it is idle. */
@@ -54,7 +62,7 @@ final class Watermarks {
   Watermarks(int[] groups, long start) {
     this.groups = groups;
     this.byChannel = new long[groups.length];
-    this.limits = new long[groups.length];
+    this.owed = new long[groups.length];
     this.merged = EndOfInput.plain(start);
     this.highest = EndOfInput.last(start);
     Arrays.fill(byChannel, merged);
@@ -65,6 +73,14 @@ final class Watermarks {
    */
   void noteTable(int channel) {
     tables.set(channel);
+  }
+
+  void noteLeading(int channel) {
+    leading.set(channel);
+  }
+
+  void noteFixed(int channel) {
+    fixed.set(channel);
   }
 
   /** Notes that a batch has arrived, which may have to wait before it is taken. */
@@ -104,8 +120,8 @@ final class Watermarks {
       return;
     } else if (Idleness.is(said)) {
       idleChannels.set(channel);
-      limits[channel] = Idleness.limit(said);
-      unasked.set(channel, limits[channel] != Long.MAX_VALUE);
+      owed[channel] = Idleness.limit(said);
+      unasked.set(channel, limitOf(channel) != Long.MAX_VALUE);
     } else {
       byChannel[channel] = Math.max(before, said);
       highest = Math.max(highest, EndOfInput.last(said));
@@ -129,18 +145,23 @@ final class Watermarks {
     long lowest = Long.MAX_VALUE;
     long lowestIdle = Long.MAX_VALUE;
     long highestIdle = highestEnded;
+    long fixedLimit = Long.MAX_VALUE;
     limit = Long.MAX_VALUE;
+    leastOwed = Long.MAX_VALUE;
     for (int channel = 0; channel < byChannel.length; channel++) {
       if (countsAsIdle(channel)) {
         lowestIdle = Math.min(lowestIdle, byChannel[channel]);
         highestIdle = Math.max(highestIdle, byChannel[channel]);
-        limit = Math.min(limit, limits[channel]);
+        limit = Math.min(limit, limitOf(channel));
+        leastOwed = Math.min(leastOwed, owed[channel]);
+        fixedLimit = fixed.get(channel) ? Math.min(fixedLimit, owed[channel]) : fixedLimit;
       } else {
         lowest = Math.min(lowest, byChannel[channel]);
       }
     }
     idle = lowest == Long.MAX_VALUE && !idleChannels.isEmpty();
     wanted = idle ? Math.max(highestIdle, asked) : inGrace ? Math.min(lowest, lowestIdle) : lowest;
+    wanted = Math.min(wanted, fixedLimit);
     merged = Math.max(merged, Math.min(wanted, limit));
   }
 
@@ -157,7 +178,7 @@ final class Watermarks {
     for (int channel = limit < wanted ? unasked.nextSetBit(0) : -1;
         channel >= 0;
         channel = unasked.nextSetBit(channel + 1)) {
-      if (countsAsIdle(channel) && limits[channel] < wanted) {
+      if (countsAsIdle(channel) && limitOf(channel) < wanted) {
         unasked.clear(channel);
         ask.accept(channel);
       }
@@ -207,6 +228,15 @@ final class Watermarks {
     return byChannel[channel];
   }
 
+  /** How far an idle channel lets the watermark go. */
+  private long limitOf(int channel) {
+    return leading.get(channel) ? byChannel[channel] : owed[channel];
+  }
+
+  long owedOn(int channel) {
+    return owed[channel];
+  }
+
   long merged() {
     return merged;
   }
@@ -222,6 +252,6 @@ final class Watermarks {
 
   /** The time after which idle channels still owe results. */
   long limit() {
-    return limit;
+    return leastOwed;
   }
 }
