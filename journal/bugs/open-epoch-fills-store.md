@@ -18,4 +18,11 @@
 
 A tester of this fix, a model, found `next-epochs-output-fills-the-store`. While one slow task holds an epoch open, the others fill the store with the next. The leader now counts and deletes that output too, and `StorageTest.soDoesOneThatWaitsWhileTheNextOnesOutputFillsIt` saw no commit before.
 
-**That helps only if the task is quicker at the next attempt,** so [the case](../../faults/known/core/next-epochs-output-fills-the-store.sh) stays open. Its task is slow every time. A cure must keep tasks from staging far into the next epoch, without taking the memory that the slow task needs to finish. That was not tried.
+That helped only if the task was quicker at the next attempt, and the script's task is slow every time.
+
+**Fix.** For as long as the epochs are shortened, each barrier says that it holds. A task that has passed such a barrier does nothing until its epoch has committed, so no output of the next epoch is staged or takes memory.
+A task past the barrier has sent and taken all of that epoch, so none that is still in it waits for one that is held.
+
+**Tests.** `OverlappingEpochsTest.noTaskEntersTheNextEpochWhileABarrierHolds` ("expected: 0L but was: 1L"), and the test of the simulation above, which now also demands that barriers hold and later cease to ("Expecting value to be true but was false").
+
+**Cost.** A barrier takes one more byte on the wire. After such a rollback, tasks stand still during each commit, until the epochs are back at their usual length. A partition that wakes just then may miss its grace, as on a node that pauses. Not measured.

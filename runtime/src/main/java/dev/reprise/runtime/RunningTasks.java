@@ -50,6 +50,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean closed;
   private volatile long injected;
+  private volatile long committedBefore;
   private boolean started;
 
   RunningTasks(
@@ -111,8 +112,13 @@ final class RunningTasks implements LocalTasks, Recording.Load {
       if (epoch > injected) {
         uploads.committed();
       }
+      committedBefore = Math.max(committedBefore, epoch);
       sources.forEach(source -> source.committedBefore(epoch));
     }
+  }
+
+  boolean hasCommitted(long epoch) {
+    return epoch < Math.max(committedBefore, injected);
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.IdleWatermark;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
@@ -35,7 +36,6 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +53,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
   private static final long TURN_NANOS = 2_000_000;
   private static final long BUSY_AFTER_NANOS = 20_000_000;
+  private static final long HELD_POLL_NANOS = 10_000_000;
   private static final long IDLE = Long.MIN_VALUE;
 
   private volatile CompletableFuture<Void> interruption = CompletableFuture.completedFuture(null);
@@ -82,6 +83,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private @Nullable LogMarker marker;
   private long eventsBefore;
   private boolean drained;
+
+  /** Whether the last barrier keeps the task out of its new epoch until the old one commits. */
+  private boolean held;
+
   private final long restoredLastWatermark;
   private final long droppedBefore;
 
@@ -93,11 +98,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     this.self = self;
     this.epoch = owner.assignment.firstEpoch();
     this.captured = owner.assignment.capture();
-    this.restoredLastWatermark =
-        restored().stream()
-            .map(TaskSnapshot::lastWatermark)
-            .filter(Objects::nonNull)
-            .reduce(Long.MIN_VALUE, Math::max);
+    this.restoredLastWatermark = IdleWatermark.highestIn(restored());
     this.droppedBefore =
         self.index() == 0 ? restored().stream().mapToLong(TaskSnapshot::droppedTimers).sum() : 0;
     this.thread =
@@ -177,6 +178,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       if (busySince == IDLE) {
         busySince = now;
       }
+      while (held && !owner.hasCommitted(epoch - 1)) {
+        park(HELD_POLL_NANOS);
+        turnStart = now = System.nanoTime();
+      }
       long sleep = step(now);
       now = System.nanoTime();
       meter.stepped(events, task.emittedWatermark(), idle(), now);
@@ -237,9 +242,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {
-      // A trial orders the changes of a source's idleness by their clocks, though they have no
-      // events.
-      boolean dated = !outbox.trace().isEmpty() || cause instanceof LogEntry.Lines;
+      // A trial orders the changes of idleness by their clocks, though they have no events.
+      boolean dated =
+          !outbox.trace().isEmpty()
+              || cause instanceof LogEntry.Lines
+              || cause instanceof LogEntry.Input;
       Bytes readings = dated ? taskEffects.outside.readings() : Bytes.EMPTY;
       log.append(
           cause, new LogEntry.Result(task.emittedWatermark(), outbox.trace().trace(), readings));
@@ -339,6 +346,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             .exceptionally(e -> failed(ended, e));
     epoch = ended + 1;
     captured = barrier.captureNext();
+    held = barrier.holds();
     beginEpoch();
   }
 

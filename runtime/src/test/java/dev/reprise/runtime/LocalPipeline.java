@@ -34,6 +34,7 @@ final class LocalPipeline implements AutoCloseable {
   final Map<String, List<String>> committed = new HashMap<>();
   List<TaskSnapshot> snapshots = List.of();
   long late;
+  boolean holds;
   String input;
   String output = "unused";
   Plan plan;
@@ -109,7 +110,7 @@ final class LocalPipeline implements AutoCloseable {
   }
 
   void inject() {
-    deployment.inject(new Barrier(epoch++, capture));
+    deployment.inject(new Barrier(epoch++, capture, holds));
   }
 
   /** Ends an epoch, and returns whether it was the last. */

@@ -19,6 +19,28 @@ class OverlappingEpochsTest {
   private static final PipelineDefinition COPY =
       pipeline -> pipeline.read("in", Long.class).untimed().writeTo("out");
 
+  @Test
+  void noTaskEntersTheNextEpochWhileABarrierHolds(@TempDir Path in) throws Exception {
+    Path file = Files.createFile(in.resolve("a"));
+    PipelineDefinition code =
+        pipeline -> pipeline.read("in", Long.class).untimed().operator("pass").writeTo("out");
+    try (var run = new LocalPipeline(code, in + "?follow=true").start(2)) {
+      run.holds = true;
+      run.commit();
+      Files.write(file, List.of("1"), APPEND);
+      Thread.sleep(500); // Several polls of the file.
+      assertThat(run.gauge().events()).isZero();
+
+      run.announceCommit();
+      while (run.gauges().getLast().events() == 0) {
+        Thread.sleep(5);
+      }
+      run.commit();
+      run.commit(); // Its barrier is the only news of the commit before it.
+      assertThat(run.committed.get("out")).containsExactly("1");
+    }
+  }
+
   /** Each barrier is the first news of the commit before it, as in a backlog. */
   @Test
   void logsGetATurnAtEachCommitThoughEveryCheckpointIsSlow(@TempDir Path in) throws Exception {

@@ -116,6 +116,10 @@ final class Attempt {
   private long openedAtWall;
   private long closedStartWall;
   private long barrierDue;
+
+  /** Whether the tasks are to wait at the next barrier until its epoch has committed. */
+  boolean barrierHolds;
+
   private long openedAt;
   private long weighedAt;
   private long steeredAt;
@@ -324,10 +328,10 @@ final class Attempt {
     } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
       considerBarrier(history);
     }
-    // Logs that give way to a slow checkpoint go on once they hear of its commit.
+    // Logs that give way to a slow checkpoint go on once they hear of its commit, as do held tasks.
     if (phase == Phase.RUNNING
         && wanted.lastEpoch() > committedBefore
-        && !wanted.pending().isEmpty()
+        && (!wanted.pending().isEmpty() || (barrier != null && barrier.holds()))
         && openEpoch == openBefore) {
       steer();
     }
@@ -407,7 +411,7 @@ final class Attempt {
       retiring = moving;
     }
     boolean last = drained || retiring != null;
-    barrier = new Barrier(openEpoch, last ? Set.of() : toRecord(openEpoch + 1));
+    barrier = new Barrier(openEpoch, last ? Set.of() : toRecord(openEpoch + 1), barrierHolds);
     openEpoch++;
     closedStartWall = openedAtWall;
     openedAtWall = context.env.wallMillis();

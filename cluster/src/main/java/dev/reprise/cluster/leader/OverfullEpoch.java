@@ -12,8 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Rolls back an open epoch whose own output has filled the store, and has the next ones shorter.
- * Staged output is freed only after its commit, and the commit waits for the rest of it.
+ * Rolls back an open epoch whose own output has filled the store, and has the next ones shorter and
+ * one at a time. Staged output is freed only after its commit, and the commit waits for the rest of
+ * it.
  */
 final class OverfullEpoch {
   /** An epoch that stages nothing for this long is getting no room from expiring captures. */
@@ -89,6 +90,7 @@ final class OverfullEpoch {
       boolean usual = 2 * longestMillis >= history.version().submission().longestEpochMillis();
       limitTo(usual ? NEVER : 2 * longestMillis);
     }
+    current.barrierHolds = longestMillis != NEVER;
     if (longestMillis != NEVER) {
       current.endEpochWithin(longestMillis);
     }

@@ -11,7 +11,7 @@ package dev.reprise.cluster.net;
  * MESSAGE  | 2 | payload length |                        for the control plane
  * ATTEMPT  | 3 | name |                                  owns the frames after it in this packet
  * BATCH    | 4 | task | channel | watermark | payload length |
- * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names |
+ * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names | 1 if it holds |
  * GRANT    | 6 | task | route | watermark | bytes |
  * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
  * PIECE    | 8 | payload length |                        goes in front of the next batch's payload

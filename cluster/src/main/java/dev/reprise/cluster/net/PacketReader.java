@@ -170,7 +170,7 @@ final class PacketReader extends ByteToMessageDecoder {
     for (int left = readInt(); left > 0; left--) {
       captureNext.add(readText());
     }
-    return new Barrier(epoch, captureNext);
+    return new Barrier(epoch, captureNext, headers.readVarint() != 0);
   }
 
   private String readText() {

@@ -82,6 +82,7 @@ final class PacketWriter implements Peer {
       headers.writeVarint(barrier.epoch());
       headers.writeVarint(barrier.captureNext().size());
       barrier.captureNext().forEach(this::writeText);
+      headers.writeVarint(barrier.holds() ? 1 : 0);
     }
   }
 

@@ -33,13 +33,14 @@ import org.junit.jupiter.api.Test;
 
 class PacketTest {
   private static final String SAMPLE =
-      "00000023" // length of the headers
+      "00000024" // length of the headers
           + "01016101680502" // HELLO from a, at h:5, with 2 cores
           + "0202" // MESSAGE of 2 bytes
           + "0303702f31" // ATTEMPT p/1
           + "040102d00f03" // BATCH for task 1, channel 2, at 1000, of 3 bytes
           + "0501020200070101" // BARRIER at 1001, of no bytes, ending epoch 7, naming one operator
           + "73" // s
+          + "01" // and holding the next epoch back
           + "060304038004" // GRANT for task 3, route 4, at 999, of 512 bytes
           + "0809"
           + "010203";
@@ -54,7 +55,7 @@ class PacketTest {
             .message(new byte[] {8, 9})
             .attempt("p/1");
     packet.deliver(1, 2, new Batch(new byte[] {1, 2, 3}, 1000, null));
-    packet.deliver(1, 2, new Batch(new byte[0], 1001, new Barrier(7, Set.of("s"))));
+    packet.deliver(1, 2, new Batch(new byte[0], 1001, new Barrier(7, Set.of("s"), true)));
     packet.grant(3, 4, 512, 999);
 
     assertThat(ByteBufUtil.hexDump(packet.finish(UnpooledByteBufAllocator.DEFAULT)))
@@ -74,7 +75,7 @@ class PacketTest {
             "message [8, 9]",
             "attempt p/1",
             "batch 1 2 [1, 2, 3] 1000 null",
-            "batch 1 2 [] 1001 Barrier[epoch=7, captureNext=[s]]",
+            "batch 1 2 [] 1001 Barrier[epoch=7, captureNext=[s], holds=true]",
             "grant 3 4 512 999");
   }
 

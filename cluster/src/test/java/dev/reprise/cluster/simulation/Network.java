@@ -35,6 +35,9 @@ final class Network {
   /** The nodes that those have named. */
   long rosterNames;
 
+  /** Whether the last barrier that a leader sent holds the next epoch back. */
+  boolean barrierHolds;
+
   Network(Timeline time) {
     this.time = time;
   }
@@ -47,6 +50,9 @@ final class Network {
     if (message instanceof ControlMessage.Orders orders && orders.roster() != null) {
       rosters++;
       rosterNames += orders.roster().joined().size() + orders.roster().left().size();
+    }
+    if (message instanceof ControlMessage.Steer steer && steer.barrier() != null) {
+      barrierHolds = steer.barrier().holds();
     }
     var way = new Way(from, to);
     if (from.equals(to) || loss == 0 || !time.chance(loss)) {

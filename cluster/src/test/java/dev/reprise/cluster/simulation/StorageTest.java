@@ -137,6 +137,10 @@ class StorageTest {
     rig.timeUntil(() -> ledger.history().lastEpoch() >= 2);
 
     assertThat(ledger.history().attempt()).isEqualTo(2);
+    assertThat(world.network.barrierHolds).as("epochs no longer overlap").isTrue();
+    world.shared.capacityBytes = Long.MAX_VALUE;
+    rig.time.run(1_800_000);
+    assertThat(world.network.barrierHolds).as("epochs overlap again").isFalse();
   }
 
   @Test

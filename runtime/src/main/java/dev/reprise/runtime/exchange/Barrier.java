@@ -2,5 +2,14 @@ package dev.reprise.runtime.exchange;
 
 import java.util.Set;
 
-/** Ends {@code epoch}, and names the operators to record in the next one. */
-public record Barrier(long epoch, Set<String> captureNext) {}
+/**
+ * Ends {@code epoch}, and names the operators to record in the next one.
+ *
+ * @param holds whether a task that has passed it does nothing until the epoch has committed, so
+ *     that the next one's output can't take the room that this one needs
+ */
+public record Barrier(long epoch, Set<String> captureNext, boolean holds) {
+  public Barrier(long epoch, Set<String> captureNext) {
+    this(epoch, captureNext, false);
+  }
+}
