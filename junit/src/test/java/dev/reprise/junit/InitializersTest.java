@@ -12,6 +12,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.formats.Formats;
+import dev.reprise.types.DeepCopy;
 import dev.reprise.types.RulesInForce;
 import dev.reprise.types.StandIn;
 import java.math.BigDecimal;
@@ -268,6 +269,56 @@ class InitializersTest {
     Nested copy = StandIn.copier(Nested.class).apply(nested);
     copy.sets.get("k").add(1L);
     assertThat(List.of(copy.given, copy.sets)).hasToString("[[7, 1], {k=[1, 7]}]");
+  }
+
+  static final class Due {
+    Map<Long, Long> parcels = new HashMap<>();
+    Set<Long> seen = new HashSet<>();
+    Set<Long> last = new LinkedHashSet<>();
+  }
+
+  private static Due decodedDue() {
+    String line = "{\"parcels\":{\"1\":10,\"2\":20,\"3\":30},\"seen\":[1]}";
+    return Formats.decoder(Format.json(), Due.class).decode(Bytes.of(line.getBytes(UTF_8)));
+  }
+
+  @Test
+  void anEntryOfAHashTableKeepsItsKeyOnceItIsRemoved() {
+    for (Due due :
+        List.of(
+            decodedDue(),
+            DeepCopy.of(decodedDue()),
+            StandIn.copier(Due.class).apply(decodedDue()))) {
+      var entries = new ArrayList<>(due.parcels.entrySet());
+      due.parcels.remove(2L);
+      entries.getLast().setValue(31L);
+      due.parcels.put(1L, 11L);
+
+      assertThat(entries).hasToString("[1=11, 2=20, 3=31]");
+      assertThat(due.parcels).hasToString("{1=11, 3=31}");
+    }
+  }
+
+  @Test
+  void theEntriesOfADecodedTableAreCopiedAsAnyOthers() {
+    Due due = decodedDue();
+    DeepCopy.apartFrom(Due.class, due.parcels.entrySet()).iterator().next().setValue(0L);
+    assertThat(due.parcels).containsEntry(1L, 10L);
+  }
+
+  @Test
+  void aDecodedHashTableMayBePutWhereASortedOneMayNot() {
+    Due due = decodedDue();
+    due.last = due.seen;
+    RulesInForce.enter(true);
+    try {
+      var bytes = new ByteWriter();
+      Codecs.of(Due.class).write(due, bytes);
+      assertThat(Codecs.of(Due.class).read(new ByteReader(bytes.toArray())).last)
+          .containsExactly(1L);
+    } finally {
+      RulesInForce.leave();
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.reprise.types;
 
-import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -272,7 +271,7 @@ public final class DeepCopy {
       case Optional<?> it -> Optional.ofNullable(copy(it.orElse(null)));
       case Collection<?> it -> collection(it);
       case Map<?, ?> it -> map(it);
-      case Map.Entry<?, ?> it when CompiledClasses.isJdks(type) ->
+      case Map.Entry<?, ?> it when EmptyLike.isStock(type) ->
           new AbstractMap.SimpleEntry<>(copy(it.getKey()), copy(it.getValue()));
       case ByteBuffer it ->
           ByteBuffer.allocate(it.capacity())

@@ -47,7 +47,8 @@ final class EmptyLike {
         @Override
         protected Boolean computeValue(Class<?> type) {
           return (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
-              && type.getPackageName().equals("java.util")
+              && (type.getPackageName().equals("java.util")
+                  || type.getEnclosingClass() == MapInKeyOrder.class)
               && !Modifier.isPublic(type.getModifiers())
               && !type.getName()
                   .matches(".*(Unmodifiable|Immutable|Empty|Singleton|Copies|EnumSet).*");
@@ -55,6 +56,11 @@ final class EmptyLike {
       };
 
   private EmptyLike() {}
+
+  /** Whether it is the JDK's, or stands for one of the JDK's in a decoded value. */
+  static boolean isStock(Class<?> type) {
+    return CompiledClasses.isJdks(type) || type.getNestHost() == MapInKeyOrder.class;
+  }
 
   /** Whether its class is known to allow no change. */
   static boolean isFrozen(Collection<?> value) {
@@ -66,8 +72,11 @@ final class EmptyLike {
     return OPEN_VIEW.get(value.getClass());
   }
 
-  /** Whether it may be such a view of an instance of the class. */
+  /** Whether it may be such a view, or an entry, of an instance of the class. */
   static boolean mayShow(Object value, Class<?> type) {
+    if (value instanceof Map.Entry && isStock(value.getClass())) {
+      return Map.class.isAssignableFrom(type) && ObjectParts.fields(value.getClass()).isEmpty();
+    }
     return isOpenView(value)
         && (value instanceof List
             ? type.isArray() || Collection.class.isAssignableFrom(type)
@@ -118,6 +127,9 @@ final class EmptyLike {
   }
 
   static @Nullable Map<@Nullable Object, @Nullable Object> map(Map<?, ?> value) {
+    if (value instanceof MapInKeyOrder) {
+      return new MapInKeyOrder();
+    }
     if (hasOwnClone(value) && cloneOrSame(value) instanceof Map clone && isNew(clone, value)) {
       clone.clear();
       return clone;
@@ -158,8 +170,7 @@ final class EmptyLike {
   private static boolean standsFor(@Nullable Object plain, Object value) {
     Class<?> type = value.getClass();
     return plain != null
-        && (type == plain.getClass()
-            || (type.getConstructors().length == 0 && CompiledClasses.isJdks(type)));
+        && (type == plain.getClass() || (type.getConstructors().length == 0 && isStock(type)));
   }
 
   private static @Nullable Object constructed(Object value) {

@@ -138,6 +138,9 @@ final class Holders {
     boolean heap = value instanceof PriorityQueue || value instanceof PriorityBlockingQueue;
     boolean ordered = heap || holder.storedAs() != List.class;
     String problem = null;
+    if (orderOf(value) instanceof KeyOrder && !heap && holder.madeAs() != PriorityQueue.class) {
+      return value; // It may as well have been a hash table.
+    }
     if (ordered && comparatorOf(value) != null) {
       problem = "has a comparator, which can't be stored. Make its elements or keys Comparable";
     } else if (heap && holder.madeAs() != PriorityQueue.class) {
@@ -160,15 +163,17 @@ final class Holders {
   }
 
   private static @Nullable Comparator<?> comparatorOf(Object value) {
-    Comparator<?> order =
-        switch (value) {
-          case SortedSet<?> it -> it.comparator();
-          case SortedMap<?, ?> it -> it.comparator();
-          case PriorityQueue<?> it -> it.comparator();
-          case PriorityBlockingQueue<?> it -> it.comparator();
-          default -> null;
-        };
-    return order instanceof KeyOrder ? null : order;
+    return orderOf(value) instanceof KeyOrder ? null : orderOf(value);
+  }
+
+  private static @Nullable Comparator<?> orderOf(Object value) {
+    return switch (value) {
+      case SortedSet<?> it -> it.comparator();
+      case SortedMap<?, ?> it -> it.comparator();
+      case PriorityQueue<?> it -> it.comparator();
+      case PriorityBlockingQueue<?> it -> it.comparator();
+      default -> null;
+    };
   }
 
   /** {@code decoded} is false for a copy, whose collections still show their kinds. */
@@ -252,7 +257,9 @@ final class Holders {
     @Override
     public Object of(Object value) {
       Map<@Nullable Object, @Nullable Object> copy =
-          isSorted(into) ? new TreeMap<>(order) : new LinkedHashMap<>();
+          order != null
+              ? new MapInKeyOrder()
+              : isSorted(into) ? new TreeMap<>() : new LinkedHashMap<>();
       for (var entry : ((Map<?, ?>) value).entrySet()) {
         copy.put(key.ofNullable(entry.getKey()), mapped.ofNullable(entry.getValue()));
       }

@@ -108,6 +108,9 @@ final class ObjectParts {
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
+          if (type.getNestHost() == MapInKeyOrder.class) {
+            return Layout.CLOSED;
+          }
           List<Field> fields = new ArrayList<>();
           Class<?> base = type;
           try {
@@ -195,7 +198,7 @@ final class ObjectParts {
       case Object _ when !fields.isEmpty() && extended(value) == null -> {}
       case Optional<?> _ -> {}
       case AtomicReference<?> it -> held.add(it.get());
-      case Map.Entry<?, ?> it when CompiledClasses.isJdks(it.getClass()) ->
+      case Map.Entry<?, ?> it when EmptyLike.isStock(it.getClass()) ->
           Collections.addAll(held, it.getKey(), it.getValue());
       case Collection<?> it -> held.addAll(it);
       case Map<?, ?> it -> {
