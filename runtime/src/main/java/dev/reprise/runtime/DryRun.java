@@ -102,7 +102,7 @@ public final class DryRun {
       throws InterruptedIOException, Untried {
     String operator = samples.getFirst().header.operator();
     var run =
-        new FutureTask<>(() -> new DryRun(code.definition(), code.parameters(), samples, withKeys));
+        new FutureTask<>(() -> new DryRun(code.confined(), code.parameters(), samples, withKeys));
     Thread.ofPlatform().daemon().name("dry run").start(run);
     try {
       return run.get(PATIENCE_SECONDS, TimeUnit.SECONDS);

@@ -28,9 +28,21 @@ import org.jspecify.annotations.Nullable;
  * tries both versions on real records. Unlike {@link UpgradeCheck}, the user may overrule it.
  */
 public final class StateMeaningCheck {
-  /** One version of a pipeline. */
+  /**
+   * One version of a pipeline.
+   *
+   * @param confined the copy that is given records, which may be refused even its definition
+   */
   public record Code(
-      Supplier<PipelineDefinition> definition, Map<String, String> parameters, Plan plan) {}
+      Supplier<PipelineDefinition> definition,
+      Supplier<PipelineDefinition> confined,
+      Map<String, String> parameters,
+      Plan plan) {
+    public Code(
+        Supplier<PipelineDefinition> definition, Map<String, String> parameters, Plan plan) {
+      this(definition, definition, parameters, plan);
+    }
+  }
 
   /** Finds records that an operator has consumed. */
   public interface Samples {
@@ -167,7 +179,7 @@ public final class StateMeaningCheck {
   private boolean hadTimerFunction(String name) {
     try {
       return !lacksTimerFunction(Dataflow.of(was.definition.get(), was.parameters), name);
-    } catch (RuntimeException _) {
+    } catch (RuntimeException | LinkageError _) {
       return false; // Code that can't be defined must not stand in the way of its fix.
     }
   }

@@ -67,12 +67,14 @@ public final class CapturedMeanings {
       throws IOException {
     Map<String, String> was = start.version().submission().parameters();
     Path oldJar = jarOf(store, start);
-    try (var before = PipelineCode.confined(oldJar);
-        var after = PipelineCode.confined(jar)) {
+    try (var before = PipelineCode.load(oldJar);
+        var after = PipelineCode.load(jar);
+        var confinedBefore = PipelineCode.confined(oldJar);
+        var confinedAfter = PipelineCode.confined(jar)) {
       var check =
           new StateMeaningCheck(
-              new StateMeaningCheck.Code(before, was, start.version().plan()),
-              new StateMeaningCheck.Code(after, parameters, plan),
+              new StateMeaningCheck.Code(before, confinedBefore, was, start.version().plan()),
+              new StateMeaningCheck.Code(after, confinedAfter, parameters, plan),
               start.snapshots(),
               new CapturedSamples(store, history),
               kept);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Measuring;
 import dev.reprise.cluster.pipelines.Spelling;
 import dev.reprise.fixtures.PipelineJar;
@@ -68,6 +69,27 @@ class UntriedUpgradeTest {
         .isThrownBy(() -> upgrade(PipelineJar.of(dir, Measuring.class, notes)))
         .withMessageContaining("--keep-state one");
     upgrade(rewritten, "one", "two");
+  }
+
+  @Test
+  void aDefinitionThatDoesIoIsOnlyUntried() throws Exception {
+    run(Job.EVERY_OPERATOR);
+    Path configured = cluster.jar(Measuring.Configured.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(configured))
+        .withMessageContaining("Files.exists")
+        .withMessageEndingWith("add --keep-state one --keep-state two");
+    upgrade(configured, "one", "two");
+  }
+
+  @Test
+  void anOldDefinitionThatDoesIoIsOnlyUntried() throws Exception {
+    run(cluster.jar(Measuring.Reading.class), Job.EVERY_OPERATOR);
+    Path plain = cluster.jar(Counting.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(plain))
+        .withMessageEndingWith("add --keep-state count");
+    upgrade(plain, "count");
   }
 
   @Test

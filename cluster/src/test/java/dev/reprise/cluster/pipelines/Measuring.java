@@ -5,6 +5,8 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
 import dev.reprise.cluster.pipelines.Counting.Word;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /** Has windows with one aggregate and with two, and an operator without state. */
@@ -23,6 +25,26 @@ public class Measuring implements PipelineDefinition {
     @Override
     String key(Word word) {
       throw new IllegalStateException("no key");
+    }
+  }
+
+  /** Does I/O as its class is initialised, as a logger does, and again as it is defined. */
+  public static final class Configured extends Measuring {
+    private static final boolean HAS_SETTINGS = Files.exists(Path.of("settings"));
+
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline.parameter("by", HAS_SETTINGS + " " + Files.exists(Path.of("more")));
+      super.define(pipeline);
+    }
+  }
+
+  /** Has state, and no function for timers. */
+  public static final class Reading implements PipelineDefinition {
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline.parameter("by", "" + Files.exists(Path.of("settings")));
+      new Counting().define(pipeline);
     }
   }
 

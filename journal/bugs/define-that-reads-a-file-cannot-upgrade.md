@@ -1,0 +1,17 @@
+# A pipeline whose definition does I/O could not be upgraded
+
+This also covers `pipeline-with-log4j-cannot-upgrade`.
+
+**Found by** the tester of clients in the third landing, a model. An earlier fix caused it.
+
+**How it showed.** A pipeline with a static logger, or whose `define` reads a file, was refused every upgrade, also with `--keep-state`.
+
+**Cause.** The check of what state means loads both jars confined, so that trying records has no effects. It also used those copies, unguarded, just to see the shape of each version.
+
+**Fix.** The shapes come from ordinary copies, as the plan does. Only records go to the confined ones, and a refusal there counts as untried, which `--keep-state` overrules.
+
+**Tests.** `UntriedUpgradeTest.aDefinitionThatDoesIoIsOnlyUntried` and `anOldDefinitionThatDoesIoIsOnlyUntried` failed first, with `Confined$Refused: java.nio.file.Files.exists is not allowed in a sample`.
+
+**What failed on the way.** We weighed lifting confinement while the definition runs, so that such code could be tried. A file or socket that it opens there would then be written to by the records that are tried.
+
+**Cost.** The state of such a pipeline is never tried, so each change of its code or parameters needs `--keep-state`.
