@@ -2,12 +2,8 @@ package dev.reprise.engine.code;
 
 import static dev.reprise.engine.code.MethodBodies.callAsCaller;
 import static dev.reprise.engine.code.Redirects.AS_IS;
-import static dev.reprise.engine.code.Redirects.FORMAT_LOCALE;
-import static dev.reprise.engine.code.Redirects.LOCALE;
 import static dev.reprise.engine.code.Redirects.STRING;
-import static dev.reprise.engine.code.Redirects.adding;
 import static dev.reprise.engine.code.Redirects.own;
-import static dev.reprise.engine.code.Redirects.then;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -15,7 +11,6 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import dev.reprise.engine.code.Redirects.Redirect;
 import dev.reprise.engine.effects.Isolated;
 import dev.reprise.engine.effects.OwnBeans;
-import dev.reprise.engine.effects.OwnDefaults;
 import dev.reprise.engine.effects.OwnLogins;
 import dev.reprise.engine.effects.OwnNetwork;
 import dev.reprise.engine.effects.OwnProviders;
@@ -40,7 +35,7 @@ final class Isolations {
   static final RedirectTable ALL = new RedirectTable();
 
   static {
-    defaults();
+    DefaultReaders.addTo(ALL);
     settings();
     logins();
     network();
@@ -51,25 +46,6 @@ final class Isolations {
   }
 
   private Isolations() {}
-
-  /** These find the node's zone and locale by themselves, but not the pipeline's own. */
-  private static void defaults() {
-    for (String fields : List.of("III", "IIIII", "IIIIII", LOCALE)) {
-      ALL.add("util/GregorianCalendar", "<init>", fields, then(AS_IS, "inOwnZone"));
-    }
-    Redirect withOwn = then(AS_IS, ClassDesc.of(OwnDefaults.class.getName()), "withOwn");
-    ALL.add("util/Scanner util/Calendar$Builder", "<init>", "*", withOwn);
-    ALL.add(
-        "time/format/DateTimeFormatter",
-        "ofLocalizedDate ofLocalizedTime ofLocalizedDateTime ofLocalizedPattern",
-        "*",
-        withOwn);
-    ALL.add("text/DateFormatSymbols", "<init> getInstance", "", FORMAT_LOCALE);
-    ALL.add("text/DateFormat", "getDateTimeInstance", "II", then(FORMAT_LOCALE, "zoned"));
-    ALL.add("util/Formatter", "<init>", "", FORMAT_LOCALE);
-    ALL.add("util/Formatter", "<init>", "Ljava/lang/Appendable;", FORMAT_LOCALE);
-    ALL.add("util/ResourceBundle", "getBundle", STRING, adding("locale", "()" + LOCALE));
-  }
 
   private static void logins() {
     Redirect own = own(OwnLogins.class);

@@ -1,5 +1,8 @@
 package dev.reprise.engine.code;
 
+import static dev.reprise.engine.code.DefaultReaders.adjusted;
+import static dev.reprise.engine.code.DefaultReaders.inSubclasses;
+
 import dev.reprise.engine.effects.Isolated;
 import dev.reprise.engine.effects.OwnDefaults;
 import dev.reprise.engine.effects.PortableMath;
@@ -124,7 +127,7 @@ public final class Redirects {
     add("lang/String", "format", FORMAT, to(null));
     add("lang/String", "formatted", "[Ljava/lang/Object;", to("format"));
     add("text/MessageFormat", "format", FORMAT, to("message"));
-    add("text/MessageFormat", "<init>", STRING, FORMAT_LOCALE);
+    add("text/MessageFormat", "<init>", STRING, adjusted(FORMAT_LOCALE, "inOwnZone"));
     add("time/format/DateTimeFormatter", "ofPattern", STRING, FORMAT_LOCALE);
     add("time/format/DateTimeFormatterBuilder", "toFormatter", "", FORMAT_LOCALE);
     add("text/DecimalFormatSymbols", "<init> getInstance", "", FORMAT_LOCALE);
@@ -141,14 +144,22 @@ public final class Redirects {
   }
 
   private static void calendars() {
-    add("text/SimpleDateFormat", "<init>", STRING, then(FORMAT_LOCALE, "zoned"));
-    add("text/SimpleDateFormat", "<init>", STRING + LOCALE, then(AS_IS, "zoned"));
+    add(
+        "text/SimpleDateFormat",
+        "<init>",
+        STRING,
+        inSubclasses(then(FORMAT_LOCALE, "zoned"), "inOwnZone"));
+    add(
+        "text/SimpleDateFormat",
+        "<init>",
+        STRING + LOCALE,
+        inSubclasses(then(AS_IS, "zoned"), "inOwnZone"));
     add("text/DateFormat", "getDateInstance getTimeInstance", "I", then(FORMAT_LOCALE, "zoned"));
     add("util/Calendar", "getInstance", "", then(to("calendar"), "atNow"));
     add("util/Calendar", "getInstance", LOCALE, then(to("calendar"), "atNow"));
     add("util/Calendar", "getInstance", TIME_ZONE, then(FORMAT_LOCALE, "atNow"));
     add("util/Calendar", "getInstance", TIME_ZONE + LOCALE, then(AS_IS, "atNow"));
-    add("util/GregorianCalendar", "<init>", "", then(AS_IS, "insteadOf"));
+    add("util/GregorianCalendar", "<init>", "", inSubclasses(then(AS_IS, "insteadOf"), "withOwn"));
   }
 
   private static void compartment() {

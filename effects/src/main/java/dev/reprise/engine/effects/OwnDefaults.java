@@ -1,12 +1,9 @@
 package dev.reprise.engine.effects;
 
 import java.lang.invoke.MethodHandles.Lookup;
-import java.time.format.DateTimeFormatter;
-import java.util.Calendar;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Scanner;
 import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -115,24 +112,5 @@ public final class OwnDefaults {
     for (Kind kind : kinds) {
       Compartment.of(caller).defaults.all.put(kind, setting);
     }
-  }
-
-  public static DateTimeFormatter withOwn(DateTimeFormatter formatter) {
-    Locale own = locale(Kind.FORMAT, Outside.current());
-    return own == null ? formatter : formatter.withLocale(own);
-  }
-
-  public static Scanner withOwn(Scanner scanner) {
-    Locale own = locale(Kind.FORMAT, Outside.current());
-    return own == null ? scanner : scanner.useLocale(own);
-  }
-
-  public static Calendar.Builder withOwn(Calendar.Builder builder) {
-    TimeZone zone = zone(Outside.current());
-    Locale locale = locale(Kind.FORMAT, Outside.current());
-    if (zone != null) {
-      builder.setTimeZone(zone);
-    }
-    return locale == null ? builder : builder.setLocale(locale);
   }
 }

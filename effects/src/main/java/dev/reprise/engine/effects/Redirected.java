@@ -144,15 +144,6 @@ public final class Redirected {
     return outside == null ? Locale.getDefault(category) : outside.locale();
   }
 
-  /** For a calendar that was made from a date's fields, and has not yet worked out its time. */
-  public static GregorianCalendar inOwnZone(GregorianCalendar calendar) {
-    TimeZone own = OwnDefaults.zone(Outside.current());
-    if (own != null) {
-      calendar.setTimeZone(own);
-    }
-    return calendar;
-  }
-
   public static Charset defaultCharset() {
     Outside outside = Outside.current();
     return outside == null ? Charset.defaultCharset() : outside.charset();
@@ -160,6 +151,10 @@ public final class Redirected {
 
   public static Locale formatLocale() {
     return locale(Locale.Category.FORMAT);
+  }
+
+  public static Locale displayLocale() {
+    return locale(Locale.Category.DISPLAY);
   }
 
   public static DecimalFormatSymbols symbols() {
@@ -171,7 +166,7 @@ public final class Redirected {
   }
 
   public static String message(String pattern, Object[] arguments) {
-    return new MessageFormat(pattern, formatLocale()).format(arguments);
+    return OwnFormats.inOwnZone(new MessageFormat(pattern, formatLocale())).format(arguments);
   }
 
   public static DateFormat zoned(DateFormat format) {

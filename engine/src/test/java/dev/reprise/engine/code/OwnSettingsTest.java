@@ -242,6 +242,22 @@ class OwnSettingsTest {
   }
 
   @Test
+  void formatsAndCalendarsGiveWhatTheyWouldInAJvmOfItsOwn(@TempDir Path dir) throws IOException {
+    TimeZone zone = TimeZone.getDefault();
+    Locale locale = Locale.getDefault();
+    Object alone;
+    try {
+      alone = new FormatHabits().apply("Asia/Tokyo", "de-DE");
+    } finally {
+      TimeZone.setDefault(zone);
+      Locale.setDefault(locale);
+    }
+    try (var code = PipelineCode.onNode(HabitsJar.pack(dir, FormatHabits.class, Map.of()))) {
+      assertThat(call(code.get(), "Asia/Tokyo", "de-DE")).isEqualTo(alone);
+    }
+  }
+
+  @Test
   void eachHasItsOwnProviderOfOneName() {
     assertThat(call(own, "addProvider", "one")).isEqualTo(true);
     assertThat(call(own, "addProvider", "one")).isEqualTo(false);

@@ -1,0 +1,152 @@
+package dev.reprise.engine.effects;
+
+import static java.text.DateFormat.DEFAULT;
+import static java.text.DateFormat.SHORT;
+
+import java.text.DateFormat;
+import java.text.DateFormatSymbols;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.text.Format;
+import java.text.ListFormat;
+import java.text.MessageFormat;
+import java.text.NumberFormat;
+import java.text.SimpleDateFormat;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DecimalStyle;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
+import java.util.Locale;
+import java.util.Scanner;
+import java.util.TimeZone;
+import org.jspecify.annotations.Nullable;
+
+/** Gives formats and calendars the {@link OwnDefaults}, and leaves them alone if there are none. */
+public final class OwnFormats {
+  private OwnFormats() {}
+
+  private static @Nullable TimeZone zone() {
+    return OwnDefaults.zone(Outside.current());
+  }
+
+  private static @Nullable Locale locale() {
+    return OwnDefaults.locale(OwnDefaults.Kind.FORMAT, Outside.current());
+  }
+
+  public static DateFormat getInstance() {
+    return inOwnZone(DateFormat.getDateTimeInstance(SHORT, SHORT, Redirected.formatLocale()));
+  }
+
+  public static DateFormat getDateInstance() {
+    return inOwnZone(DateFormat.getDateInstance(DEFAULT, Redirected.formatLocale()));
+  }
+
+  public static DateFormat getTimeInstance() {
+    return inOwnZone(DateFormat.getTimeInstance(DEFAULT, Redirected.formatLocale()));
+  }
+
+  public static DateFormat getDateTimeInstance() {
+    return inOwnZone(DateFormat.getDateTimeInstance(DEFAULT, DEFAULT, Redirected.formatLocale()));
+  }
+
+  public static NumberFormat getCompactNumberInstance() {
+    return NumberFormat.getCompactNumberInstance(
+        Redirected.formatLocale(), NumberFormat.Style.SHORT);
+  }
+
+  public static ListFormat listFormat() {
+    return ListFormat.getInstance(
+        Redirected.formatLocale(), ListFormat.Type.STANDARD, ListFormat.Style.FULL);
+  }
+
+  public static DecimalStyle ofDefaultLocale() {
+    return DecimalStyle.of(Redirected.formatLocale());
+  }
+
+  public static DateFormat inOwnZone(DateFormat format) {
+    TimeZone own = zone();
+    if (own != null) {
+      format.getCalendar().setTimeZone(own);
+    }
+    return format;
+  }
+
+  public static SimpleDateFormat inOwnZone(SimpleDateFormat format) {
+    return (SimpleDateFormat) inOwnZone((DateFormat) format);
+  }
+
+  public static MessageFormat inOwnZone(MessageFormat message) {
+    if (zone() != null) {
+      for (Format part : message.getFormats()) {
+        if (part instanceof DateFormat dates) {
+          var _ = inOwnZone(dates);
+        }
+      }
+    }
+    return message;
+  }
+
+  /** One that was made from a date's fields has not yet worked out its time. */
+  public static GregorianCalendar inOwnZone(GregorianCalendar calendar) {
+    TimeZone own = zone();
+    if (own != null) {
+      calendar.setTimeZone(own);
+    }
+    return calendar;
+  }
+
+  /** Logs from before pipelines had their own defaults count no read of the clock here. */
+  public static Calendar atNow(Calendar calendar) {
+    Outside outside = Outside.current();
+    return outside != null && outside.allowsOwnDefaults() ? Redirected.atNow(calendar) : calendar;
+  }
+
+  public static GregorianCalendar withOwn(GregorianCalendar calendar) {
+    Locale own = locale();
+    if (own != null) {
+      var weeks = new GregorianCalendar(own);
+      calendar.setFirstDayOfWeek(weeks.getFirstDayOfWeek());
+      calendar.setMinimalDaysInFirstWeek(weeks.getMinimalDaysInFirstWeek());
+    }
+    return inOwnZone(calendar);
+  }
+
+  public static SimpleDateFormat withOwn(SimpleDateFormat format) {
+    Locale own = locale();
+    if (own != null
+        && DateFormat.getDateTimeInstance(SHORT, SHORT, own) instanceof SimpleDateFormat usual) {
+      format.applyPattern(usual.toPattern());
+      format.setDateFormatSymbols(DateFormatSymbols.getInstance(own));
+      format.setCalendar(usual.getCalendar());
+      format.setNumberFormat(usual.getNumberFormat());
+    }
+    return inOwnZone(format);
+  }
+
+  public static DecimalFormat withOwn(DecimalFormat format) {
+    Locale own = locale();
+    if (own != null) {
+      format.setDecimalFormatSymbols(DecimalFormatSymbols.getInstance(own));
+    }
+    return format;
+  }
+
+  public static DateTimeFormatter withOwn(DateTimeFormatter formatter) {
+    Locale own = locale();
+    return own == null ? formatter : formatter.withLocale(own);
+  }
+
+  public static Scanner withOwn(Scanner scanner) {
+    Locale own = locale();
+    return own == null ? scanner : scanner.useLocale(own);
+  }
+
+  public static Calendar.Builder withOwn(Calendar.Builder builder) {
+    TimeZone zone = zone();
+    Locale locale = locale();
+    if (zone != null) {
+      builder.setTimeZone(zone);
+    }
+    return locale == null ? builder : builder.setLocale(locale);
+  }
+}
