@@ -3,6 +3,8 @@ package dev.reprise.cli;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.NoCluster;
 import dev.reprise.cluster.node.EarlierRelease;
@@ -53,6 +55,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   private static final String OWN_STORE = "store";
+  private static final String IN_THE_FOLDER = "storeIsInTheFolder";
   static final String SETTINGS = "cluster.json";
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
@@ -73,12 +76,17 @@ final class LocalCluster implements AutoCloseable {
     if (!Files.exists(file)) {
       return Optional.empty();
     }
-    Settings stored = Json.parse(Files.readAllBytes(file), Settings.class);
-    return Optional.of(
-        stored.store.equals(OWN_STORE) ? stored.on(dir.resolve(OWN_STORE).toString()) : stored);
+    byte[] bytes = Files.readAllBytes(file);
+    Settings stored = Json.parse(bytes, Settings.class);
+    boolean own =
+        Json.parse(bytes, JsonNode.class).path(IN_THE_FOLDER).asBoolean()
+            || stored.store.equals(OWN_STORE);
+    return Optional.of(own ? stored.on(dir.resolve(OWN_STORE).toString()) : stored);
   }
 
-  /** A store in the folder is remembered by its name, so that it moves and is copied with that. */
+  /**
+   * A store in the folder is marked, so that it moves with that. Earlier releases go by its path.
+   */
   void remember(Settings settings) throws IOException {
     Path given = Path.of(settings.store);
     Path above = given.getParent();
@@ -87,7 +95,8 @@ final class LocalCluster implements AutoCloseable {
             && above != null
             && Files.exists(above)
             && Files.isSameFile(above, dir);
-    Files.write(dir.resolve(SETTINGS), Json.bytes(own ? settings.on(OWN_STORE) : settings));
+    ObjectNode stored = Json.MAPPER.valueToTree(settings);
+    Files.write(dir.resolve(SETTINGS), Json.bytes(stored.put(IN_THE_FOLDER, own)));
   }
 
   List<LocalNode> nodes(int count) {
