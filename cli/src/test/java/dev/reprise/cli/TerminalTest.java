@@ -3,15 +3,20 @@ package dev.reprise.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cli.operate.WaitCommand;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Setbacks;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.slf4j.LoggerFactory;
 
 class TerminalTest {
@@ -36,7 +41,7 @@ class TerminalTest {
   }
 
   @Test
-  void aRecordCannotForgeStatus() {
+  void aRecordCannotForgeStatusOrWhatWaitSays() {
     var crash = new Crash(1, 1, 0, "read", 0, FORGERY, FORGERY, null);
     var status =
         new PipelineStatus(
@@ -67,12 +72,36 @@ class TerminalTest {
             FORGERY,
             crash);
     assertHarmless(new FormatOption().of(status));
+    assertHarmless(logOf(() -> Terminal.note(WaitCommand.problem(status))));
   }
 
   @Test
   void notesAndResultsKeepTheirLinesButNoEscape() {
     assertThat(logOf(() -> Terminal.note("a\u001b\nb"))).isEqualTo("a\\u001b\nb\n");
     assertThat(new FormatOption().of("a\u001b\t,\r\nb")).isEqualTo("a\\u001b\t,\r\nb");
+  }
+
+  /** Results go straight to the process's standard output, so this has a JVM of its own. */
+  @Test
+  @Timeout(60)
+  void whateverACommandPrintsHasNoControlAndJsonMeansTheSame() throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                TerminalTest.class.getName())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(printed).doesNotContain("\u001b", "\u009b", "\r", "\u202e");
+    assertThat(Json.parse(printed.lines().toList().getLast().getBytes(UTF_8), String.class))
+        .isEqualTo(FORGERY);
+  }
+
+  public static void main(String[] args) {
+    Terminal.print(FORGERY);
+    Terminal.print(Terminal.json(FORGERY));
   }
 
   private static void assertHarmless(String text) {

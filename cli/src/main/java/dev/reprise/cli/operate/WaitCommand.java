@@ -58,16 +58,18 @@ public final class WaitCommand extends ControlCommand {
   private static @Nullable String problem(ClusterClient client, String name) {
     try {
       PipelineStatus status = client.status(name);
-      String event = status.crash() == null ? null : status.crash().event();
-      if (status.problem() == null) {
-        return null;
-      }
-      return Harmless.entry(status.problem())
-          + (status.state() == PipelineStatus.State.RESTARTING && event != null
-              ? "\n  the last crash was on " + Harmless.entry(event)
-              : "");
+      return status.problem() == null ? null : problem(status);
     } catch (IOException | IllegalArgumentException e) {
       return e.getMessage();
     }
+  }
+
+  /** What is said of a pipeline that has a problem. */
+  public static String problem(PipelineStatus status) {
+    String event = status.crash() == null ? null : status.crash().event();
+    return Harmless.entry(String.valueOf(status.problem()))
+        + (status.state() == PipelineStatus.State.RESTARTING && event != null
+            ? "\n  the last crash was on " + Harmless.entry(event)
+            : "");
   }
 }

@@ -62,9 +62,10 @@ public final class Terminal {
     return new PrintWriter(RESULTS, true, UTF_8);
   }
 
+  /** Any result may quote a record. In JSON, what is spelt out means the same. */
   public static synchronized void print(Object line) {
     try {
-      byte[] bytes = (line + "\n").getBytes(UTF_8);
+      byte[] bytes = (Harmless.lines(String.valueOf(line)) + "\n").getBytes(UTF_8);
       RESULTS.write(bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
