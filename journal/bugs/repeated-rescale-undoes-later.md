@@ -10,7 +10,7 @@
 | `early-cancel-loses-jar` | No epochs passed for expired epochs. | The jar stays for the retention. | `LifecycleTest.aPipelineThatIsCancelledInItsFirstEpochKeepsItsJarForItsRetention` |
 | `damaged-manifest-blocks-drain` | A leader without a history never asked whether to hand over. | It does. | `FailoverTest.aDamagedManifestStopsOnlyItsPipelineAndSaysSo` |
 | `upgrade-refused-after-first-epoch` | No snapshots passed for collected ones. | The epoch says whether it was collected. | `ForkTest.aForkFromTheFirstEpochCanBeUpgradedBeforeItCommits` |
-| `dead-letter-refused-for-old-pipeline` | Rules for new code were put to the same code. | They are asked only of a new jar or new parameters. | Its script |
+| `dead-letter-refused-for-old-pipeline` | Rules for new code were put to the same code. | They are asked only of a new jar or new parameters. | `OldPipelineTest`, written later. With the fix undone: `the state of copy would never expire` |
 
 **What failed on the way.** Nothing.
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.reprise.cli.terminal.Exit;
 import dev.reprise.fixtures.Programs;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedReader;
@@ -162,8 +163,10 @@ class ConsoleIT {
 
   @Test
   void aFieldMayBeGivenTwice() throws Exception {
-    assertThat(shell.run("find", "eta", "--field", "scan_id=1", "--field", "scan_id=2").out())
-        .isEmpty();
+    var found = shell.run("find", "eta", "--field", "scan_id=1", "--field", "scan_id=2");
+    assertThat(found.code()).as(found.err()).isIn(Exit.NOT_FOUND, Exit.CANNOT_VERIFY);
+    assertThat(found.err()).contains("0 matches");
+    assertThat(found.out()).isEmpty();
   }
 
   @Test
