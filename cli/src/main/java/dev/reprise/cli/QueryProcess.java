@@ -8,6 +8,7 @@ import dev.reprise.cluster.node.NodeFolder;
 import dev.reprise.console.Console;
 import dev.reprise.console.Site;
 import dev.reprise.console.Tunnel;
+import dev.reprise.data.host.Threads;
 import dev.reprise.engine.effects.Confined;
 import dev.reprise.history.remote.Remote;
 import dev.reprise.replay.bundle.Plurals;
@@ -21,8 +22,10 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,8 +35,14 @@ import java.util.concurrent.TimeUnit;
 final class QueryProcess implements Node.Service {
   private static final long MOST_HEAP_BYTES = 2L << 30;
 
-  /** Nothing else would end a query whose code loops. A trial ends when its client goes. */
+  /** For a query whose code loops, and whose caller goes on waiting. */
   private static final long LONGEST_MINUTES = 10;
+
+  /** Where the other JVM says why it failed, beside its request. */
+  private static final String FAILURE = "failure";
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+  private static final ThreadFactory WATCHERS = Threads.shared("reprise-query");
 
   private final Path folders;
   private final Node.Service here;
@@ -78,7 +87,9 @@ final class QueryProcess implements Node.Service {
       List<String> file = List.of(Files.write(folder.resolve("request"), request).toString());
       ProcessBuilder other = SideProcess.of(QueryProcess.class, file, options, store.url(), folder);
       int exit = relay((trial ? SideProcess.lowly(other) : other).start(), trial, reply);
-      if (exit != 0) {
+      if (Files.exists(folder.resolve(FAILURE))) {
+        throw new IOException(Files.readString(folder.resolve(FAILURE)));
+      } else if (exit != 0) {
         throw new IOException(
             (trial
                     ? "the trial's process on the node exited with %s. It has a heap of %s; if it"
@@ -100,20 +111,38 @@ final class QueryProcess implements Node.Service {
               .orTimeout(LONGEST_MINUTES, TimeUnit.MINUTES)
               .exceptionally(_ -> process.destroyForcibly());
     }
+    Thread watcher = WATCHERS.newThread(() -> endWithItsCaller(process, reply));
     try {
+      watcher.start();
       byte[] buffer = new byte[1 << 16];
       for (int read; (read = process.getInputStream().read(buffer)) >= 0; ) {
-        reply.write(buffer, 0, read);
-        reply.flush();
+        synchronized (reply) {
+          reply.write(buffer, 0, read);
+          reply.flush();
+        }
       }
       return process.waitFor();
     } finally {
       process.destroyForcibly().waitFor();
+      watcher.join();
+    }
+  }
+
+  /** A process may write nothing for minutes, but even an empty flush throws once nobody reads. */
+  private static void endWithItsCaller(Process process, OutputStream reply) {
+    try {
+      while (!process.waitFor(LOOK_EVERY)) {
+        synchronized (reply) {
+          reply.flush();
+        }
+      }
+    } catch (IOException | InterruptedException _) {
+      process.destroyForcibly();
     }
   }
 
   /** The other JVM. */
-  public static void main(String[] args) {
+  public static void main(String[] args) throws IOException {
     int exit = Exit.FAILED;
     try (Store store = SideProcess.begin()) {
       byte[] request = Files.readAllBytes(Path.of(args[0]));
@@ -128,7 +157,9 @@ final class QueryProcess implements Node.Service {
       }
       exit = Exit.OK;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      Files.writeString(
+          Path.of(args[0]).resolveSibling(FAILURE),
+          e.getMessage() == null ? e.toString() : e.getMessage());
     } finally {
       System.exit(exit); // The pipeline's code may have left threads.
     }

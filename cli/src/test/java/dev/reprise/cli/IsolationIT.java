@@ -170,6 +170,33 @@ class IsolationIT {
   }
 
   @Test
+  @Timeout(180)
+  void aQuerysProcessEndsWhenItsCallerHasGone() throws Exception {
+    submit("slow-replay", 1, 100, "out");
+    while (!shell.run("find", "slow-replay", "--match", "w1", "--json").out().contains("listed")) {
+      goesOn();
+    }
+    List<ProcessHandle> queries = List.of();
+    try (var _ = client.query("/key?name=slow-replay&key=w1".getBytes(UTF_8))) {
+      for (; queries.isEmpty(); queries = queryProcesses()) {
+        goesOn();
+      }
+    }
+    assertThat(queries.getFirst().onExit()).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  private List<ProcessHandle> queryProcesses() throws IOException {
+    List<ProcessHandle> children = new ArrayList<>();
+    for (String node : List.of("node-0", "node-1")) {
+      new LocalNode(dir.resolve("cluster").resolve(node).toRealPath())
+          .process()
+          .ifPresent(it -> it.children().forEach(children::add));
+    }
+    children.removeIf(it -> !it.info().commandLine().orElse("").contains("QueryProcess"));
+    return children;
+  }
+
+  @Test
   void aRollingRestartLosesNoCaptureAndRepeatsNoOutput() throws Exception {
     shell.ok("drain", nodes.getFirst().address());
     assertThat(goesOn().nodes()).containsExactly(nodes.getLast().address());

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,12 +23,20 @@ class WebServerTest {
 
   private final List<Socket> sockets = new ArrayList<>();
   private final CompletableFuture<Void> clusterIsBack = new CompletableFuture<>();
+  private final CompletableFuture<Void> begun = new CompletableFuture<>();
+  private final CompletableFuture<Void> givenUp = new CompletableFuture<>();
   private final WebServer server =
       new WebServer(
           new InetSocketAddress(LOOPBACK, 0),
           "token",
           (_, reply) -> {
-            clusterIsBack.join();
+            begun.complete(null);
+            try {
+              clusterIsBack.get();
+            } catch (InterruptedException | ExecutionException e) {
+              givenUp.complete(null);
+              throw new IOException(e);
+            }
             reply.begin(new Site.Head(200, "text/plain", null));
           });
 
@@ -68,6 +78,30 @@ class WebServerTest {
     for (Socket scrape : sockets.subList(0, 20)) {
       assertThat(status(scrape)).isEqualTo("HTTP/1.1 200");
     }
+  }
+
+  @Test
+  void aCallerThatHasShutItsSendingSideIsAnswered() throws IOException {
+    Socket old = send("GET /metrics HTTP/1.0\r\nAuthorization: Bearer token\r\n\r\n");
+    old.shutdownOutput();
+    Socket patient = send("GET /metrics HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n");
+    patient.shutdownOutput();
+    assertThat(status(patient)).as("the server asks if it is there").isEqualTo("HTTP/1.1 102");
+
+    clusterIsBack.complete(null);
+    assertThat(status(old)).isEqualTo("HTTP/1.1 200");
+    assertThat(patient.getInputStream())
+        .asString(UTF_8)
+        .contains("\r\n\r\nHTTP/1.1 200")
+        .endsWith("0\r\n\r\n");
+  }
+
+  @Test
+  void aPageIsGivenUpWhenItsCallerHasGone() throws IOException {
+    Socket caller = send("GET /key HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n");
+    assertThat(begun).succeedsWithin(Duration.ofSeconds(20));
+    caller.close();
+    assertThat(givenUp).succeedsWithin(Duration.ofSeconds(20));
   }
 
   private Socket send(String request) throws IOException {

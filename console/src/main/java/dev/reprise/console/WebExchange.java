@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -18,6 +19,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's one request, and its answer. */
@@ -26,10 +28,13 @@ final class WebExchange {
   private static final String POLICY =
       "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'";
 
+  private static final long PROBE_MILLIS = 1_000;
+
   final HttpRequest request;
   final HttpHeaders answered = new DefaultHttpHeaders();
   private final Channel channel;
   private @Nullable OutputStream body;
+  private volatile boolean headSent;
 
   WebExchange(Channel channel, HttpRequest request) {
     this.channel = channel;
@@ -70,7 +75,32 @@ final class WebExchange {
     var _ = channel.close();
   }
 
+  void onClose(Runnable action) {
+    var _ = channel.closeFuture().addListener(_ -> action.run());
+  }
+
+  /**
+   * For a caller that has stopped sending, which may have gone or be waiting. Only a write tells
+   * which, and HTTP/1.1 allows interim answers.
+   */
+  void probe() {
+    Runnable ask =
+        () -> {
+          if (!headSent && channel.isOpen()) {
+            var interim =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING);
+            var _ =
+                channel.writeAndFlush(interim).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            probe();
+          }
+        };
+    if (request.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+      var _ = channel.eventLoop().schedule(ask, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
   private void sendHead(Site.Head head) {
+    headSent = true;
     answered
         .set("Content-Type", head.contentType())
         .set("Content-Security-Policy", POLICY)

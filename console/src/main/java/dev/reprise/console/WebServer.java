@@ -10,10 +10,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
@@ -30,10 +32,12 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Serves a site over HTTP to those who hold a token, as a bearer or in a cookie. */
 public final class WebServer implements AutoCloseable {
@@ -72,6 +76,7 @@ public final class WebServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -117,7 +122,7 @@ public final class WebServer implements AutoCloseable {
 
   private final class FirstRequest extends SimpleChannelInboundHandler<HttpObject> {
     private final Runnable onToken;
-    private boolean asked;
+    private @Nullable WebExchange exchange;
 
     FirstRequest(Runnable onToken) {
       this.onToken = onToken;
@@ -125,9 +130,21 @@ public final class WebServer implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-      if (!asked && part instanceof HttpRequest request) {
-        asked = true;
-        handle(new WebExchange(context.channel(), request), onToken);
+      if (exchange == null && part instanceof HttpRequest request) {
+        exchange = new WebExchange(context.channel(), request);
+        handle(exchange, onToken);
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (!(event instanceof ChannelInputShutdownEvent)) {
+        return;
+      }
+      if (exchange == null) {
+        hangUp(context.channel());
+      } else {
+        exchange.probe();
       }
     }
 
@@ -162,7 +179,9 @@ public final class WebServer implements AutoCloseable {
       signIn(exchange);
     } else if (holdsToken(exchange)) {
       onToken.run();
-      threads.execute(() -> serve(exchange, target));
+      var page = new FutureTask<>(() -> serve(exchange, target), null);
+      exchange.onClose(() -> page.cancel(true));
+      threads.execute(page);
     } else {
       exchange.answered.set("WWW-Authenticate", "Bearer");
       exchange.say(401, "This needs a token; see `reprise console --help`.");
@@ -187,7 +206,7 @@ public final class WebServer implements AutoCloseable {
       }
     } catch (RuntimeException | Error e) {
       exchange.drop();
-      throw e;
+      LoggerFactory.getLogger(WebServer.class).error("A page failed", e);
     }
   }
 

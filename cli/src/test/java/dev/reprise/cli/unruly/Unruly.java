@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -112,12 +113,19 @@ public final class Unruly implements PipelineDefinition, Connector {
       case "notice" -> notice();
       case "starve" -> starveTheNodeOnce();
       case "throw" -> throw new ArithmeticException("no estimate");
+      case "slow-replay" -> sleepInAReplay();
       case "hoard" -> {
         while (HOARD.add(new long[1_000])) {}
       }
       case "leak" -> HOARD.add(new long[100_000]);
       case "giant" -> HOARD.add(new long[1 << 30]);
       default -> {}
+    }
+  }
+
+  private static void sleepInAReplay() {
+    while (Arrays.toString(new Exception().getStackTrace()).contains("dev.reprise.replay")) {
+      LockSupport.park();
     }
   }
 
