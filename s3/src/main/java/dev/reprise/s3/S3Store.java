@@ -260,7 +260,8 @@ final class S3Store implements Deferring {
       String name = object.key().substring(url.prefix().length());
       // Consoles mark a folder with an empty object whose key ends in a slash.
       if (!object.key().endsWith("/") && name.compareTo(startAfter) > 0) {
-        found.add(new Versioned(name, object.size(), object.eTag()));
+        long modified = object.lastModified() == null ? 0 : object.lastModified().toEpochMilli();
+        found.add(new Versioned(name, object.size(), object.eTag(), modified));
       }
     }
     found.sort(Comparator.comparing(Versioned::name));

@@ -54,12 +54,12 @@ public interface Store extends AutoCloseable {
    */
   List<Listed> list(String prefix, String startAfter) throws IOException;
 
-  /** {@code version} is as {@link #version} gives it, or null if a listing does not say. */
-  record Versioned(String name, long length, @Nullable String version) {}
+  /** As {@link #version} and {@link #modifiedMillis} say, or null and 0 if a listing does not. */
+  record Versioned(String name, long length, @Nullable String version, long modifiedMillis) {}
 
   /** All the objects, as {@link #list} gives them. */
   default List<Versioned> listVersions() throws IOException {
-    return list("", "").stream().map(it -> new Versioned(it.name(), it.length(), null)).toList();
+    return list("", "").stream().map(it -> new Versioned(it.name(), it.length(), null, 0)).toList();
   }
 
   /** Whether the object exists. */

@@ -37,6 +37,9 @@ final class DeletedFiles {
   /** How long a file that was read on in doubt is named. */
   private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
 
+  /** An object may have the time at which its upload began, or that of the original of a replica. */
+  private static final long LONGEST_UPLOAD_MILLIS = Duration.ofDays(1).toMillis();
+
   private record Judged(ReturnedFile kind, long version, long nanos) {}
 
   private final FolderSource source;
@@ -158,8 +161,10 @@ final class DeletedFiles {
 
   private void forget(FileRead file) {
     forgottenGone = Math.max(forgottenGone, file.goneMillis());
-    if (!source.remote) {
-      long modified = ReadSoFar.of(file).traits().modifiedMillis();
+    long modified = ReadSoFar.of(file).traits().modifiedMillis();
+    if (source.remote) {
+      forgottenModified = Math.max(forgottenModified, modified - LONGEST_UPLOAD_MILLIS);
+    } else {
       long latest = modified == 0 ? file.goneMillis() : Math.min(modified, file.goneMillis());
       forgottenModified = Math.max(forgottenModified, latest);
     }
@@ -214,8 +219,8 @@ final class DeletedFiles {
     for (String name : tooOld) {
       notices.put(
           name,
-          "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten; %d such files wait. If its records are new, touch it; if not, delete it"
-              .formatted(name, in, tooOld.size()));
+          "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten; %d such files wait. If its records are new, %s; if not, delete it"
+              .formatted(name, in, tooOld.size(), source.remote ? "upload it again" : "touch it"));
     }
     grown.keySet().removeIf(name -> listing.deep || !FolderLister.isInHiddenFolder(name));
     for (FileRead file : listing.others.isEmpty() ? List.<FileRead>of() : own.values()) {

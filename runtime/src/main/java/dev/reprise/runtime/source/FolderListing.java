@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an input folder held at {@code nanos} or later. Only its lister writes to it. */
 final class FolderListing {
-  /** An object has no id or time here, but the id that its present version has, if it is listed. */
+  /** An object has no id here, but the id that its present version has, if it is listed. */
   record Entry(long length, FileId id, long modifiedMillis, FileId version) {
     Entry(long length, FileId id, long modifiedMillis) {
       this(length, id, modifiedMillis, FileId.UNKNOWN);

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
@@ -41,6 +43,7 @@ class FollowedFolderTest {
   private Path in;
   private Followers run;
   private final MemoryStore bucket = new MemoryStore();
+  private final Map<String, Long> times = new ConcurrentHashMap<>();
   private final AtomicInteger requests = new AtomicInteger();
 
   @BeforeEach
@@ -435,6 +438,33 @@ class FollowedFolderTest {
     assertThat(run.commit().committed).containsExactly("0", "1", "0");
   }
 
+  /** It keeps its time if its bucket has versions, and its deletion is undone. */
+  @Test
+  void aForgottenObjectThatComesBackWithItsOldTimeWaitsAndASlowUploadDoesNot() throws IOException {
+    long now = System.currentTimeMillis();
+    int count = DeletedFiles.KEPT_BY_AN_INPUT + 10;
+    for (int n = 0; n < count; n++) {
+      times.put("" + n, n == 0 ? now - Duration.ofDays(2).toMillis() : now);
+      put("" + n, n + "\n");
+    }
+    run.start(1).readAll().commit();
+    for (int n = 0; n < count; n++) {
+      bucket.delete("" + n);
+    }
+    run.commit();
+    for (int n = count; n < count + 5; n++) {
+      times.put("" + n, now);
+      put("" + n, n + "\n");
+    }
+    run.readAll().commit();
+
+    put("0", "0\n");
+    times.put("begun long ago", now - Duration.ofHours(20).toMillis());
+    put("begun long ago", "-1\n");
+    assertThat(run.start(2).readAll().commit().committed).containsOnlyOnce("0", "-1");
+    assertThat(run.problem()).contains("0 in ", "upload it again");
+  }
+
   @Test
   void equalObjectsAreBothRead() throws IOException {
     put("a", "0\n");
@@ -579,7 +609,7 @@ class FollowedFolderTest {
                           List<Store.Versioned> all = new ArrayList<>();
                           for (Store.Listed it : bucket.list("", "")) {
                             String version = new String(bucket.read(it.name()), UTF_8);
-                            all.add(new Store.Versioned(it.name(), it.length(), version));
+                            all.add(new Store.Versioned(it.name(), it.length(), version, times.getOrDefault(it.name(), 0L)));
                           }
                           return all;
                         }
