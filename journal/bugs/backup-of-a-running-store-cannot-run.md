@@ -8,6 +8,12 @@
 
 **Why it stays open.** The case asks that the pipeline itself goes on and that its captures replay. The copy does not have those bytes. A sound copy of a running store needs a command that makes one under a hold, which is a new feature.
 
+We looked again for a fix. A leader can't go back by itself, because these two histories show it the same store: a copy that never had the objects, and a sound store whose objects were moved away and will be put back.
+In the second, going back would repeat output that nobody agreed to. An order of copying is no way out either: the manifest is itself many objects, and is trimmed while it is copied. No code was tried for either.
+
+The manual now gives the commands for a backup and a restore, and `BackupIT` takes them on two real nodes under 5,000 records a second, with the nodes stopped and with them frozen. It passed at once, since it tests steps and no fix. It covers only a directory.
+A tester of the clients, a model, saw in the code that the search left out the objects that hold the order of mixed formats. It now has them, with no test of its own.
+
 Nothing is said while nodes still have the missing runs in their caches, since nothing fails then. Our first test overlooked that.
 
 **Test.** `RestoredStoreTest.aCopyThatLacksItsStateSaysSoAndNamesAnEpochToGoOnFrom` first failed with "the condition never came to hold".

@@ -56,9 +56,11 @@ final class MissingObjects {
     List<StoredObject> needed = new ArrayList<>(TaskSnapshot.runs(history.snapshots()));
     for (Epoch epoch : history.epochs()) {
       if (epoch.number() > history.published()) {
-        manifest
-            .snapshots(epoch)
-            .forEach(task -> task.staged().forEach(it -> needed.add(it.object())));
+        manifest.snapshots(epoch).stream()
+            .flatMap(task -> task.staged().stream())
+            .flatMap(part -> Stream.concat(Stream.of(part.object()), Stream.ofNullable(part.order())))
+            .distinct()
+            .forEach(needed::add);
       }
     }
     needed.removeIf(object -> present.contains(object.name()));

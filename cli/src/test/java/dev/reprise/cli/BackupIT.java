@@ -1,0 +1,121 @@
+package dev.reprise.cli;
+
+import static dev.reprise.cli.Outputs.eventually;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cli.backups.Numbering;
+import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The manual's steps for a backup and a restore, on real processes, while input keeps coming. */
+class BackupIT {
+  @TempDir Path dir;
+  private Shell shell;
+  private volatile boolean writing = true;
+
+  @AfterEach
+  void down() throws Exception {
+    writing = false;
+    shell.run("cluster", "down", "--dir", "cluster");
+  }
+
+  /** A copy of a store whose nodes are frozen is what a snapshot of its volume would be. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNewPlaceGetsEverythingFromTheBackupOn(boolean snapshot) throws Exception {
+    shell = new Shell(dir);
+    Files.createDirectory(dir.resolve("in"));
+    var written = new FutureTask<>(this::write);
+    Thread.ofPlatform().daemon().start(written);
+    up();
+    Path jar = PipelineJar.of(dir, Numbering.class);
+    shell.ok("submit", jar, "--name", "p", "--parallelism", 2, "--epoch", "300ms", "--in", "in=in?follow=true", "--out", "out=out");
+    awaitMoreOutput();
+
+    if (snapshot) {
+      sh("p=$(cat cluster/node-0/pid)\\ $(cat cluster/node-1/pid); kill -STOP $p;"
+          + " cp -a cluster/store backup; copied=$?; kill -CONT $p; exit $copied");
+    } else {
+      shell.ok("cluster", "down", "--dir", "cluster");
+      sh("cp -a cluster/store backup");
+      up();
+    }
+    long backedUp = history("backup").published();
+    awaitMoreOutput();
+
+    shell.ok("cluster", "down", "--dir", "cluster");
+    sh("mv cluster/store cluster/store.old && cp -a backup cluster/store");
+    up();
+    eventually("the output to stop", () -> shell.run("status", "p").out().contains("--redirect"));
+    BitSet before = numbers("out");
+    assertThat(before.nextClearBit(0)).isPositive();
+    shell.ok("upgrade", "p", "--out", "out=again", "--redirect", "out");
+    writing = false;
+    int count = written.get();
+
+    eventually("every record", () -> {
+      BitSet all = numbers("again");
+      all.or(before);
+      return all.nextClearBit(0) == count;
+    });
+    assertThat(numbers("out")).isEqualTo(before);
+    assertThat(numbers("again").length()).isEqualTo(count);
+    assertThat(history("cluster/store").published()).isGreaterThan(backedUp);
+    shell.ok("cancel", "p");
+    assertThat(shell.ok("audit", "p").out()).contains("identical");
+  }
+
+  /** About 5,000 numbers a second. */
+  private int write() throws Exception {
+    int next = 0;
+    for (; writing; next += 100) {
+      var lines = IntStream.range(next, next + 100).mapToObj(n -> "" + n).toList();
+      Files.write(dir.resolve("in/a.jsonl"), lines, CREATE, APPEND);
+      Thread.sleep(20);
+    }
+    return next;
+  }
+
+  private void up() throws Exception {
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 2);
+  }
+
+  private void awaitMoreOutput() throws Exception {
+    long published = history("cluster/store").published();
+    eventually("more output", () -> history("cluster/store").published() >= published + 5);
+  }
+
+  private History history(String path) throws IOException {
+    try (Store store = Stores.open(dir.resolve(path).toString())) {
+      return new Manifest(store, "p").read();
+    }
+  }
+
+  /** Those in a folder, of which none may be there twice. */
+  private BitSet numbers(String folder) throws IOException {
+    var numbers = new BitSet();
+    var lines = Outputs.lines(dir.resolve(folder));
+    lines.forEach(line -> numbers.set(Integer.parseInt(line)));
+    assertThat(numbers.cardinality()).as("different numbers in %s", folder).isEqualTo(lines.size());
+    return numbers;
+  }
+
+  private void sh(String command) throws Exception {
+    new Shell(dir, Path.of("sh")).ok("-c", command);
+  }
+}
