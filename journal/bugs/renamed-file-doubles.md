@@ -43,7 +43,7 @@ A model that tested the fix then found these, of which it had caused the first t
 | `hard-link-at-submission-doubles` | Both names were planned. | Only the first is. |
 | `lost-does-not-pass-a-truncated-file` | A bounded file that was cut before its position ignored `lost=`. | It ends there. |
 
-Listing for each barrier could also take up all of a task's time, so a backlog now gets twice as long between barriers. Only a script shows that.
+Listing for each barrier could also take up all of a task's time, so a backlog now gets twice as long between barriers. `SlowListingTest` came later, and with that fix undone it read no record after the first barrier.
 
 ## What is left
 

@@ -12,7 +12,7 @@ The other way round, a pipeline was refused its own earlier folder, and was not 
 **Fix.** `OutputPlaces` resolves paths and lists of brokers, and reads the folders that the store has noted. A fork is compared with every pipeline that reads one of its inputs, which takes in all its relatives.
 Only those that ended before a cancelled origin's oldest epoch began, in its own places, are let pass.
 
-**Test.** `ForkTest`.
+**Test.** `ForkTest`. `OutputPlacesTest` came later, for a pipeline's own earlier folder and a namesake's server. With those two fixes undone, it failed with "Expecting value to be true but was false", and the reverse.
 
 **What failed on the way.** We first designed links between forks in the store. Those would miss every fork that 0.3.0 made.
 Our first fix took any pipeline that had ended before the origin for its ancestor. A tester of the fixes, a model, doubled output that way (`fork-repeats-a-fork-that-ended-first`).

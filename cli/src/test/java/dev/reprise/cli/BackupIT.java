@@ -44,12 +44,25 @@ class BackupIT {
     Thread.ofPlatform().daemon().start(written);
     up();
     Path jar = PipelineJar.of(dir, Numbering.class);
-    shell.ok("submit", jar, "--name", "p", "--parallelism", 2, "--epoch", "300ms", "--in", "in=in?follow=true", "--out", "out=out");
+    shell.ok(
+        "submit",
+        jar,
+        "--name",
+        "p",
+        "--parallelism",
+        2,
+        "--epoch",
+        "300ms",
+        "--in",
+        "in=in?follow=true",
+        "--out",
+        "out=out");
     awaitMoreOutput();
 
     if (snapshot) {
-      sh("p=$(cat cluster/node-0/pid)\\ $(cat cluster/node-1/pid); kill -STOP $p;"
-          + " cp -a cluster/store backup; copied=$?; kill -CONT $p; exit $copied");
+      sh(
+          "p=$(cat cluster/node-0/pid)\\ $(cat cluster/node-1/pid); kill -STOP $p;"
+              + " cp -a cluster/store backup; copied=$?; kill -CONT $p; exit $copied");
     } else {
       shell.ok("cluster", "down", "--dir", "cluster");
       sh("cp -a cluster/store backup");
@@ -68,11 +81,13 @@ class BackupIT {
     writing = false;
     int count = written.get();
 
-    eventually("every record", () -> {
-      BitSet all = numbers("again");
-      all.or(before);
-      return all.nextClearBit(0) == count;
-    });
+    eventually(
+        "every record",
+        () -> {
+          BitSet all = numbers("again");
+          all.or(before);
+          return all.nextClearBit(0) == count;
+        });
     assertThat(numbers("out")).isEqualTo(before);
     assertThat(numbers("again").length()).isEqualTo(count);
     assertThat(history("cluster/store").published()).isGreaterThan(backedUp);

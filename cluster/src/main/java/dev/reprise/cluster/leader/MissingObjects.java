@@ -58,7 +58,8 @@ final class MissingObjects {
       if (epoch.number() > history.published()) {
         manifest.snapshots(epoch).stream()
             .flatMap(task -> task.staged().stream())
-            .flatMap(part -> Stream.concat(Stream.of(part.object()), Stream.ofNullable(part.order())))
+            .flatMap(
+                part -> Stream.concat(Stream.of(part.object()), Stream.ofNullable(part.order())))
             .distinct()
             .forEach(needed::add);
       }

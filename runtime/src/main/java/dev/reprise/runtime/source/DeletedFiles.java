@@ -37,7 +37,9 @@ final class DeletedFiles {
   /** How long a file that was read on in doubt is named. */
   private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
 
-  /** An object may have the time at which its upload began, or that of the original of a replica. */
+  /**
+   * An object may have the time at which its upload began, or that of the original of a replica.
+   */
   private static final long LONGEST_UPLOAD_MILLIS = Duration.ofDays(1).toMillis();
 
   private record Judged(ReturnedFile kind, long version, long nanos) {}

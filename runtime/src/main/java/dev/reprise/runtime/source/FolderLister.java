@@ -88,7 +88,8 @@ final class FolderLister {
             object.version() == null
                 ? FileId.UNKNOWN
                 : FileId.ofObject(object.version(), object.length());
-        listing.inputs.put(name, new Entry(object.length(), FileId.UNKNOWN, object.modifiedMillis(), version));
+        listing.inputs.put(
+            name, new Entry(object.length(), FileId.UNKNOWN, object.modifiedMillis(), version));
       }
     }
   }

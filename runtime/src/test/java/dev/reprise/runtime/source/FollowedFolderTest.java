@@ -6,8 +6,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
@@ -25,7 +23,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -609,7 +609,12 @@ class FollowedFolderTest {
                           List<Store.Versioned> all = new ArrayList<>();
                           for (Store.Listed it : bucket.list("", "")) {
                             String version = new String(bucket.read(it.name()), UTF_8);
-                            all.add(new Store.Versioned(it.name(), it.length(), version, times.getOrDefault(it.name(), 0L)));
+                            all.add(
+                                new Store.Versioned(
+                                    it.name(),
+                                    it.length(),
+                                    version,
+                                    times.getOrDefault(it.name(), 0L)));
                           }
                           return all;
                         }

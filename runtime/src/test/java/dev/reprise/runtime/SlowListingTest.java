@@ -1,0 +1,72 @@
+package dev.reprise.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Each barrier costs a listing, and that must not take all of a task's time. */
+@Timeout(60)
+class SlowListingTest {
+  private static final int BARRIERS = 4;
+
+  /** Stands for S3 in this module's tests: a bucket with a backlog, which is slow to list. */
+  public static final class SlowBucket implements Stores.Provider {
+    @Override
+    public String scheme() {
+      return "s3";
+    }
+
+    @Override
+    public Store open(String url) {
+      var bucket = new MemoryStore();
+      String line = '"' + "x".repeat(4_000) + "\"\n";
+      bucket.put("a", ByteBuffer.wrap(line.repeat(1_000).getBytes(UTF_8)));
+      return (Store)
+          Proxy.newProxyInstance(
+              Store.class.getClassLoader(),
+              new Class<?>[] {Store.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("listVersions")) {
+                  Thread.sleep(300);
+                }
+                return method.getName().equals("version") ? "1" : method.invoke(bucket, arguments);
+              });
+    }
+  }
+
+  private static int slowly(String line) {
+    LockSupport.parkNanos(5_000_000);
+    return line.length();
+  }
+
+  @Test
+  void aBacklogIsReadThoughTheNextBarrierIsAlwaysDue() throws Exception {
+    PipelineDefinition lengths =
+        pipeline ->
+            pipeline
+                .read("in", String.class)
+                .untimed()
+                .map(Integer.class, SlowListingTest::slowly)
+                .writeTo("out");
+    try (var run = new LocalPipeline(lengths, "s3://slow/in?follow=true").start(1)) {
+      for (int i = 0; i < BARRIERS; i++) {
+        run.inject();
+      }
+      run.await(Report.Checkpointed.class);
+      long read = 0;
+      for (int i = 1; i < BARRIERS; i++) {
+        read += run.await(Report.Checkpointed.class).snapshots().getFirst().events();
+      }
+      assertThat(read).as("records after the first barrier").isPositive();
+    }
+  }
+}
