@@ -19,7 +19,7 @@ just got through. It now has 4,000. `BatchLimitTest` was written with the fix.
 | Ask, as a consumer of committed records, whether the lane's own batch was aborted | Another writer's open transaction would hold the answer up, and a takeover must read in any case. |
 | Make the trial inside the first transaction | Its throttling could outlast the transaction. |
 
-**What is left.** The output still waits at a batch that the quota can never pass, if that is another writer's, a single record, or one that was written before the quota was lowered. No consumer with that quota could pass it either.
+**What is left** has the case `faults/known/brokers/other-writers-batch-outgrows-the-quota.sh`. The output still waits at a batch that the quota can never pass, if that is another writer's, a single record, or one that was written before the quota was lowered. No consumer with that quota could pass it either.
 Nothing is lost or doubled meanwhile, and the output goes on once the quota is raised.
 
 **Cost.** Each new producer sends its first large transaction, of 6 s at most by default, in batches of 16 KiB, and reads up to 512 KiB of it back. Not measured.
