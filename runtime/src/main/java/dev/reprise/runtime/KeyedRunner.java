@@ -89,7 +89,7 @@ final class KeyedRunner extends TaskRunner {
         });
 
     pacer = new InputPacer(dataflow, plan, self.operator());
-    goesFirst = WaitingConsumers.mustGoFirst(dataflow, plan, self.operator());
+    goesFirst = WaitingConsumers.mustGoFirst(dataflow, self.operator());
     waitingPorts = WaitingConsumers.of(dataflow, plan, self.operator());
     String source = pacer.source();
     if (source != null) {

@@ -53,18 +53,17 @@ public final class WaitingConsumers {
   }
 
   /**
-   * Whether the operator adds up the hot keys of a window that may be moved on. That window must
-   * not pass it, or would drop the totals of records that were never called late.
+   * Whether the operator adds up the hot keys of a window. That window must not pass it, even while
+   * it is idle, or would drop the totals of records that were never called late.
    */
-  public static boolean mustGoFirst(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+  public static boolean mustGoFirst(Dataflow dataflow, Plan.Operator operator) {
     return dataflow.stage(operator.name()).logic() instanceof Logic.Windowed<?, ?, ?> it
-        && it.result() instanceof Logic.PassingLate
-        && !of(dataflow, plan, plan.operator(operator.ports().getFirst().target())).isEmpty();
+        && it.result() instanceof Logic.PassingLate;
   }
 
   /** The numbers of a task's channels whose producers {@link #mustGoFirst}. */
   public static IntStream leadingChannels(Dataflow dataflow, Plan plan, Plan.Task task) {
-    return channels(plan, task, it -> mustGoFirst(dataflow, plan, it));
+    return channels(plan, task, it -> mustGoFirst(dataflow, it));
   }
 
   private static IntStream channels(Plan plan, Plan.Task task, Predicate<Plan.Operator> from) {

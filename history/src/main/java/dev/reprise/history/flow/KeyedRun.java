@@ -136,7 +136,7 @@ final class KeyedRun extends TaskRun {
           production.hasOldRules() ? null : new InputPacer(dataflow, wiring.is, self.operator());
       cutsFiner = pacer != null && cutsFiner(pacer, production);
       asking = new Asking(setting.wishes(), dataflow, wiring.is, self);
-      goesFirst = WaitingConsumers.mustGoFirst(dataflow, wiring.is, self.operator());
+      goesFirst = WaitingConsumers.mustGoFirst(dataflow, self.operator());
       readers =
           new Readers(
               WaitingConsumers.names(dataflow, wiring.is, self.operator()).stream()
