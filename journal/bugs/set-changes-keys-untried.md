@@ -21,6 +21,8 @@ The new refusals are asked only of new code, so upgrades that were made still re
 **Tests.** In the test kit's `UpgradeTest`: `sidesThatEachEventReachesMayNotChangePlacesWhileRecordsWait`, `aSumThatBecomesACountIsRefused`, `aWideningThatRoundsIsRefusedUnlessTheStateIsKept`, `aChangeThatCouldMakeTwoKeysOfAMapEqualIsRefused` and
 `theTimerFunctionStaysWhileTimersMayBeSet`. In the cluster, `UntriedUpgradeTest`. Three older tests demanded the acceptances, and now demand the refusals.
 
+`SpreadUpgradeTest` was added later. With the two operators compared apart, it failed with `could not be tried against the state of minutes-hot`.
+
 **What failed on the way.** We thought of sparing parameters that `define` never reads, but a function may read them later. Refusing whenever the captures outlast the time
 would make every busy pipeline pass `--keep-state`, which turns the check off.
 

@@ -4,7 +4,8 @@
 - **How it showed.** With 512 MB, a filter that dropped every other of 8 million records ended in `OutOfMemoryError`. With 320 MB, borrowing 1,000 answers took many minutes.
 - **Cause.** Each event whose count of records differed left objects on the heap, and only its records' bytes could spill. Each borrowed answer went through every later epoch's answers, which were held softly and so read again.
 - **Fix.** `Passages` packs a channel's passages into the slabs and the file that held only records. Each epoch keeps the hashes of its questions, and is read again only if it may have the one that is asked.
-- **Tests.** `PassagesTest` has the packing. No test of the project's own bounds the heap, so only the scripts show either bug.
+- **Tests.** `PassagesTest` has the packing. `TrialHeapTest`, added later, filters 1.5 million records with a heap of 64 MB. With passages held as objects again it ended in `OutOfMemoryError`.
+  Only its script shows the slow borrowing of answers.
 - **Cost.** Records between operators are copied once more, and a question takes four bytes for as long as the run lasts. Neither was measured.
 - **What is left.** `try-rereads-logs-for-each-lookup.sh` was run twice on the fix. Alone, the small heap took 16 s. With a build and two other scripts on its three cores, it missed its 120 s, at 3.7 of 4 million events.
   An epoch's answers are still loaded whole, and again if they were dropped and a question is among them.
