@@ -15,3 +15,8 @@ This also covers `pipeline-with-log4j-cannot-upgrade`.
 **What failed on the way.** We weighed lifting confinement while the definition runs, so that such code could be tried. A file or socket that it opens there would then be written to by the records that are tried.
 
 **Cost.** The state of such a pipeline is never tried, so each change of its code or parameters needs `--keep-state`.
+
+## A definition that no node would run
+
+This was a lead of the same tester. `submit` accepted a `define` that calls a setter which nodes refuse, and with the fix above `upgrade --keep-state` would have too. New code is now planned with a node's refusals.
+`UntriedUpgradeTest.aDefinitionThatNoNodeWouldRunIsRefusedWhateverIsKept` failed first, with `Expecting code to raise a throwable`.

@@ -426,7 +426,8 @@ public final class ClusterClient implements AutoCloseable {
       throws IOException {
     Map<String, String> written = new TreeMap<>(job.outputs());
     written.keySet().removeAll(unwritten);
-    try (PipelineCode code = PipelineCode.load(job.jar())) {
+    try (PipelineCode code =
+        isNew ? PipelineCode.onNode(job.jar()) : PipelineCode.load(job.jar())) {
       if (isNew) {
         Dataflow.of(code.get(), job.parameters()).checkAsNew();
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.pipelines.Cookies;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Measuring;
 import dev.reprise.cluster.pipelines.Spelling;
@@ -90,6 +91,18 @@ class UntriedUpgradeTest {
         .isThrownBy(() -> upgrade(plain))
         .withMessageEndingWith("add --keep-state count");
     upgrade(plain, "count");
+  }
+
+  @Test
+  void aDefinitionThatNoNodeWouldRunIsRefusedWhateverIsKept() throws Exception {
+    run(cluster.jar(Counting.class), Job.EVERY_OPERATOR);
+    Path cookies = cluster.jar(Cookies.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cookies, "count"))
+        .withMessageContaining("setDefault is not allowed");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> cluster.client.submit(cluster.job("other", cookies, 1, 10, 10)))
+        .withMessageContaining("setDefault is not allowed");
   }
 
   @Test

@@ -33,7 +33,7 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
     return load(jar, false);
   }
 
-  /** Loads code into a process that it shares with other pipelines. */
+  /** Loads code with the refusals of a process that it shares with other pipelines. */
   public static PipelineCode onNode(Path jar) throws IOException {
     PipelineCode code = load(jar);
     code.loader.compartment().hasNeighbours = true;
