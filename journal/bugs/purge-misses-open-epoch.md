@@ -13,9 +13,9 @@ This also covers `purge-misses-waiting-logs`, `purge-leaves-crash-of-stopped`, `
 | A held crash was deleted. | Only epochs were compared with holds. | Crashes are too. |
 | A range that ended in the future never returned. | Each repeat of the request took its own time as the end. | The client cuts the range once. |
 
-**Tests.** `StorageTest.aPurgeTakesTheOpenEpoch` and `aPurgeOfAStoppedPipelineTakesWhatItsLastAttemptLeftAndItsOldChanges`, and `UploadQueueTest.aCaptureThatLandsAfterItWasWithdrawnIsDeleted`. `LifecycleTest.aPurgeIsRefusedForACrashThatIsHeld` has the held crash. The last row has only its script.
+**Tests.** `StorageTest.aPurgeTakesTheOpenEpoch` and `aPurgeOfAStoppedPipelineTakesWhatItsLastAttemptLeftAndItsOldChanges`, and `UploadQueueTest.aCaptureThatLandsAfterItWasWithdrawnIsDeleted`. `LifecycleTest.aPurgeIsRefusedForACrashThatIsHeld` has the held crash. `PurgeRangeTest`, written a landing later, has the last row. With the cut undone, the range ended a day ahead.
 
 **What failed on the way.** We first had the purge wait for pending logs. `LateCaptureTest` showed that it then never answers while they are stuck. Aborting the upload is not enough, since a proxy may already hold the whole request.
-We first cut the range by the client's clock. A tester of the fixes, a model, showed that a slow one then left records (`purge-stops-at-the-clients-clock`), so the controller's pulse counts too. That has only its script.
+We first cut the range by the client's clock. A tester of the fixes, a model, showed that a slow one then left records (`purge-stops-at-the-clients-clock`), so the controller's pulse counts too. `PurgeRangeTest` has that too, and with the pulse left out the range ended an hour early.
 
 **Cost.** A purge waits for one commit. A late log is in the store for a moment after the command returns, and a crash's text for 10 s or more, which readers of the old changes get.

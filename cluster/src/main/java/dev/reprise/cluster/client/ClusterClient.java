@@ -330,12 +330,17 @@ public final class ClusterClient implements AutoCloseable {
     checkRange(from, to);
     Job.checkName(name);
     deleteLeftovers(name);
+    return ask(purging(store, name, from, to));
+  }
+
+  static Request.Purge purging(Store store, String name, Instant from, Instant to)
+      throws IOException {
     // A range that went on would take each new epoch too, for as long as the request is repeated.
     // This machine's clock may be slow, so the present is also taken from the controller's pulse.
     long pulse = Term.current(store).map(Term::pulseMillis).orElse(0L);
     long now = Math.max(System.currentTimeMillis(), pulse + PULSE_AGE_MILLIS);
     long end = Math.max(from.toEpochMilli(), Math.min(to.toEpochMilli(), now));
-    return ask(new Request.Purge(name, from.toEpochMilli(), end));
+    return new Request.Purge(name, from.toEpochMilli(), end);
   }
 
   /** A fork that was interrupted leaves copies of state under a name that no leader sweeps. */
