@@ -39,3 +39,8 @@ The tester is a model. All but the first were caused by the fix. `OwnSettingsTes
 `zone-set-by-a-helper-class-diverges` has [its own entry](zone-set-by-a-helper-class-diverges.md).
 
 `own-kafka-client-cannot-log-in` has the same cause and fix as `own-settings-miss-the-jdks-lookups`.
+
+## A trust store that is missing
+
+This was a lead from the second landing. A pipeline's own `javax.net.ssl.trustStore` that named no file made every client throw, where the JDK falls back on its own certificates. It now does the same.
+`OwnSettingsTest.aTrustStoreThatIsMissingGivesWayToTheJdksOwn` failed first, with `can't use the pipeline's javax.net.ssl settings`.

@@ -17,3 +17,9 @@ operators would change what running pipelines publish.
 **What remains.** A zone is recorded by its id, so one with rules of its own diverges. So do two setters outside the definition that disagree, if the replay runs the earlier. An operator that only a fix has gets no recorded default.
 
 **Cost.** About 40 bytes a cause for each such default, and a walk of the stack in each setter. Not measured.
+
+## A constant replayed with a later zone
+
+A tester of this fix, a model, found `constant-zone-replays-with-a-later-one`, which the fix caused. A static field had taken the zone before the client set it, and a replay's initializer got the recorded, later one.
+Now an initializer that reads a late default is recorded under its class's name, and any other gets none. That costs about 80 bytes a cause for each such class.
+`LateDefaultsTest.aConstantHasTheZoneOfTheTimeAtWhichProductionMadeIt` failed first, with `expected: "Europe/Oslo" but was: "Asia/Kabul"`.

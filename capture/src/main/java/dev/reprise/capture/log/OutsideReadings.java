@@ -44,7 +44,8 @@ public record OutsideReadings(
 
   /**
    * A default zone or locale that the pipeline has set outside its definition, from one read of an
-   * event on. An empty value is the node's, and an empty setter leaves it to the definition.
+   * event on. An empty value is the node's, and an empty setter leaves it to the definition. A kind
+   * that goes on with a class's name says what that class's static initializer read.
    */
   public record Default(long event, long read, String kind, String value, String setter) {}
 

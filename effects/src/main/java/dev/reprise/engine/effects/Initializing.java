@@ -15,13 +15,21 @@ public final class Initializing {
   private final @Nullable Initializing outer = INNERMOST.get();
   private final @Nullable Outside outside = Outside.current();
   private final ContextLoader context;
+  private final String type;
 
-  private Initializing(ClassLoader loader) {
-    context = new ContextLoader(loader);
+  private Initializing(Class<?> type) {
+    this.type = type.getName();
+    context = new ContextLoader(type.getClassLoader());
+  }
+
+  /** The name of the class that this thread is initialising, or null. */
+  static @Nullable String innermost() {
+    Initializing running = INNERMOST.get();
+    return running == null ? null : running.type;
   }
 
   public static void begin(Lookup caller) {
-    var begun = new Initializing(caller.lookupClass().getClassLoader());
+    var begun = new Initializing(caller.lookupClass());
     INNERMOST.set(begun);
     if (begun.outside != null) {
       begun.outside.initializerBegan();

@@ -7,9 +7,8 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.effects.OwnDefaults.Kind;
 import dev.reprise.engine.effects.OwnDefaults.Setting;
 import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +28,8 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   private final List<OutsideReadings.Tick> ticks = new ArrayList<>();
   private final List<OutsideReadings.Asked> asked = new ArrayList<>();
   private final List<OutsideReadings.Default> defaults = new ArrayList<>();
-  private final Map<Kind, Setting> noted = new EnumMap<>(Kind.class);
-  private final Set<Kind> everLate = EnumSet.noneOf(Kind.class);
+  private final Map<String, Setting> noted = new HashMap<>();
+  private final Set<String> everLate = new HashSet<>();
 
   /** The calls that this cause's events use. Those that ask the same share one. */
   private Map<Question, CompletableFuture<Answer>> atHand = new HashMap<>();
@@ -78,11 +77,11 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   @Override
   Setting readDefault(Kind kind, Setting own) {
     long event = event();
-    note(kind, own, event, countDefaultRead(event));
+    note(kind.name(), own, event, countDefaultRead(event));
     return own;
   }
 
-  private void note(Kind kind, Setting own, long event, long read) {
+  private void note(String kind, Setting own, long event, long read) {
     Setting before = noted.put(kind, own);
     if (own.late()) {
       everLate.add(kind);
@@ -92,7 +91,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
       boolean first = before == null;
       defaults.add(
           new OutsideReadings.Default(
-              first ? 0 : event, first ? 0 : read, kind.name(), own.text(), own.setter()));
+              first ? 0 : event, first ? 0 : read, kind, own.text(), own.setter()));
     }
   }
 

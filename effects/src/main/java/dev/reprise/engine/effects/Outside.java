@@ -134,11 +134,16 @@ public abstract class Outside {
     return own;
   }
 
+  /** The same for a static initializer, whose default is recorded under that name. */
+  Setting readForConstant(Kind kind, String name, Setting own) {
+    return own;
+  }
+
   /** Counts a read of a default, and returns how many the event had made before it. */
   final long countDefaultRead(long event) {
     defaultsRead = event == eventOfDefaults ? defaultsRead : 0;
     eventOfDefaults = event;
-    return initializing() ? defaultsRead : defaultsRead++;
+    return defaultsRead++;
   }
 
   /** Must be called between causes, since an event's number comes again in the next epoch. */

@@ -58,12 +58,13 @@ public final class OwnDefaults {
   /** Until then, nobody need find out who is calling. */
   private static volatile boolean anySet;
 
-  private final Map<Kind, Setting> all = new ConcurrentHashMap<>();
+  /** By kind, and also by kind and class where that class's initializer read a late one. */
+  private final Map<String, Setting> all = new ConcurrentHashMap<>();
 
   OwnDefaults() {}
 
   /** Those of the pipeline that this thread is running. */
-  static Map<Kind, Setting> ofCaller() {
+  static Map<String, Setting> ofCaller() {
     Compartment calling = anySet ? Compartment.calling() : null;
     return calling == null ? Map.of() : calling.defaults.all;
   }
@@ -80,8 +81,18 @@ public final class OwnDefaults {
     if (outside != null && !outside.allowsOwnDefaults()) {
       return null;
     }
-    Setting own = ofCaller().getOrDefault(kind, Setting.NONE);
-    return (outside == null ? own : outside.readDefault(kind, own)).value;
+    Map<String, Setting> all = ofCaller();
+    Setting own = all.getOrDefault(kind.name(), Setting.NONE);
+    String type = Initializing.innermost();
+    if (type == null) {
+      return (outside == null ? own : outside.readDefault(kind, own)).value;
+    }
+    // A replay runs the initializer later, when the default may be another.
+    String name = kind + " " + type;
+    if (own.late()) {
+      all.putIfAbsent(name, own);
+    }
+    return (outside == null ? own : outside.readForConstant(kind, name, own)).value;
   }
 
   public static void setDefault(@Nullable TimeZone zone, Lookup caller) {
@@ -110,7 +121,7 @@ public final class OwnDefaults {
     anySet = true;
     var setting = new Setting(value, Setters.calling(caller.lookupClass()));
     for (Kind kind : kinds) {
-      Compartment.of(caller).defaults.all.put(kind, setting);
+      Compartment.of(caller).defaults.all.put(kind.name(), setting);
     }
   }
 }

@@ -230,7 +230,9 @@ public final class OwnNetwork {
 
   private @Nullable KeyStore store(String property) throws KeyStoreException {
     String file = ownStores ? compartment.properties().getProperty(property, "") : "";
-    if (file.isEmpty()) {
+    // The JDK too falls back on its own certificates if it can't open the file.
+    if (file.isEmpty()
+        || (property.equals(TRUSTED) && !file.equals("NONE") && !Files.isReadable(Path.of(file)))) {
       return null;
     }
     var store =

@@ -129,7 +129,6 @@ public final class RecordedOutside extends Outside {
     return tick.event() < readingEvent || (tick.event() == readingEvent && tick.read() < reads);
   }
 
-  /** Production's, unless this code has run a setter by now, or no longer has production's. */
   @Override
   Setting readDefault(Kind kind, Setting own) {
     OutsideReadings.Default found = earlierDefaults.get(kind.name());
@@ -141,6 +140,17 @@ public final class RecordedOutside extends Outside {
         found = past && next.kind().equals(kind.name()) ? next : found;
       }
     }
+    return choose(kind, own, found);
+  }
+
+  @Override
+  Setting readForConstant(Kind kind, String name, Setting own) {
+    var found = readings.defaults().stream().filter(it -> it.kind().equals(name)).findFirst();
+    return choose(kind, own, found.orElse(earlierDefaults.get(name)));
+  }
+
+  /** Production's, unless this code has run a setter by now, or no longer has production's. */
+  private Setting choose(Kind kind, Setting own, OutsideReadings.@Nullable Default found) {
     return own.late() || found == null || !isInTheCode(found.setter())
         ? own
         : Setting.parse(kind, found.value(), found.setter());

@@ -101,6 +101,22 @@ class LateDefaultsTest {
   }
 
   @Test
+  void aConstantHasTheZoneOfTheTimeAtWhichProductionMadeIt() throws IOException {
+    handle(production, live, "early");
+    call(production.get(), "open", "America/Lima");
+    handle(production, live, "late");
+    call(production.get(), "open", "Asia/Kabul");
+    endCause();
+    event++;
+
+    PipelineCode code = define(jar);
+    RecordedOutside replay = playing(endCause());
+    assertThat(handle(code, replay, "early")).isEqualTo("Europe/Oslo");
+    assertThat(handle(code, replay, "late")).isEqualTo("America/Lima");
+    assertThat(handle(code, replay, "read")).isEqualTo("Asia/Kabul 1.5");
+  }
+
+  @Test
   void aFixThatRemovesTheSetterOrRunsAnotherIsNotOverruled() throws IOException {
     call(production.get(), "open", "America/Lima");
     handle(production, live, "read");

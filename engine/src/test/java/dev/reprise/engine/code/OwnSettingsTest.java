@@ -148,6 +148,13 @@ class OwnSettingsTest {
   }
 
   @Test
+  void aTrustStoreThatIsMissingGivesWayToTheJdksOwn(@TempDir Path dir) throws IOException {
+    String url = "http://127.0.0.1:" + port(serve("plain")) + "/";
+    call(own, "setProperty", "javax.net.ssl.trustStore=" + dir.resolve("missing"));
+    assertThat(answers(own, url)).containsOnly("plain");
+  }
+
+  @Test
   void aTrustStoreServesOnlyThePipelineThatSetIt(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("store.p12");
     String keytool =

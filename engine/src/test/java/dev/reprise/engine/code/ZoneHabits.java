@@ -27,6 +27,18 @@ public final class ZoneHabits implements PipelineDefinition, BiFunction<String, 
     static void use() {}
   }
 
+  static final class Early {
+    static final String ZONE = TimeZone.getDefault().getID();
+
+    private Early() {}
+  }
+
+  static final class Late {
+    static final String ZONE = TimeZone.getDefault().getID();
+
+    private Late() {}
+  }
+
   @Override
   public void define(Pipeline pipeline) {
     TimeZone.setDefault(TimeZone.getTimeZone("Europe/Oslo"));
@@ -37,6 +49,9 @@ public final class ZoneHabits implements PipelineDefinition, BiFunction<String, 
     switch (what) {
       case "open" -> Client.open(zone);
       case "help" -> Helper.use();
+      case "early", "late" -> {
+        return what.equals("early") ? Early.ZONE : Late.ZONE;
+      }
       default -> {}
     }
     return TimeZone.getDefault().getID() + String.format(" %.1f", 1.5);
