@@ -14,7 +14,11 @@ This also covers `pipeline-with-log4j-cannot-upgrade`.
 
 **What failed on the way.** We weighed lifting confinement while the definition runs, so that such code could be tried. A file or socket that it opens there would then be written to by the records that are tried.
 
-**Cost.** The state of such a pipeline is never tried, so each change of its code or parameters needs `--keep-state`.
+That fix alone left a pipeline with Log4j needing `--keep-state` for every upgrade, which 0.3.0 did not. So the copies that are tried may now make the calls that only read files or ask about the machine.
+`aDefinitionThatOnlyReadsIsTried` failed without that, as its state `could not be tried`. The two tests above now change a file instead. Log4j 2.24.3 and Logback 1.5.18 were run in such a copy, with no
+configuration and with a console's, and met no refusal. Log4j with a file's appender reported the refusal and went on without that file.
+
+**Cost.** If a definition writes a file or opens a connection, its state is never tried, so each change of its code or parameters needs `--keep-state`.
 
 ## A definition that no node would run
 

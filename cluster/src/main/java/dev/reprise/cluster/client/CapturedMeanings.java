@@ -69,8 +69,8 @@ public final class CapturedMeanings {
     Path oldJar = jarOf(store, start);
     try (var before = PipelineCode.load(oldJar);
         var after = PipelineCode.load(jar);
-        var confinedBefore = PipelineCode.confined(oldJar);
-        var confinedAfter = PipelineCode.confined(jar)) {
+        var confinedBefore = PipelineCode.confinedToReading(oldJar);
+        var confinedAfter = PipelineCode.confinedToReading(jar)) {
       var check =
           new StateMeaningCheck(
               new StateMeaningCheck.Code(before, confinedBefore, was, start.version().plan()),

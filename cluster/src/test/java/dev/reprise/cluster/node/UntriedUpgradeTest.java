@@ -73,19 +73,28 @@ class UntriedUpgradeTest {
   }
 
   @Test
+  void aDefinitionThatOnlyReadsIsTried() throws Exception {
+    run(cluster.jar(Measuring.Configured.class), Job.EVERY_OPERATOR);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cluster.jar(Measuring.Misconfigured.class)))
+        .withMessageContaining("now has \"W");
+    upgrade(cluster.jar(Measuring.Rewritten.class));
+  }
+
+  @Test
   void aDefinitionThatDoesIoIsOnlyUntried() throws Exception {
     run(Job.EVERY_OPERATOR);
-    Path configured = cluster.jar(Measuring.Configured.class);
+    Path locking = cluster.jar(Measuring.Locking.class);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> upgrade(configured))
-        .withMessageContaining("Files.exists")
+        .isThrownBy(() -> upgrade(locking))
+        .withMessageContaining("File.setReadOnly")
         .withMessageEndingWith("add --keep-state one --keep-state two");
-    upgrade(configured, "one", "two");
+    upgrade(locking, "one", "two");
   }
 
   @Test
   void anOldDefinitionThatDoesIoIsOnlyUntried() throws Exception {
-    run(cluster.jar(Measuring.Reading.class), Job.EVERY_OPERATOR);
+    run(cluster.jar(Measuring.Writing.class), Job.EVERY_OPERATOR);
     Path plain = cluster.jar(Counting.class);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> upgrade(plain))

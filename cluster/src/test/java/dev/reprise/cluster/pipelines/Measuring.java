@@ -5,6 +5,7 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
 import dev.reprise.cluster.pipelines.Counting.Word;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,9 +29,9 @@ public class Measuring implements PipelineDefinition {
     }
   }
 
-  /** Does I/O as its class is initialised, as a logger does, and again as it is defined. */
-  public static final class Configured extends Measuring {
-    private static final boolean HAS_SETTINGS = Files.exists(Path.of("settings"));
+  /** Reads as its class is initialised, as a logger does, and again as it is defined. */
+  public static class Configured extends Measuring {
+    private static final boolean HAS_SETTINGS = new File("settings").isFile();
 
     @Override
     public void define(Pipeline pipeline) {
@@ -39,11 +40,25 @@ public class Measuring implements PipelineDefinition {
     }
   }
 
-  /** Has state, and no function for timers. */
-  public static final class Reading implements PipelineDefinition {
+  public static final class Misconfigured extends Configured {
+    @Override
+    String key(Word word) {
+      return "W" + word.word().substring(1);
+    }
+  }
+
+  /** Would change a file as its class is initialised. */
+  public static final class Locking extends Measuring {
+    static {
+      var _ = new File("no-such-file").setReadOnly();
+    }
+  }
+
+  /** Would change a file as it is defined. It has state, and no function for timers. */
+  public static final class Writing implements PipelineDefinition {
     @Override
     public void define(Pipeline pipeline) {
-      pipeline.parameter("by", "" + Files.exists(Path.of("settings")));
+      pipeline.parameter("by", "" + new File("no-such-file").setReadOnly());
       new Counting().define(pipeline);
     }
   }

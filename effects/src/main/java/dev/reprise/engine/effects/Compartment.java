@@ -49,6 +49,7 @@ public final class Compartment implements Closeable {
   public volatile boolean hasNeighbours;
 
   volatile boolean confined;
+  volatile boolean mayRead;
 
   public final OwnThreads threads = new OwnThreads();
   final OwnDefaults defaults = new OwnDefaults();

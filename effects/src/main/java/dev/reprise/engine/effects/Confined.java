@@ -44,6 +44,7 @@ public final class Confined {
               + "|javax/xml/((?!crypto/)[\\w/]+/)?[\\w$]+|org/(w3c/dom|xml/sax)/[\\w/$]+"
               + "|java/awt/(geom/[\\w$]+|Point|Polygon|Rectangle|Shape)|java/net/HttpCookie"
               + "|javax/(security/auth/x500/\\w+|naming/ldap/(LdapName|Rdn))"
+              + "|java/beans/(Introspector|BeanInfo|\\w+Descriptor|PropertyChange\\w+)"
               + "|sun/misc/Unsafe|[\\w/$]+(Exception|Error))\\..*"
               + "|java/net/Inet\\d?Address\\.(ofLiteral|get(ByAddress|Address|HostAddress)"
               + "|is\\w+Address)\\(.*"
@@ -74,6 +75,19 @@ public final class Confined {
               + "|java/lang/invoke/MethodHandles\\$Lookup\\."
               + "(find(Static|Virtual|Special|Constructor)|unreflect(Special|Constructor)?)\\(.*");
 
+  /** By name, as in {@code java.io.File.exists}. A connection can be had only for a local file. */
+  private static final Pattern ONLY_READS =
+      Pattern.compile(
+          "java\\.io\\.File\\.(<init>|(get|is|can|list|to)\\w*|exists|length|lastModified"
+              + "|equals|hashCode|compareTo)"
+              + "|java\\.(io\\.(FileInputStream|FileReader)|util\\.(Scanner|jar\\.JarFile))\\..*"
+              + "|java\\.nio\\.file\\.Files\\.((read|is)\\w+|lines|newInputStream|newBufferedReader"
+              + "|exists|notExists|size|list|walk|find|getLastModifiedTime)"
+              + "|java\\.nio\\.file\\.(FileSystems\\.getDefault|FileSystem\\.get(Path|Separator))"
+              + "|java\\.net\\.(Inet\\d?Address|NetworkInterface)\\.(get\\w+|is(Up|Loopback)|toString)"
+              + "|java\\.net\\.(Jar)?URLConnection\\.(get\\w+|setUseCaches|connect)"
+              + "|java\\.lang\\.(ProcessHandle\\.(current|pid)|management\\.\\w+\\.get\\w+)");
+
   private static volatile @Nullable Consumer<String> onAnyRefusal;
 
   private Confined() {}
@@ -87,6 +101,14 @@ public final class Confined {
   public static void confine(Compartment code) {
     code.confined = true;
     XmlFetches.watch();
+  }
+
+  /**
+   * Lets confined code read files and ask about its machine, as a logger does. That is for code
+   * whose results nobody takes for production's.
+   */
+  public static void allowReading(Compartment code) {
+    code.mayRead = true;
   }
 
   public static boolean isAlways() {
@@ -106,8 +128,12 @@ public final class Confined {
     return REFLECTS.matcher(owner + "." + method).matches();
   }
 
+  /** Throws, unless the call only reads and the code may. */
   public static void refuse(String call, Lookup caller) {
-    refuse(call, Compartment.of(caller));
+    Compartment code = Compartment.of(caller);
+    if (!code.mayRead || !ONLY_READS.matcher(call).matches()) {
+      refuse(call, code);
+    }
   }
 
   static void refuse(String call, Compartment caller) {
@@ -133,10 +159,15 @@ public final class Confined {
       case Class<?> made when !allows(made.getName().replace('.', '/'), "<init>()V") ->
           refuse(made.getName() + ".<init>", caller);
       case MethodHandle handle -> check(member(handle, caller), caller);
+      case URL url when Compartment.of(caller).mayRead && isLocalFile(url) -> {}
       case URL url when !url.toString().startsWith("jar:file:") ->
           refuse("java.net.URL.openConnection", caller);
       default -> {}
     }
+  }
+
+  private static boolean isLocalFile(URL url) {
+    return url.getProtocol().equals("file") && url.getHost().isEmpty();
   }
 
   private static Member member(MethodHandle handle, Lookup caller) {

@@ -2,6 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.code.RedirectingLoader;
+import dev.reprise.engine.effects.Confined;
 import dev.reprise.engine.effects.ContextLoader;
 import dev.reprise.engine.effects.OwnThreads;
 import java.io.IOException;
@@ -43,6 +44,13 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
   /** Loads code that can change nothing outside this process; see {@link #refused}. */
   public static PipelineCode confined(Path jar) throws IOException {
     return load(jar, true);
+  }
+
+  /** As {@link #confined}, but the code may read files and ask about its machine. */
+  public static PipelineCode confinedToReading(Path jar) throws IOException {
+    PipelineCode code = confined(jar);
+    Confined.allowReading(code.loader.compartment());
+    return code;
   }
 
   private static PipelineCode load(Path jar, boolean confined) throws IOException {
