@@ -124,6 +124,19 @@ public final class Formats {
     };
   }
 
+  /** Avro has no unsigned numbers, and its readers would take Protobuf's large ones for negative. */
+  public static <T> LineWriter<T> refusingWhatTurnsNegative(LineWriter<T> writer, Format<?> format, Class<T> type) {
+    Format<?> values = format instanceof Format.Enveloped<?> it ? it.value() : format;
+    if (!(values instanceof Format.Avro || values instanceof Format.RegistryAvro) || StandIn.unsigned(type) == null) {
+      return writer;
+    }
+    StandIn checked = StandIn.fitting(type);
+    return (value, out) -> {
+      checked.toOutput(value);
+      writer.write(value, out);
+    };
+  }
+
   /** Whether an output of this format publishes Protobuf. */
   public static boolean isProtobuf(Format<?> format) {
     return format instanceof Format.Enveloped<?> enveloped

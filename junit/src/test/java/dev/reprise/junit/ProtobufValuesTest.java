@@ -14,6 +14,16 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Formats;
 import dev.reprise.junit.generated.Counters;
 import dev.reprise.junit.generated.Trip;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.fetch.TypedKey;
+import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Plan;
+import java.util.Map;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -80,6 +90,54 @@ class ProtobufValuesTest {
           .containsExactly(Counters.newBuilder().setSmall(-1).setLarge(-1).build());
       assertThat(errors(test)).singleElement().asString().contains("4294967296");
     }
+  }
+
+  private static final Counters LARGE =
+      Counters.newBuilder().setSmall(-1).setLarge(-2).addMany(-3).putByKey(-4, -5).putSigned(-6, -7).build();
+  private static final String LARGE_AS_JSON =
+      "{small:4294967295,large:18446744073709551614,absent:null,many:[4294967293],"
+          + "by_key:{4294967292:18446744073709551611},signed:{-6:4294967289}}";
+
+  @Test
+  void theyAreUnsignedInTheLineThatIsStagedForProtobuf() throws IOException {
+    var line = new ByteWriter();
+    Formats.writer(Format.protobuf(), Counters.class).write(LARGE, line);
+
+    assertThat(new String(line.toArray(), UTF_8).replace("\"", ""))
+        .startsWith(LARGE_AS_JSON.substring(0, LARGE_AS_JSON.length() - 1));
+    assertThat(published(Format.protobuf(), Counters.class, LARGE)).isEqualTo(LARGE.toByteArray());
+  }
+
+  @Test
+  void avroIsGivenNoneThatItWouldHaveAsNegative() {
+    Counters fits = Counters.newBuilder().setSmall(Integer.MAX_VALUE).putSigned(-1, 1).build();
+    try (var test = copying(Counters.class, Format.protobuf(), Format.avro())) {
+      assertThat(test.send("in", fits).output("out", Counters.class)).containsExactly(fits);
+      assertThatThrownBy(() -> test.send("in", fits.toBuilder().setLarge(-1).build()).run())
+          .hasMessageContainingAll("Counters.large", "Avro");
+    }
+  }
+
+  @Test
+  void theToolsShowThemUnsignedAndTakeThemSo() throws IOException {
+    Plan plan =
+        Dataflow.of(
+                it ->
+                    it.read("in", Counters.class)
+                        .untimed()
+                        .keyBy(Counters.class, key -> key)
+                        .process("op", Held.class, Long.class, (_, _, _) -> {})
+                        .writeTo("out"),
+                Map.of())
+            .plan(1, Map.of());
+    plan = Json.parse(Json.bytes(plan), Plan.class).rescaled(2);
+    var key = new ByteWriter();
+    Codecs.of(Counters.class).write(LARGE, key);
+
+    String shown = new Describer(plan, plan.tasks("op").getFirst()).key(Bytes.of(key.toArray()));
+
+    assertThat(shown.replace("\"", "")).isEqualTo(LARGE_AS_JSON);
+    assertThat(new TypedKey(shown).in(plan.operator("op"))).containsExactly(key.toArray());
   }
 
   @Test

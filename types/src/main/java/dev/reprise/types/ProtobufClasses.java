@@ -40,6 +40,18 @@ public final class ProtobufClasses {
             .collect(Collectors.toSet());
   }
 
+  /** Where a type has unsigned numbers, which are stored as signed ones, as a plan lists them. */
+  public static Stream<String> unsignedIn(Class<?> type) {
+    return StandIn.unsigned(type) == null
+        ? Stream.empty()
+        : new TypeGraph(type, UnsignedField.Way.WIDENED)
+            .namedTypes().stream()
+                .flatMap(it ->
+                    it.structure instanceof ProtobufStructure message
+                        ? message.unsignedPlaces.stream().map(at -> it.standInName() + "." + at)
+                        : Stream.empty());
+  }
+
   /** Gives a message's bytes, as its own library writes them. */
   public static Function<Object, Object> serializer(Class<?> message) {
     try {

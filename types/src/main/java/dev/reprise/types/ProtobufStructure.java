@@ -26,12 +26,14 @@ final class ProtobufStructure implements Structure {
   /** By part. */
   final Map<Integer, UnsignedField> widened = new HashMap<>();
 
+  /** See {@link ProtobufClasses#unsignedIn}. */
+  final List<String> unsignedPlaces = new ArrayList<>();
+
   ProtobufStructure(Class<?> type) {
-    this(type, false);
+    this(type, UnsignedField.Way.SIGNED);
   }
 
-  /** With {@code unsigned}, such numbers have wider types, in which they are never negative. */
-  ProtobufStructure(Class<?> type, boolean unsigned) {
+  ProtobufStructure(Class<?> type, UnsignedField.Way unsigned) {
     this.type = type;
     for (Reflected field : ProtobufClasses.descriptor(type).list("getFields")) {
       String suffix = field.is("isMapField") ? "Map" : field.is("isRepeated") ? "List" : "";
@@ -51,9 +53,17 @@ final class ProtobufStructure implements Structure {
       if (suffix.equals("List") && held.raw() != List.class) {
         held = TypeUse.of(List.class, TypeUse.of(String.class));
       }
-      UnsignedField wide = unsigned ? UnsignedField.of(field, held) : null;
+      UnsignedField wide = unsigned == UnsignedField.Way.SIGNED ? null : UnsignedField.of(field, held, unsigned == UnsignedField.Way.CHECKED ? type.getSimpleName() + "." + field.text("getName") : null);
       if (wide != null) {
         widened.put(parts.size(), wide);
+        List<TypeUse> was = held.arguments();
+        List<TypeUse> is = wide.type().arguments();
+        if (was.size() == 2 && !was.getFirst().equals(is.getFirst())) {
+          unsignedPlaces.add(field.text("getName") + ".key");
+        }
+        if (was.isEmpty() || !was.getLast().equals(is.getLast())) {
+          unsignedPlaces.add(field.text("getName"));
+        }
         held = wide.type();
       }
       boolean presence = field.is("hasPresence");

@@ -29,13 +29,21 @@ public final class StandIn {
       new ClassValue<>() {
         @Override
         protected Optional<StandIn> computeValue(Class<?> type) {
-          var graph = new TypeGraph(type, true);
+          var graph = new TypeGraph(type, UnsignedField.Way.WIDENED);
           boolean differs =
               graph.namedTypes().stream()
                   .anyMatch(it ->
                       it.structure instanceof ProtobufStructure message
                           && !message.widened.isEmpty());
           return differs ? Optional.of(made(type, graph)) : Optional.empty();
+        }
+      };
+
+  private static final ClassValue<StandIn> FITTING =
+      new ClassValue<>() {
+        @Override
+        protected StandIn computeValue(Class<?> type) {
+          return made(type, new TypeGraph(type, UnsignedField.Way.CHECKED));
         }
       };
 
@@ -95,6 +103,11 @@ public final class StandIn {
    */
   public static @Nullable StandIn unsigned(Class<?> type) {
     return of(type) == null ? null : UNSIGNED.get(type).orElse(null);
+  }
+
+  /** As {@link #unsigned}, but it refuses each number that is too large for Java's signed type. */
+  public static StandIn fitting(Class<?> type) {
+    return FITTING.get(type);
   }
 
   private static StandIn made(Class<?> type, TypeGraph graph) {

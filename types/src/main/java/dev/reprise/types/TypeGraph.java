@@ -36,16 +36,16 @@ public final class TypeGraph {
 
   private final Map<TypeUse, NamedType> found = new LinkedHashMap<>();
   private final List<NamedType> all = new ArrayList<>();
-  private final boolean unsigned;
+  private final UnsignedField.Way unsigned;
   final TypeNode root;
 
   /** Throws {@link IllegalArgumentException} for some types that can't be stored, but not all. */
   public TypeGraph(Class<?> type) {
-    this(type, false);
+    this(type, UnsignedField.Way.SIGNED);
   }
 
   /** See {@link StandIn#unsigned}. */
-  TypeGraph(Class<?> type, boolean unsigned) {
+  TypeGraph(Class<?> type, UnsignedField.Way unsigned) {
     this.unsigned = unsigned;
     root =
         wrappedIfBare(

@@ -12,12 +12,24 @@ import org.jspecify.annotations.Nullable;
  * way back it also takes the negative numbers that Java, and release 0.3.0, show for them.
  */
 record UnsignedField(TypeUse type, Transform widen, Transform narrow) {
-  /** Null if the field, whose getter gives {@code held}, has none. */
-  static @Nullable UnsignedField of(Reflected field, TypeUse held) {
+  /** How a stand-in has such numbers. */
+  enum Way {
+    SIGNED,
+    WIDENED,
+    /** Widened, and refused if they would be negative otherwise. */
+    CHECKED
+  }
+
+  /**
+   * Null if the field, whose getter gives {@code held}, has none.
+   *
+   * @param checked the field's name, if its numbers are {@link Way#CHECKED}
+   */
+  static @Nullable UnsignedField of(Reflected field, TypeUse held, @Nullable String checked) {
     if (field.is("isMapField")) {
       List<Reflected> entry = field.get("getMessageType").list("getFields");
-      UnsignedField key = one(entry.getFirst(), held.arguments().getFirst());
-      UnsignedField value = one(entry.getLast(), held.arguments().getLast());
+      UnsignedField key = one(entry.getFirst(), held.arguments().getFirst(), checked);
+      UnsignedField value = one(entry.getLast(), held.arguments().getLast(), checked);
       TypeUse type = TypeUse.of(Map.class, key.type, value.type);
       return type.arguments().equals(held.arguments())
           ? null
@@ -26,13 +38,30 @@ record UnsignedField(TypeUse type, Transform widen, Transform narrow) {
     }
     boolean repeated = field.is("isRepeated");
     TypeUse signed = repeated ? held.arguments().getFirst() : held;
-    UnsignedField one = one(field, signed);
+    UnsignedField one = one(field, signed, checked);
     if (one.type.equals(signed)) {
       return null;
     }
     return repeated
         ? new UnsignedField(TypeUse.of(List.class, one.type), items(one.widen), items(one.narrow))
         : one;
+  }
+
+  private static UnsignedField one(Reflected field, TypeUse signed, @Nullable String checked) {
+    UnsignedField wide = one(field, signed);
+    if (checked == null || wide.type.equals(signed)) {
+      return wide;
+    }
+    Transform check =
+        number -> {
+          if (((Number) number).longValue() < 0) {
+            throw new IllegalArgumentException(
+                "%s has %s, which Avro would have as %s. Map to a record with a wider type"
+                    .formatted(checked, wide.widen.of(number), number));
+          }
+          return number;
+        };
+    return new UnsignedField(wide.type, check.then(wide.widen), wide.narrow);
   }
 
   private static UnsignedField one(Reflected field, TypeUse signed) {

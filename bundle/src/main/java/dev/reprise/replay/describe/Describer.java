@@ -33,6 +33,7 @@ public final class Describer {
 
   private final boolean oldRules;
   private final Plan plan;
+  private final UnsignedMarks unsigned;
   private final Plan.Operator operator;
   private final List<Plan.Route> routes;
   private final Map<Bytes, Plan.Operator> tables = new HashMap<>();
@@ -42,13 +43,14 @@ public final class Describer {
   private @Nullable TreeJson trees;
 
   public Describer(Plan plan, Plan.Task task) {
-    this(plan, task, false);
+    this(plan, task, false, UnsignedMarks.of(plan.operators()));
   }
 
   /**
    * With {@code oldRules} it prints as release 0.2.0 did, whose approved files must still match.
    */
-  public Describer(Plan plan, Plan.Task task, boolean oldRules) {
+  public Describer(Plan plan, Plan.Task task, boolean oldRules, UnsignedMarks unsigned) {
+    this.unsigned = unsigned;
     this.oldRules = oldRules;
     this.plan = plan;
     this.operator = task.operator();
@@ -83,7 +85,7 @@ public final class Describer {
     if (json == null) {
       throw new IllegalArgumentException("its plan lacks the type of a key or of a state");
     }
-    return schemas.computeIfAbsent(json, text -> new Schema.Parser().parse(text));
+    return schemas.computeIfAbsent(json, unsigned::parse);
   }
 
   /** A type in words, such as "the fields depot, dest". */

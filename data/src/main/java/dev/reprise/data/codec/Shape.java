@@ -24,11 +24,16 @@ public final class Shape {
   /** A record's field, a sealed type's case, or an enum's constant (whose shape is the enum's). */
   public record Member(String name, String jsonName, boolean jsonNameIsChosen, Shape shape) {}
 
+  /** The property by which the tools mark a number. No stored schema has it. */
+  public static final String UNSIGNED = "unsigned";
+
   private final Kind kind;
   private final String name;
   private final String fullName;
   private final List<Member> members = new ArrayList<>();
   private final List<Shape> parts = new ArrayList<>();
+
+  private boolean unsigned;
 
   private Shape(Kind kind, String name, String fullName) {
     this.fullName = fullName;
@@ -42,6 +47,11 @@ public final class Shape {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** Whether an int or a long stands for a number that is never negative. */
+  public boolean isUnsigned() {
+    return unsigned;
   }
 
   /** A record's, which no other in its schema has. */
@@ -185,6 +195,7 @@ public final class Shape {
           }
         }
       }
+      case INT, LONG -> shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
       default -> {}
     }
     return shape;

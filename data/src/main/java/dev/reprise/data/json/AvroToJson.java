@@ -35,7 +35,14 @@ final class AvroToJson {
         }
       }
       case LIST, SET, MAP -> printItems(shape, in, out, depth);
-      default -> printScalar(Scalars.read(shape.kind(), in), out);
+      default -> {
+        Object value = Scalars.read(shape.kind(), in);
+        if (shape.isUnsigned()) {
+          writeAscii(value instanceof Integer it ? Integer.toUnsignedString(it) : Long.toUnsignedString((Long) value), out);
+        } else {
+          printScalar(value, out);
+        }
+      }
     }
   }
 

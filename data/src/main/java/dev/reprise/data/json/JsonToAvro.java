@@ -7,6 +7,7 @@ import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,6 +48,9 @@ final class JsonToAvro {
   }
 
   private Step step(Shape shape) {
+    if (shape.isUnsigned()) {
+      return (in, out, _) -> out.writeZigzag(readUnsigned(shape.kind(), in));
+    }
     return switch (shape.kind()) {
       case RECORD -> record(shape);
       case SEALED -> sealed(shape);
@@ -88,6 +92,16 @@ final class JsonToAvro {
           parse(
               in, ScalarText.example(kind), text -> ScalarText.parseCalendar(kind, text, in.rules));
     };
+  }
+
+  /** It also takes the negative number that Java has for a large one. */
+  private static long readUnsigned(Kind kind, JsonInput in) {
+    BigInteger number = JsonNumbers.readBigInteger(in);
+    int bits = kind == Kind.INT ? Integer.SIZE : Long.SIZE;
+    if (number.bitLength() > (number.signum() < 0 ? bits - 1 : bits)) {
+      throw new BadLine(number + " does not fit " + bits + " bits");
+    }
+    return kind == Kind.INT ? number.intValue() : number.longValue();
   }
 
   private static long readBetween(JsonInput in, long min, long max, String type) {

@@ -114,6 +114,7 @@ public final class Stage {
         logic instanceof Logic.Source<?> source
             ? Formats.describe(source.format(), source.inputType(), name)
             : null,
-        Rule.CURRENT);
+        Rule.CURRENT,
+ keyed == null ? null : TypeChecks.unsignedIn(keyed));
   }
 }

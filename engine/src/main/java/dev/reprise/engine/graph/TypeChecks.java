@@ -5,6 +5,8 @@ import dev.reprise.api.Format;
 import dev.reprise.api.StateField;
 import dev.reprise.formats.ForeignAnnotations;
 import dev.reprise.types.NewTypeCheck;
+import dev.reprise.types.ProtobufClasses;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,6 +42,22 @@ final class TypeChecks {
                 ? Stream.ofNullable(
                     ForeignAnnotations.hiddenIn(it.format(), it.type(), stage.target(it.port())))
                 : Stream.empty());
+  }
+
+  /** As {@code Plan.Operator} has them. */
+  static @Nullable List<String> unsignedIn(Logic.Keyed logic) {
+    Stream<Class<?>> keysOfFields =
+        logic instanceof Logic.Processed<?, ?, ?, ?> it
+            ? it.fields().stream()
+                .flatMap(field -> field instanceof StateField.OfMap<?, ?> map ? Stream.of(map.keyType()) : Stream.empty())
+            : Stream.empty();
+    List<String> places =
+        Stream.of(Stream.of(logic.keyType()), logic.input().classes().stream(), stateTypes(logic), keysOfFields)
+            .<Class<?>>flatMap(types -> types)
+            .flatMap(ProtobufClasses::unsignedIn)
+            .distinct()
+            .toList();
+    return places.isEmpty() ? null : places;
   }
 
   private static Stream<Class<?>> stateTypes(Logic.Keyed logic) {

@@ -32,6 +32,7 @@ public final class EmitterChain {
   private final boolean oneRoute;
   private final boolean oldRules;
   private final boolean copies;
+  private final boolean checksNumbers;
   private final @Nullable String recordedState;
 
   public EmitterChain(Dataflow dataflow, Plan recorded, LogHeader start) {
@@ -47,6 +48,8 @@ public final class EmitterChain {
     this.oneRoute = start.follows(Rule.ONE_ROUTE);
     this.oldRules = start.hasOldRules();
     this.copies = start.follows(Rule.COPIES);
+    // A pipeline from an earlier release goes on as it was until it is upgraded.
+    this.checksNumbers = Rule.ENCODING.isIn(recorded.operator(start.operator()).rules()) && start.follows(Rule.ENCODING);
     this.recordedState = recorded.operator(start.operator()).stateSchema();
   }
 
@@ -99,6 +102,9 @@ public final class EmitterChain {
             sink.type(),
             start.rules(),
             start.writesFiles(ports.get(sink.port()).target()));
+    if (checksNumbers) {
+      writer = Formats.refusingWhatTurnsNegative(writer, sink.format(), sink.type());
+    }
     return specialized.create(
         SinkWriter.class,
         oldRules ? ScalarText.withOldRules(writer) : writer,

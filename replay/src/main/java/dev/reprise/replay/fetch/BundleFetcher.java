@@ -16,6 +16,7 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.UnsignedMarks;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StoredTape;
@@ -36,7 +37,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.apache.avro.Schema;
 
 /** Cuts self-contained bundles out of a pipeline's captures. */
 public final class BundleFetcher {
@@ -182,7 +182,7 @@ public final class BundleFetcher {
     if (schema == null) {
       throw new IllegalArgumentException(operator + " is a source and has no keys; give a --task");
     }
-    byte[] key = SchemaJson.encode(new Schema.Parser().parse(schema), typed);
+    byte[] key = SchemaJson.encode(UnsignedMarks.of(captures.getFirst().plan().operators()).parse(schema), typed);
     var slices = new SliceFetch(archive.pipeline(), operator, captures, progress);
     byte[] withItsQuotes =
         new TypedKey(typed).in(captures.getFirst().plan().operator(operator)).getLast();

@@ -8,6 +8,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.engine.output.SpreadKeys;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.UnsignedMarks;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +23,7 @@ public record TypedKey(String text) {
   public List<byte[]> in(Plan.Operator operator) {
     List<byte[]> keys = new ArrayList<>();
     if (operator.keySchema() != null) {
-      Schema schema = new Schema.Parser().parse(operator.keySchema());
+      Schema schema = UnsignedMarks.of(List.of(operator)).parse(operator.keySchema());
       for (String reading :
           text.startsWith("\"")
               ? List.of(text, TextNode.valueOf(text).toString())

@@ -36,6 +36,8 @@ public record Plan(int keyGroups, List<Operator> operators) {
    * @param encoding a source's, unless it reads JSON
    * @param rules the version of the rules of the release that planned it, by which an upgrade to it
    *     rewrites state; 0 up to release 0.3.0
+   * @param unsigned where its schemas have Protobuf's unsigned numbers, if anywhere: each is a
+   *     record's full name, a dot and a field, with {@code .key} after that for a map's keys
    */
   public record Operator(
       String name,
@@ -47,7 +49,12 @@ public record Plan(int keyGroups, List<Operator> operators) {
       List<Port> ports,
       List<Partition> partitions,
       @Nullable Encoding encoding,
-      int rules) {
+      int rules,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> unsigned) {
+    public Operator(String name, Kind kind, int parallelism, String inputSchema, @Nullable String keySchema, @Nullable String stateSchema, List<Port> ports, List<Partition> partitions, @Nullable Encoding encoding, int rules) {
+      this(name, kind, parallelism, inputSchema, keySchema, stateSchema, ports, partitions, encoding, rules, null);
+    }
+
     public Operator(
         String name,
         Kind kind,
@@ -170,7 +177,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
                     it.ports,
                     it.partitions,
                     it.encoding,
-                    it.rules))
+                    it.rules, it.unsigned))
             .toList());
   }
 
