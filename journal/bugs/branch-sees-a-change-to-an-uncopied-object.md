@@ -17,6 +17,9 @@ class, copied as that, and moved into a blank instance of the subclass. Generato
 **What failed on the way.** Three designs were set aside untried. Serialization runs overrides in some collections, and can't close a cycle. Copying every object of the JDK's by its fields would duplicate locks and
 sentinels. `--add-opens` would make a kept test copy less than production did.
 
+**What the fix broke.** A model that tested it found that a `StringWriter` was copied while the `PrintWriter` over it was not, so a branch lost its own writes (`copy-parts-a-writer-from-its-buffer.sh`).
+Now both are shared, as in 0.3.0. `aCopyPartsNoWriterFromItsBuffer` failed with `[1L, 0L]`.
+
 **What is left,** in `large-part-is-shared.sh`. An inner object that refers to over 1,000 values is shared. Nothing tells it from a catalogue, and [copying those](fork-still-shares-a-list.md) was tried, and stalled pipelines.
 Even to notice a change means walking it for each record. A `transient` field's object, a library's collection that has such a field, and the JDK's other objects, such as a `Matcher`, are shared too.
 

@@ -305,12 +305,13 @@ class ForeignFieldsTest {
     String lines =
         """
         {"id":1,"refund_of":{"id":2,"buyer":"Ann","cents":5}}
-        {"id":1,"till":4,"refund_of":{"id":2,"till":3,"buyer":"Ann","cents":5}}
+        {"id":1,"type":4,"refund_of":{"id":2,"type":3,"buyer":"Ann","cents":5}}
+        {"id":1,"till":4,"gift":{"id":2,"buyer":"Ann","cents":5}}
         {"id":1,"till":4,"shop":{"id":2,"cents":5}}
         {"id":1,"buyer":null,"till":4,"refund_of":{"id":2,"buyer":"Ann","cents":5}}
         """;
     assertThat(read(Sale.class, Format.json(), lines.repeat(1000)))
-        .hasSize(4000)
+        .hasSize(5000)
         .containsOnly(new Sale(1, null, null));
   }
 

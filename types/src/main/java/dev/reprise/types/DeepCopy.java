@@ -1,5 +1,7 @@
 package dev.reprise.types;
 
+import java.io.Closeable;
+import java.util.zip.Checksum;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -108,7 +110,7 @@ public final class DeepCopy {
   private final List<Runnable> fillings = new ArrayList<>();
 
   private boolean stored;
-  private Class<?> root = Object.class;
+  private Object root = "";
 
   /** Whether the object in hand lies within one that was found small. */
   private boolean small;
@@ -158,7 +160,7 @@ public final class DeepCopy {
 
   @SuppressWarnings({"unchecked", "NullAway"}) // Only null has null for a copy.
   private <T extends @Nullable Object> T whole(T value) {
-    root = value.getClass();
+    root = value;
     try {
       T made = (T) copy(value);
       // Twice, since a key's hash may follow from a table that is filled after its own.
@@ -185,10 +187,10 @@ public final class DeepCopy {
     boolean measured = inner && !small && mayBeShared.test(value);
     if ((!stored
             && (ObjectParts.isConstant(value, value.getClass())
-                || ObjectParts.isConstant(value, root)))
+                || ObjectParts.isConstant(value, root.getClass())))
         || (measured
             && ObjectParts.exceed(MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))
-        || !leadsToNeeded(value)) {
+        || !leadsToNeeded(value) || mayBeWrapped(value)) {
       copies.put(value, value);
       return value;
     }
@@ -207,6 +209,14 @@ public final class DeepCopy {
               : () -> areSame(before, ObjectParts.of(value)));
     }
     return made;
+  }
+
+  /** A stream that can't be copied, such as a {@code PrintWriter}, would write to the original. */
+  private boolean mayBeWrapped(Object value) {
+    return (value instanceof Closeable || value instanceof Checksum)
+        && ObjectParts.leadTo(
+            it -> it instanceof Closeable && ObjectParts.fields(it.getClass()).isEmpty(),
+            root, MOST_VALUES, DeepCopy::isFixed);
   }
 
   private boolean leadsToNeeded(Object value) {

@@ -25,6 +25,12 @@ public final class WrapperCheck {
   private static final Set<String> CARRIERS =
       Set.of("data", "payload", "detail", "body", "message", "after", "before", "fulldocument");
 
+  /** The usual names of what an envelope says of its contents. */
+  private static final Pattern LABEL =
+      Pattern.compile(
+          "event.*|type|kind|source|op|action|topic|subject|(spec|schema)?version|meta(data)?"
+              + "|headers|(correlation|trace|message)id|occurredat|timestamp");
+
   private WrapperCheck() {}
 
   /**
@@ -37,8 +43,8 @@ public final class WrapperCheck {
   /**
    * Refuses an envelope that shares some names with the record: one whose unknown carrier has at
    * least as many of the record's fields as it has itself, and one that it lacks. Unless the
-   * carrier's name gives it away, it must lack more than it has, and have another field that the
-   * carrier lacks, since a record may also hold a fuller one of its own kind.
+   * carrier's name gives it away, it must lack more than it has, and have a label that the
+   * carrier lacks, since a record may also hold a fuller object that is like it.
    */
   public static @Nullable BadLine ofEnvelope(
       Contents outer, String carrier, Contents inner, MemberNames names) {
@@ -48,7 +54,7 @@ public final class WrapperCheck {
         isCarrier(carrier, names)
             ? lacking.length > 0 && inner.known.cardinality() >= own
             : lacking.length > own
-                && outer.unknown.stream()
+                && outer.unknown.stream().filter(it -> LABEL.matcher(FieldSpelling.plain(it)).matches())
                     .anyMatch(it -> !it.equals(carrier) && !inner.unknown.contains(it));
     return envelope
         ? new BadLine(

@@ -10,6 +10,7 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
+import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
@@ -878,5 +879,21 @@ class SharedObjectsTest {
     Supplier<Set<String>> names =
         () -> Collections.synchronizedSet(new TreeSet<>(String.CASE_INSENSITIVE_ORDER));
     assertThat(twice(names, it -> it.add("A") && it.contains("a") ? 1 : 0)).containsExactly(1L, 1L);
+  }
+
+  static final class Label {
+    final StringWriter text = new StringWriter();
+    final PrintWriter printer = new PrintWriter(text);
+
+    long print() {
+      int before = text.toString().length();
+      printer.write('a');
+      return text.toString().length() - before;
+    }
+  }
+
+  @Test
+  void aCopyPartsNoWriterFromItsBuffer() {
+    assertThat(twice(Label.class, Label::new, Label::print)).containsExactly(1L, 1L);
   }
 }
