@@ -58,7 +58,11 @@ public final class ForeignAnnotations {
 
   private final boolean onlyHiding;
 
-  private ForeignAnnotations(boolean output, String name, boolean onlyHiding) {
+  /** Whether an annotation counts only if it leaves a part out of JSON, whatever is configured. */
+  private final boolean outright;
+
+  private ForeignAnnotations(boolean output, String name, boolean onlyHiding, boolean outright) {
+    this.outright = outright;
     this.onlyHiding = onlyHiding;
     this.output = output;
     this.where = (output ? "the output " : "the input ") + name;
@@ -70,13 +74,13 @@ public final class ForeignAnnotations {
 
   /** Throws {@link IllegalArgumentException}, naming the annotation and what it is on. */
   public static void refuse(Format<?> format, Class<?> type, boolean output, String name) {
-    new ForeignAnnotations(output, name, false).visit(format, type);
+    new ForeignAnnotations(output, name, false, false).visit(format, type);
   }
 
   /** What {@link #refuse} would say of an annotation that hides a part of an output, or null. */
-  public static @Nullable String hiddenIn(Format<?> format, Class<?> type, String name) {
+  public static @Nullable String hiddenIn(Format<?> format, Class<?> type, String name, boolean outright) {
     try {
-      new ForeignAnnotations(true, name, true).visit(format, type);
+      new ForeignAnnotations(true, name, true, outright).visit(format, type);
       return null;
     } catch (IllegalArgumentException refusal) {
       return refusal.getMessage();
@@ -292,7 +296,7 @@ public final class ForeignAnnotations {
                     : ""));
   }
 
-  private static boolean hides(Annotation annotation) {
+  private boolean hides(Annotation annotation) {
     String name = nameOf(annotation);
     if (NAMING.contains(name)) {
       return "WRITE_ONLY".equals(Annotations.valueOf(annotation, "access"))
@@ -302,7 +306,7 @@ public final class ForeignAnnotations {
     return name.equals("JsonIgnoreProperties")
         ? has(annotation, "value")
             && !"true".equals(Annotations.valueOf(annotation, "allowGetters"))
-        : HIDING.contains(name) && !"false".equals(Annotations.valueOf(annotation, "value"));
+        : (outright ? IGNORING.contains(name) && name.startsWith("Json") : HIDING.contains(name)) && !"false".equals(Annotations.valueOf(annotation, "value"));
   }
 
   private IllegalArgumentException refusal(String annotation, String place, String rest) {

@@ -34,13 +34,13 @@ final class TypeChecks {
     }
   }
 
-  /** What its outputs have that an annotation would hide. */
-  static Stream<String> hiddenIn(Stage stage) {
+  /** What its outputs have that an annotation may hide, or {@code outright} says to leave out. */
+  static Stream<String> hiddenIn(Stage stage, boolean outright) {
     return FusedStep.leaves(stage.steps()).stream()
         .flatMap(step ->
             step instanceof FusedStep.ToSink<?> it
                 ? Stream.ofNullable(
-                    ForeignAnnotations.hiddenIn(it.format(), it.type(), stage.target(it.port())))
+                    ForeignAnnotations.hiddenIn(it.format(), it.type(), stage.target(it.port()), outright))
                 : Stream.empty());
   }
 
