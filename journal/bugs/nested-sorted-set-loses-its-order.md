@@ -18,11 +18,12 @@ So does a set inside a collection that is declared a `Collection`, which came ba
 **What failed on the way.** The first design would also have sorted the copy that `map` gets, and so a linked table that another class had filled. A copy now goes by the kind of its original.
 Set aside untried: refusing every such set, which would stop pipelines that sort only to be deterministic, and marking the kind in the bytes, after which equal keys could differ.
 
-**What the fix broke.** A model that tested it found two faults, in programs that 0.3.0 ran rightly.
+**What the fix broke.** A model that tested it found faults, in programs that 0.3.0 ran rightly.
 
 | Script | Cause | Fix | `InitializersTest` failed with |
 |---|---|---|---|
 | `hash-map-entry-changes-on-removal.sh` | A `TreeMap`'s entry can take its neighbour's key when it is removed, and a `HashMap`'s never does. | `MapInKeyOrder` gives out entries that keep their keys. | `[1=11, 3=30, 3=31]` |
+| `entry-follows-a-cleared-map.sh`, from another tester | The first mend of that had an entry look its value up again, even after `clear`. | The tree now holds an entry object for each mapping. | `expected: 11L but was: 0L` |
 | `decoded-hash-set-is-refused-as-sorted.sh` | The check took a set that decoding had sorted for one that the code had. | It passes those. | `would come back unsorted` |
 
 **Cost.** Decoding such a table takes n log n steps rather than n. It was not measured. A key that is added to a decoded hash table is now met in its sorted place, and not last.

@@ -78,7 +78,8 @@ public final class ForeignAnnotations {
   }
 
   /** What {@link #refuse} would say of an annotation that hides a part of an output, or null. */
-  public static @Nullable String hiddenIn(Format<?> format, Class<?> type, String name, boolean outright) {
+  public static @Nullable String hiddenIn(
+      Format<?> format, Class<?> type, String name, boolean outright) {
     try {
       new ForeignAnnotations(true, name, true, outright).visit(format, type);
       return null;
@@ -306,7 +307,8 @@ public final class ForeignAnnotations {
     return name.equals("JsonIgnoreProperties")
         ? has(annotation, "value")
             && !"true".equals(Annotations.valueOf(annotation, "allowGetters"))
-        : (outright ? IGNORING.contains(name) && name.startsWith("Json") : HIDING.contains(name)) && !"false".equals(Annotations.valueOf(annotation, "value"));
+        : (outright ? IGNORING.contains(name) && name.startsWith("Json") : HIDING.contains(name))
+            && !"false".equals(Annotations.valueOf(annotation, "value"));
   }
 
   private IllegalArgumentException refusal(String annotation, String place, String rest) {

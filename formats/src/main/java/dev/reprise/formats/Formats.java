@@ -124,10 +124,14 @@ public final class Formats {
     };
   }
 
-  /** Avro has no unsigned numbers, and its readers would take Protobuf's large ones for negative. */
-  public static <T> LineWriter<T> refusingWhatTurnsNegative(LineWriter<T> writer, Format<?> format, Class<T> type) {
+  /**
+   * Avro has no unsigned numbers, and its readers would take Protobuf's large ones for negative.
+   */
+  public static <T> LineWriter<T> refusingWhatTurnsNegative(
+      LineWriter<T> writer, Format<?> format, Class<T> type) {
     Format<?> values = format instanceof Format.Enveloped<?> it ? it.value() : format;
-    if (!(values instanceof Format.Avro || values instanceof Format.RegistryAvro) || StandIn.unsigned(type) == null) {
+    if (!(values instanceof Format.Avro || values instanceof Format.RegistryAvro)
+        || StandIn.unsigned(type) == null) {
       return writer;
     }
     StandIn checked = StandIn.fitting(type);

@@ -13,9 +13,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonView;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
-import com.fasterxml.jackson.annotation.JsonView;
 import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
@@ -448,7 +448,8 @@ class ForeignFieldsTest {
   }
 
   private static <T> void start(Class<T> type) {
-    Dataflow.of(pipeline -> pipeline.read("in", type).untimed().writeTo("out"), Map.of()).refuseIgnored();
+    Dataflow.of(pipeline -> pipeline.read("in", type).untimed().writeTo("out"), Map.of())
+        .refuseIgnored();
   }
 
   @Test
@@ -456,7 +457,8 @@ class ForeignFieldsTest {
     record Hired(@JsonProperty("n") long locker, @JsonIgnore String combination) {}
     record Bundled(@Pin String combination) {}
     record Viewed(@JsonView(Object.class) long locker, @JsonIgnore(false) String place) {}
-    assertThatThrownBy(() -> start(Hired.class)).hasMessageContainingAll("Hired.combination", "upgrade");
+    assertThatThrownBy(() -> start(Hired.class))
+        .hasMessageContainingAll("Hired.combination", "upgrade");
     assertThatThrownBy(() -> start(Bundled.class)).hasMessageContaining("@JsonIgnore");
     start(Viewed.class);
     assertThat(leakOf(Viewed.class)).contains("@JsonView");

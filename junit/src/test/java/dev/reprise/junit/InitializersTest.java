@@ -296,6 +296,10 @@ class InitializersTest {
 
       assertThat(entries).hasToString("[1=11, 2=20, 3=31]");
       assertThat(due.parcels).hasToString("{1=11, 3=31}");
+
+      due.parcels.clear();
+      due.parcels.put(1L, 0L);
+      assertThat(entries.getFirst().getValue()).isEqualTo(11L);
     }
   }
 

@@ -2,7 +2,9 @@ package dev.reprise.junit;
 
 import static dev.reprise.junit.FormatsTest.copying;
 import static dev.reprise.junit.GeneratedTypesTest.published;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.UnknownFieldSet;
@@ -10,23 +12,21 @@ import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.formats.Formats;
 import dev.reprise.junit.generated.Counters;
 import dev.reprise.junit.generated.Trip;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.codec.Codecs;
-import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.fetch.TypedKey;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Plan;
-import java.util.Map;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -93,7 +93,13 @@ class ProtobufValuesTest {
   }
 
   private static final Counters LARGE =
-      Counters.newBuilder().setSmall(-1).setLarge(-2).addMany(-3).putByKey(-4, -5).putSigned(-6, -7).build();
+      Counters.newBuilder()
+          .setSmall(-1)
+          .setLarge(-2)
+          .addMany(-3)
+          .putByKey(-4, -5)
+          .putSigned(-6, -7)
+          .build();
   private static final String LARGE_AS_JSON =
       "{small:4294967295,large:18446744073709551614,absent:null,many:[4294967293],"
           + "by_key:{4294967292:18446744073709551611},signed:{-6:4294967289}}";

@@ -1,7 +1,6 @@
 package dev.reprise.types;
 
 import java.io.Closeable;
-import java.util.zip.Checksum;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,7 +190,8 @@ public final class DeepCopy {
                 || ObjectParts.isConstant(value, root.getClass())))
         || (measured
             && ObjectParts.exceed(MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))
-        || !leadsToNeeded(value) || mayBeWrapped(value)) {
+        || !leadsToNeeded(value)
+        || mayBeWrapped(value)) {
       copies.put(value, value);
       return value;
     }
@@ -216,7 +217,9 @@ public final class DeepCopy {
     return (value instanceof Closeable || value instanceof Checksum)
         && ObjectParts.leadTo(
             it -> it instanceof Closeable && ObjectParts.fields(it.getClass()).isEmpty(),
-            root, MOST_VALUES, DeepCopy::isFixed);
+            root,
+            MOST_VALUES,
+            DeepCopy::isFixed);
   }
 
   private boolean leadsToNeeded(Object value) {

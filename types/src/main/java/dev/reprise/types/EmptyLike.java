@@ -48,7 +48,7 @@ final class EmptyLike {
         protected Boolean computeValue(Class<?> type) {
           return (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
               && (type.getPackageName().equals("java.util")
-                  || type.getEnclosingClass() == MapInKeyOrder.class)
+                  || type.getNestHost() == MapInKeyOrder.class)
               && !Modifier.isPublic(type.getModifiers())
               && !type.getName()
                   .matches(".*(Unmodifiable|Immutable|Empty|Singleton|Copies|EnumSet).*");

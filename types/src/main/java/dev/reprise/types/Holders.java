@@ -108,7 +108,9 @@ final class Holders {
   }
 
   private static boolean isSorted(Object value) {
-    return value instanceof SortedSet || value instanceof SortedMap;
+    return value instanceof SortedSet
+        || value instanceof SortedMap
+        || value instanceof MapInKeyOrder;
   }
 
   private static boolean isSorted(Class<?> type) {
@@ -170,6 +172,7 @@ final class Holders {
     return switch (value) {
       case SortedSet<?> it -> it.comparator();
       case SortedMap<?, ?> it -> it.comparator();
+      case MapInKeyOrder _ -> KeyOrder.NATURAL;
       case PriorityQueue<?> it -> it.comparator();
       case PriorityBlockingQueue<?> it -> it.comparator();
       default -> null;

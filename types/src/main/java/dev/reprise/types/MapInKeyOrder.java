@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Iterator;
@@ -9,80 +10,74 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map that may have been sorted or hashed. It gives out entries that keep their keys, as a hash
- * table's do: a {@link TreeMap}'s own entry can turn into its neighbour when it is removed.
+ * A map that may have been sorted or hashed. It has an entry object for each mapping, as a hash
+ * table does: a {@link TreeMap}'s own entry can turn into its neighbour when it is removed.
  */
-@SuppressWarnings("serial")
-final class MapInKeyOrder extends TreeMap<@Nullable Object, @Nullable Object> {
-  MapInKeyOrder() {
-    super(KeyOrder.NATURAL);
+final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable Object>
+    implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  private final TreeMap<@Nullable Object, Map.Entry<@Nullable Object, @Nullable Object>> entries =
+      new TreeMap<>(KeyOrder.NATURAL);
+
+  /** A class of its own, so that a copy knows that it belongs to a map. */
+  private static final class Mapping extends SimpleEntry<@Nullable Object, @Nullable Object> {
+    private static final long serialVersionUID = 1;
+
+    Mapping(@Nullable Object key) {
+      super(key, null);
+    }
+  }
+
+  @Override
+  public boolean containsKey(@Nullable Object key) {
+    return entries.containsKey(key);
+  }
+
+  @Override
+  public @Nullable Object get(@Nullable Object key) {
+    var entry = entries.get(key);
+    return entry == null ? null : entry.getValue();
+  }
+
+  @Override
+  public @Nullable Object put(@Nullable Object key, @Nullable Object value) {
+    return entries.computeIfAbsent(key, Mapping::new).setValue(value);
+  }
+
+  @Override
+  public @Nullable Object remove(@Nullable Object key) {
+    var entry = entries.remove(key);
+    return entry == null ? null : entry.getValue();
+  }
+
+  @Override
+  public void clear() {
+    entries.clear();
+  }
+
+  @Override
+  public Set<@Nullable Object> keySet() {
+    return entries.keySet();
   }
 
   @Override
   public Set<Map.Entry<@Nullable Object, @Nullable Object>> entrySet() {
-    Set<Map.Entry<@Nullable Object, @Nullable Object>> own = super.entrySet();
     return new AbstractSet<>() {
       @Override
       public int size() {
-        return own.size();
+        return entries.size();
       }
 
       @Override
-      public boolean contains(@Nullable Object entry) {
-        return own.contains(entry);
-      }
-
-      @Override
-      public boolean remove(@Nullable Object entry) {
-        return own.remove(entry);
+      public boolean contains(@Nullable Object other) {
+        return other instanceof Map.Entry<?, ?> it && it.equals(entries.get(it.getKey()));
       }
 
       @Override
       public Iterator<Map.Entry<@Nullable Object, @Nullable Object>> iterator() {
-        var entries = own.iterator();
-        return new Iterator<>() {
-          @Override
-          public boolean hasNext() {
-            return entries.hasNext();
-          }
-
-          @Override
-          public Map.Entry<@Nullable Object, @Nullable Object> next() {
-            return new Lasting(entries.next());
-          }
-
-          @Override
-          public void remove() {
-            entries.remove();
-          }
-        };
+        return entries.values().iterator();
       }
     };
-  }
-
-  /** It has the map's value while the map has its key, and after that the last that it saw. */
-  private final class Lasting extends AbstractMap.SimpleEntry<@Nullable Object, @Nullable Object> {
-    Lasting(Map.Entry<?, ?> entry) {
-      super(entry);
-    }
-
-    @Override
-    public @Nullable Object getValue() {
-      super.setValue(getOrDefault(getKey(), super.getValue()));
-      return super.getValue();
-    }
-
-    @Override
-    public @Nullable Object setValue(@Nullable Object value) {
-      Object before = getValue();
-      replace(getKey(), value);
-      super.setValue(value);
-      return before;
-    }
-
-    @Override
-    public String toString() {
-      return getKey() + "=" + getValue();
-    }
   }
 }

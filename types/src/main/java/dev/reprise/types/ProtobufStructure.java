@@ -53,7 +53,15 @@ final class ProtobufStructure implements Structure {
       if (suffix.equals("List") && held.raw() != List.class) {
         held = TypeUse.of(List.class, TypeUse.of(String.class));
       }
-      UnsignedField wide = unsigned == UnsignedField.Way.SIGNED ? null : UnsignedField.of(field, held, unsigned == UnsignedField.Way.CHECKED ? type.getSimpleName() + "." + field.text("getName") : null);
+      UnsignedField wide =
+          unsigned == UnsignedField.Way.SIGNED
+              ? null
+              : UnsignedField.of(
+                  field,
+                  held,
+                  unsigned == UnsignedField.Way.CHECKED
+                      ? type.getSimpleName() + "." + field.text("getName")
+                      : null);
       if (wide != null) {
         widened.put(parts.size(), wide);
         List<TypeUse> was = held.arguments();

@@ -38,7 +38,11 @@ final class AvroToJson {
       default -> {
         Object value = Scalars.read(shape.kind(), in);
         if (shape.isUnsigned()) {
-          writeAscii(value instanceof Integer it ? Integer.toUnsignedString(it) : Long.toUnsignedString((Long) value), out);
+          writeAscii(
+              value instanceof Integer it
+                  ? Integer.toUnsignedString(it)
+                  : Long.toUnsignedString((Long) value),
+              out);
         } else {
           printScalar(value, out);
         }

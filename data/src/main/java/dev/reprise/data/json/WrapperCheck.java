@@ -43,8 +43,8 @@ public final class WrapperCheck {
   /**
    * Refuses an envelope that shares some names with the record: one whose unknown carrier has at
    * least as many of the record's fields as it has itself, and one that it lacks. Unless the
-   * carrier's name gives it away, it must lack more than it has, and have a label that the
-   * carrier lacks, since a record may also hold a fuller object that is like it.
+   * carrier's name gives it away, it must lack more than it has, and have a label that the carrier
+   * lacks, since a record may also hold a fuller object that is like it.
    */
   public static @Nullable BadLine ofEnvelope(
       Contents outer, String carrier, Contents inner, MemberNames names) {
@@ -54,7 +54,8 @@ public final class WrapperCheck {
         isCarrier(carrier, names)
             ? lacking.length > 0 && inner.known.cardinality() >= own
             : lacking.length > own
-                && outer.unknown.stream().filter(it -> LABEL.matcher(FieldSpelling.plain(it)).matches())
+                && outer.unknown.stream()
+                    .filter(it -> LABEL.matcher(FieldSpelling.plain(it)).matches())
                     .anyMatch(it -> !it.equals(carrier) && !inner.unknown.contains(it));
     return envelope
         ? new BadLine(

@@ -100,7 +100,9 @@ public final class Dataflow {
         .findFirst()
         .ifPresent(it -> {
           throw new IllegalArgumentException(
-              it + " Or remove the annotation if the field is meant for it. Nothing is read until you upgrade the pipeline.");
+              it
+                  + " Or remove the annotation if the field is meant for it. Nothing is read until"
+                  + " you upgrade the pipeline.");
         });
   }
 

@@ -115,6 +115,6 @@ public final class Stage {
             ? Formats.describe(source.format(), source.inputType(), name)
             : null,
         Rule.CURRENT,
- keyed == null ? null : TypeChecks.unsignedIn(keyed));
+        keyed == null ? null : TypeChecks.unsignedIn(keyed));
   }
 }

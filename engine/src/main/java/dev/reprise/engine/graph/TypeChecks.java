@@ -6,9 +6,9 @@ import dev.reprise.api.StateField;
 import dev.reprise.formats.ForeignAnnotations;
 import dev.reprise.types.NewTypeCheck;
 import dev.reprise.types.ProtobufClasses;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the types of a stage that new code may not have. */
 final class TypeChecks {
@@ -40,7 +40,8 @@ final class TypeChecks {
         .flatMap(step ->
             step instanceof FusedStep.ToSink<?> it
                 ? Stream.ofNullable(
-                    ForeignAnnotations.hiddenIn(it.format(), it.type(), stage.target(it.port()), outright))
+                    ForeignAnnotations.hiddenIn(
+                        it.format(), it.type(), stage.target(it.port()), outright))
                 : Stream.empty());
   }
 
@@ -49,10 +50,17 @@ final class TypeChecks {
     Stream<Class<?>> keysOfFields =
         logic instanceof Logic.Processed<?, ?, ?, ?> it
             ? it.fields().stream()
-                .flatMap(field -> field instanceof StateField.OfMap<?, ?> map ? Stream.of(map.keyType()) : Stream.empty())
+                .flatMap(field ->
+                    field instanceof StateField.OfMap<?, ?> map
+                        ? Stream.of(map.keyType())
+                        : Stream.empty())
             : Stream.empty();
     List<String> places =
-        Stream.of(Stream.of(logic.keyType()), logic.input().classes().stream(), stateTypes(logic), keysOfFields)
+        Stream.of(
+                Stream.of(logic.keyType()),
+                logic.input().classes().stream(),
+                stateTypes(logic),
+                keysOfFields)
             .<Class<?>>flatMap(types -> types)
             .flatMap(ProtobufClasses::unsignedIn)
             .distinct()

@@ -49,7 +49,9 @@ public final class EmitterChain {
     this.oldRules = start.hasOldRules();
     this.copies = start.follows(Rule.COPIES);
     // A pipeline from an earlier release goes on as it was until it is upgraded.
-    this.checksNumbers = Rule.ENCODING.isIn(recorded.operator(start.operator()).rules()) && start.follows(Rule.ENCODING);
+    this.checksNumbers =
+        Rule.ENCODING.isIn(recorded.operator(start.operator()).rules())
+            && start.follows(Rule.ENCODING);
     this.recordedState = recorded.operator(start.operator()).stateSchema();
   }
 

@@ -2,11 +2,11 @@ package dev.reprise.formats.protobuf;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.types.ProtobufClasses;
-import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.json.JsonLines;
 import dev.reprise.types.StandIn;
 import java.util.Arrays;
 import java.util.Base64;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * JSON has no place for the fields that a Protobuf message's class does not know. So such a message
- * is staged with one more member at its end, which has its own bytes in Base64. So is one with a large
- * unsigned number, which its JSON shows as it is meant, and not as the schema has it.
+ * is staged with one more member at its end, which has its own bytes in Base64. So is one with a
+ * large unsigned number, which its JSON shows as it is meant, and not as the schema has it.
  */
 public final class WholeMessages {
   private static final byte[] START = "\"@protobuf\":\"".getBytes(US_ASCII);

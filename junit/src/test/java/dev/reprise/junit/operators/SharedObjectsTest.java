@@ -886,7 +886,7 @@ class SharedObjectsTest {
     final PrintWriter printer = new PrintWriter(text);
 
     long print() {
-      int before = text.toString().length();
+      long before = text.toString().length();
       printer.write('a');
       return text.toString().length() - before;
     }

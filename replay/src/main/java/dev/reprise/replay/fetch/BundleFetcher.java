@@ -182,7 +182,9 @@ public final class BundleFetcher {
     if (schema == null) {
       throw new IllegalArgumentException(operator + " is a source and has no keys; give a --task");
     }
-    byte[] key = SchemaJson.encode(UnsignedMarks.of(captures.getFirst().plan().operators()).parse(schema), typed);
+    byte[] key =
+        SchemaJson.encode(
+            UnsignedMarks.of(captures.getFirst().plan().operators()).parse(schema), typed);
     var slices = new SliceFetch(archive.pipeline(), operator, captures, progress);
     byte[] withItsQuotes =
         new TypedKey(typed).in(captures.getFirst().plan().operator(operator)).getLast();

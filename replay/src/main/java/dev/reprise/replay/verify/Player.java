@@ -27,8 +27,8 @@ import dev.reprise.replay.Code;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
-import dev.reprise.replay.describe.UnsignedMarks;
 import dev.reprise.replay.describe.OutputFormats;
+import dev.reprise.replay.describe.UnsignedMarks;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
@@ -83,7 +83,12 @@ public final class Player {
     Plan.Operator recorded = opening.task().operator();
     this.opening = opening;
     this.state = state;
-    this.production = new Describer(opening.plan(), opening.task(), opening.header().hasOldRules(), UnsignedMarks.of(opening.plan().operators()));
+    this.production =
+        new Describer(
+            opening.plan(),
+            opening.task(),
+            opening.header().hasOldRules(),
+            UnsignedMarks.of(opening.plan().operators()));
     this.outside = new RecordedOutside(header);
     this.defaults = new RecordedDefaults(header);
     if (code instanceof Answers.Supplied supplied) {
@@ -106,7 +111,10 @@ public final class Player {
       var unsigned = UnsignedMarks.of(recorded.rules() > 0 ? plan.operators() : List.of());
       this.replay =
           new Describer(
-              plan, plan.tasks(header.operator()).get(header.task()), header.hasOldRules(), unsigned);
+              plan,
+              plan.tasks(header.operator()).get(header.task()),
+              header.hasOldRules(),
+              unsigned);
       this.reformatted = OutputFormats.changed(opening.plan(), plan);
       this.upgrade = StateUpgrade.between(recorded, replay.operator(), header.watermark());
       this.onLoad = Lifetimes.inReplay(upgrade, recorded, replay.operator(), header);

@@ -51,8 +51,29 @@ public record Plan(int keyGroups, List<Operator> operators) {
       @Nullable Encoding encoding,
       int rules,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> unsigned) {
-    public Operator(String name, Kind kind, int parallelism, String inputSchema, @Nullable String keySchema, @Nullable String stateSchema, List<Port> ports, List<Partition> partitions, @Nullable Encoding encoding, int rules) {
-      this(name, kind, parallelism, inputSchema, keySchema, stateSchema, ports, partitions, encoding, rules, null);
+    public Operator(
+        String name,
+        Kind kind,
+        int parallelism,
+        String inputSchema,
+        @Nullable String keySchema,
+        @Nullable String stateSchema,
+        List<Port> ports,
+        List<Partition> partitions,
+        @Nullable Encoding encoding,
+        int rules) {
+      this(
+          name,
+          kind,
+          parallelism,
+          inputSchema,
+          keySchema,
+          stateSchema,
+          ports,
+          partitions,
+          encoding,
+          rules,
+          null);
     }
 
     public Operator(
@@ -177,7 +198,8 @@ public record Plan(int keyGroups, List<Operator> operators) {
                     it.ports,
                     it.partitions,
                     it.encoding,
-                    it.rules, it.unsigned))
+                    it.rules,
+                    it.unsigned))
             .toList());
   }
 
