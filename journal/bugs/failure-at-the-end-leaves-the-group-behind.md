@@ -11,6 +11,10 @@ Script: `brokers/failure-at-the-end-leaves-the-group-behind.sh`.
   "Expecting actual not to be empty". `KafkaIT.settlingMovesAGroupOnlyOnAndFailsOnlyIfKafkaIsAway` needs the new method, so it was not run on the old code.
   `KafkaIT.theGroupIsGivenAJobsLastCommit` no longer waits for the offset after the job has finished.
 
+**What a tester of the fix, a model, then found.** `no-group-coordinator-holds-a-job`: a lone broker with Kafka's default of three replicas for groups' offsets serves records and has no groups, and a job on it never finished.
+Now nothing is owed if the broker has no `__consumer_offsets`. For a group that the URL names, that is believed only after a try has timed out, since a new cluster makes the topic when it is first asked.
+`NoGroupsIT` first failed with "Expecting code not to raise a throwable".
+
 **Designs that were dropped unbuilt.**
 
 | Design | Why not |

@@ -97,7 +97,20 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     String group = group(settings, address);
     try (var topics = new Topics(settings)) {
       Map<TopicPartition, Topics.Place> places = topics.await(topics.partitions());
-      Map<TopicPartition, OffsetAndMetadata> known = topics.offsetsOf(group);
+      if (settings.option("group", "").isEmpty() && topics.lacksGroups()) {
+        return;
+      }
+      Map<TopicPartition, OffsetAndMetadata> known;
+      try {
+        known = topics.offsetsOf(group);
+      } catch (IOException e) {
+        // Being asked has made the broker set its groups up, if it can.
+        if (!topics.lacksGroups()) {
+          throw new IOException("can't read the offsets of the group " + group, e.getCause());
+        }
+        LOG.warn("Kafka has no consumer groups, so none has the offsets of {}", address.pipeline());
+        return;
+      }
       Map<String, Cursor> ahead = new HashMap<>();
       cursors.forEach((name, at) -> {
         OffsetAndMetadata had = known.get(parse(name));

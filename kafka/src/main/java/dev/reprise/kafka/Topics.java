@@ -106,6 +106,16 @@ final class Topics implements AutoCloseable {
     return offsets;
   }
 
+  /** Whether the brokers say that they have no topic for groups' offsets. */
+  boolean lacksGroups() {
+    try {
+      await(admin.describeTopics(List.of("__consumer_offsets")).allTopicNames());
+      return false;
+    } catch (IOException e) {
+      return e.getCause() instanceof UnknownTopicOrPartitionException;
+    }
+  }
+
   /** The same for these partitions, once no open transaction could change them. */
   Map<TopicPartition, OffsetAndMetadata> stableOffsetsOf(
       String group, Collection<TopicPartition> partitions) throws IOException {
