@@ -15,4 +15,14 @@
 | Keep the record in its key's state, as `inTimeOrder` does | It changes the state's schema for every `process` with a timer, and puts the input's type in it, so running pipelines and their upgrades would need a migration. |
 | Have the source wait at a leap in time until its consumers have caught up | It can't know how many timers a leap passes, so it would wait a round trip at almost every record. |
 
-The third looks possible, and is the one to try.
+## A second look
+
+The third and fourth designs were then followed through the code. **Again no code was written,** since neither had a part that could land alone.
+
+- **The record in its key's state.** A plain `process` stores only its user's value, and has nowhere to keep a record. The watermark would also rise while the record waits, so it would need its own for `state.watermark()` and expiry.
+  Its results would come from a timer's event in a later epoch, which `trace`, `keep` and `repair` pair by event.
+- **A source that waits at the leap.** It learns a record's time only as it handles the line, and a connector gives a cursor only after a whole read. In the case, one read holds both records, so no epoch can end between them.
+  Reading a line at a time would give that cursor, but would slow every ordered input.
+
+What is left to try is the fourth design as a fallback, as for [an epoch that fills the store](open-epoch-fills-store.md): roll back an epoch that one key's timers have held for long, and only then read a line at a time, and wait at each leap.
+Meanwhile `inTimeOrder` should avoid the wait, as it keeps records in state. That was not run.
