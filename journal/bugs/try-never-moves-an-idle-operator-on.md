@@ -21,6 +21,8 @@ It also took a consumer's recorded watermark for that of its channels, even whil
 A new test in `QuietSpellTest` happened to name `watermark()`, which made its added step a paced one, and so showed another bug. Such a step gave no grace to a partition that stayed quiet for a whole epoch, and made its records late.
 The case "timed step" now covers that.
 
+The first mend forgot restarts. A channel of the next attempt began at production's moved watermark, and took the trial's task there. With rescales added, 10 of 34 cases failed. A channel now counts only for what its sender has said, and half of the cases are rescaled.
+
 **What was set aside.** Reading the wishes from the consumer's log is wrong as soon as the fix changes a lag or adds an operator. Acting on them an epoch late leaves the last epoch's windows withdrawn.
 
 **Cost.** A trial in which a fix changes what an idle operator holds back runs its range two or more times, and `repair --stop` may do so while the pipeline is stopped. An empty batch takes about 6 more bytes of log. Neither was measured.

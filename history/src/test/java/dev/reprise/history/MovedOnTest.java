@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,6 +97,7 @@ class MovedOnTest {
         .flatMap(change -> Stream.of(Arguments.of(change, 1), Arguments.of(change, 2)));
   }
 
+  /** A run that starts with one task is rescaled half way. */
   @ParameterizedTest
   @MethodSource("changes")
   void theCorrectionsLeadToWhatARealRunPublishes(String change, int width) throws Exception {
@@ -105,6 +107,10 @@ class MovedOnTest {
         var real = start("real", fix, width)) {
       for (String line :
           List.of("in 600", "live 0", "live 9000", "in 3500", "in 9500", "live 20000")) {
+        if (width == 1 && line.equals("in 3500")) {
+          production.start(2, operators(bug));
+          real.start(2, operators(fix));
+        }
         give(production, line.split(" ", -1));
         give(real, line.split(" ", -1));
         if (line.startsWith("live") && !line.equals("live 0")) {
@@ -134,7 +140,6 @@ class MovedOnTest {
     Path inputs = dir.resolve(name).resolve("inputs");
     Files.createFile(Files.createDirectories(inputs.resolve("in")).resolve("a"));
     Files.createFile(Files.createDirectories(inputs.resolve("live")).resolve("a"));
-    var stages = Dataflow.of(new United(), parameters).stages();
     return new Recording(dir.resolve(name), 1)
         .set(parameters)
         .use(
@@ -142,7 +147,13 @@ class MovedOnTest {
             Map.of(
                 "in", inputs.resolve("in") + "?follow=true&idle=20ms",
                 "live", inputs.resolve("live") + "?follow=true&idle=never"))
-        .start(width, stages.stream().map(Stage::name).collect(toSet()));
+        .start(width, operators(parameters));
+  }
+
+  private static Set<String> operators(Map<String, String> parameters) {
+    return Dataflow.of(new United(), parameters).stages().stream()
+        .map(Stage::name)
+        .collect(toSet());
   }
 
   /** Once the line is read and the quiet input is idle, each barrier passes word on by one task. */

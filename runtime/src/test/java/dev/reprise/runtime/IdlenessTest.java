@@ -342,6 +342,24 @@ class IdlenessTest {
 
   @Test
   @Timeout(20)
+  void anIdleOperatorIsMovedOnForASpreadWindow(@TempDir Path other) throws Exception {
+    Consumer<Flow<Tick>> spread =
+        ticks ->
+            ticks
+                .keyBy(_ -> "key")
+                .window(Windows.tumbling(Duration.ofMillis(50)))
+                .spreading(_ -> true)
+                .aggregate(
+                    "second", String.class, Aggregate.count(), (_, w, n) -> w.end() + ":" + n)
+                .writeTo("out");
+    try (var run = besideALiveInput(united(_ -> {}, spread), other).start(2)) {
+      until(run, () -> lines(run) > 1);
+      assertThat(run.committed.get("out")).containsExactly("\"50:1\"", "\"100:2\"");
+    }
+  }
+
+  @Test
+  @Timeout(20)
   void anIdleOperatorsClockTimerHoldsNoWindowBack(@TempDir Path other) throws Exception {
     PipelineDefinition reminders =
         pipeline ->

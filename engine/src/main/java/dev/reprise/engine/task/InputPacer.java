@@ -245,7 +245,10 @@ public final class InputPacer {
     long watermark = more ? Math.max(task.watermark(), implied(cursor.time())) : whole.watermark();
     batch = more ? whole : null;
     // An empty batch may say that its channel is idle, which a trial needs to know.
-    long said = records.length() == 0 ? whole.channelWatermark() : EndOfInput.plain(watermark);
+    long said =
+        records.length() == 0
+            ? whole.channelWatermark()
+            : Math.min(whole.channelWatermark(), EndOfInput.plain(watermark));
     return new LogEntry.Input(whole.channel(), said, watermark, piece);
   }
 

@@ -4,6 +4,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,7 +20,7 @@ import java.util.stream.LongStream;
 public final class WaitingConsumers {
   private WaitingConsumers() {}
 
-  /** The ports of the operator's results, or none if it must keep its own time. */
+  /** The ports of the consumers that decide, or none if it must keep its own time. */
   public static Set<Integer> of(Dataflow dataflow, Plan plan, Plan.Operator operator) {
     List<Plan.Port> ports = operator.ports();
     Set<Integer> results =
@@ -27,8 +28,22 @@ public final class WaitingConsumers {
             ? IntStream.range(0, ports.size()).boxed().collect(Collectors.toSet())
             : FusedStep.ports(dataflow.stage(operator.name()).steps());
     return results.stream().allMatch(port -> waits(dataflow, plan, ports.get(port)))
-        ? results
+        ? results.stream()
+            .filter(port ->
+                results.stream().noneMatch(it -> follows(plan, ports.get(port), ports.get(it))))
+            .collect(Collectors.toSet())
         : Set.of();
+  }
+
+  /**
+   * Whether one consumer takes only another's results and inputs, as a spread window does. It would
+   * go as far as that one, but can't say so while that one is held.
+   */
+  private static boolean follows(Plan plan, Plan.Port one, Plan.Port other) {
+    List<Plan.Operator> senders = new ArrayList<>(plan.feeding(one.target()));
+    boolean reads = senders.removeIf(it -> it.name().equals(other.target()));
+    senders.removeIf(it -> it.kind() == Plan.Kind.BROADCAST);
+    return reads && plan.feeding(other.target()).containsAll(senders);
   }
 
   /**

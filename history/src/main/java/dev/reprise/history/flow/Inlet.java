@@ -50,6 +50,11 @@ final class Inlet {
   /** Whether the watermark never passes it, even if it owes nothing. */
   boolean leading;
 
+  /**
+   * The highest that production's sender has said. After a restart, that may be below its start.
+   */
+  private long said = Long.MIN_VALUE;
+
   private boolean heard;
 
   /** Whether it has held the watermark for results that production lacked, and not caught up. */
@@ -121,14 +126,15 @@ final class Inlet {
   void takeRecorded(Step step, LogEntry.Input batch, Feed feed) {
     hear(batch);
     feed.replacing(Rows.canonical(batch.records()), step.events(), step.firstEvent());
-    is = Math.max(is, was);
+    is = Math.max(is, said);
     last = Math.max(last, EndOfInput.last(is));
   }
 
   private void hear(LogEntry.Input batch) {
     idle = Idleness.is(batch.channelWatermark());
     wasOwed = idle ? Idleness.limit(batch.channelWatermark()) : Long.MAX_VALUE;
-    was = idle ? was : Math.max(was, batch.channelWatermark());
+    said = idle ? said : Math.max(said, batch.channelWatermark());
+    was = Math.max(was, said);
     passedBy = false;
     heard |= idle || was == Long.MAX_VALUE;
     silent &= !heard;
@@ -228,7 +234,7 @@ final class Inlet {
   }
 
   private void settle() {
-    is = Math.max(is, Math.max(hasOwnTime() ? stand.is() : was, implied));
+    is = Math.max(is, Math.max(hasOwnTime() ? stand.is() : said, implied));
     last = Math.max(last, EndOfInput.last(is));
   }
 

@@ -53,7 +53,7 @@ final class RecordedMerge {
   /**
    * How far beyond that its consumers moved the task on while it was idle, in production and now.
    */
-  private long wasMovedTo = Long.MAX_VALUE;
+  private long wasMovedTo;
 
   private long movedTo = Long.MIN_VALUE;
 
@@ -95,6 +95,7 @@ final class RecordedMerge {
     this.skipsSilent = skipsSilent;
     this.asking = asking;
     this.highestHeard = was;
+    this.wasMovedTo = was; // It may have been, in an earlier attempt.
     this.was = was;
     this.is = is;
     Set<Integer> timeless =
