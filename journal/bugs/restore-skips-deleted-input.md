@@ -14,8 +14,11 @@ each file that it read further than this history has must still be there, or be 
 **What failed on the way.** The first landing only added a warning. A count of records in the mark, which the finder suggested, would not do: new files make up the count.
 
 **Without an output folder** (`restore-without-a-folder-skips-deleted-input`). We had written that nothing outlasts the store if the pipeline publishes only to Kafka or to a sink of its own. The nodes' disks usually do.
-The leader now keeps the same note there, in the background, and the command asks every node (`KeptReadNotes`). A restored leader leaves another history's note alone. Notes are kept by the pipeline's outputs, so a redirect leaves them behind as it does marks.
+The leader now keeps the same note there, in the background, and the command asks every node (`KeptReadNotes`). A restored leader leaves another history's note alone.
 `RestoredStoreTest.theNodesRememberSuchAFileWhereNoFolderDoes` first failed with "Expecting code to raise a throwable".
+
+A tester of the fixes, a model, found two gaps in that. Notes were kept by the outputs' URLs, so a change of an option since the backup hid them (`changed-option-hides-the-nodes-note`); they are now kept by the pipeline alone, and that test's second shape failed first.
+And epochs with no output made a lost history's note pass for an expired one of this history (`quiet-restore-drops-the-nodes-note`); only epochs that an output has taken count now. That one has only its script.
 
 **The marks showed the input's names** (`marks-show-the-inputs-files`). A tester of the clients, a model, found that the first fix let an output's readers see the names and lengths of all followed files. The note is now compressed, and encrypted
 with a key that comes from the cluster's secret (`ReadNote`). Hashing the names would not do, since the command must name a file that has gone. `anOutputFolderDoesNotShowTheNamesOfFollowedFiles` first failed on a mark that had the name.

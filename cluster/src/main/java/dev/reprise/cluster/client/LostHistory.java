@@ -75,12 +75,12 @@ final class LostHistory {
     History history = new Manifest(store, pipeline).read();
     marks.removeIf(it -> ReadNote.isOwn(it.output(), it.epoch(), it.committedMillis(), history));
     List<ReadNote> notes = open(marks, Secret.read(store));
-    if (notes.isEmpty()
+    if ((notes.isEmpty() || marks.stream().allMatch(it -> it.output().equals(ReadNote.NO_OUTPUT)))
         && history.deliveries().outputs().values().stream().anyMatch(it -> it.owedEpoch() > 0)) {
       LOG.warn(
-          "No output folder or node says which files {} read before its store was restored. Any"
-              + " that have been deleted since the backup will be skipped, unless you put them"
-              + " back",
+          "No output folder says which files {} read before its store was restored. Unless its last"
+              + " leader still has its folder and is up, any that have been deleted since the backup"
+              + " will be skipped if you do not put them back",
           pipeline);
     }
     var own = ReadSince.followedFiles(job.inputs(), history.snapshots());

@@ -3,6 +3,7 @@ package dev.reprise.cluster.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Set;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.FileRead;
@@ -52,9 +53,9 @@ public record ReadNote(Map<String, List<FileRead>> inputs) {
     }
   }
 
-  /** Where a node keeps a pipeline's notes. As with marks, a redirect leaves those behind. */
+  /** Where a node keeps a pipeline's notes. */
   public static UUID shelf(Submission of) {
-    String key = of.name() + "/" + of.id() + "/" + new TreeMap<>(of.outputs());
+    String key = of.name() + "/" + of.id();
     return UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
   }
 
@@ -71,8 +72,11 @@ public record ReadNote(Map<String, List<FileRead>> inputs) {
 
   /** Whether a note is of this history, which must have been read after it was written. */
   public static boolean isOwn(String output, long epoch, long committedMillis, History history) {
+    // Epochs that have no output pass while another history's output is still unnoticed.
     long last =
-        output.equals(NO_OUTPUT) ? history.published() : history.deliveries().of(output).epoch();
+        output.equals(NO_OUTPUT)
+            ? history.deliveries().lastFor(output, Set.of())
+            : history.deliveries().of(output).epoch();
     return history
         .epoch(epoch)
         .map(it -> it.commitMillis() == committedMillis)

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import java.util.HashMap;
 import dev.reprise.cluster.client.ReadNote;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.data.host.Threads;
@@ -44,6 +45,10 @@ final class KeptReadNotes implements AutoCloseable {
   private final Map<UUID, Due> due = new ConcurrentHashMap<>();
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Threads.shared("reprise-read-notes"));
+
+  /** Each shelf's last note, whose epoch may have expired by the time that the next replaces it. */
+  private final Map<UUID, String> written = new HashMap<>();
+
   private long sweptAt = System.nanoTime();
   private boolean failing;
 
@@ -68,12 +73,11 @@ final class KeptReadNotes implements AutoCloseable {
     String name = shelf + "/" + next.note.epoch() + "-" + next.note.committedMillis();
     try {
       disk.put(name, ByteBuffer.wrap(Json.bytes(next.note)));
+      String before = written.put(shelf, name);
       for (Store.Listed other : disk.list(shelf + "/", "")) {
         String[] numbers = other.name().substring(other.name().indexOf('/') + 1).split("-", -1);
         long epoch = Long.parseLong(numbers[0]);
-        if (epoch < next.note.epoch()
-            && ReadNote.isOwn(
-                ReadNote.NO_OUTPUT, epoch, Long.parseLong(numbers[1]), next.history)) {
+        if (epoch < next.note.epoch() && (other.name().equals(before) || ReadNote.isOwn(ReadNote.NO_OUTPUT, epoch, Long.parseLong(numbers[1]), next.history))) {
           disk.delete(other.name());
         }
       }
@@ -90,6 +94,7 @@ final class KeptReadNotes implements AutoCloseable {
   private void sweep() throws IOException {
     if (System.nanoTime() - sweptAt >= BETWEEN_SWEEPS.toNanos()) {
       sweptAt = System.nanoTime();
+      written.clear();
       for (Store.Listed note : disk.list("", "")) {
         if (System.currentTimeMillis() - disk.modifiedMillis(note.name()) > KEPT.toMillis()) {
           disk.delete(note.name());

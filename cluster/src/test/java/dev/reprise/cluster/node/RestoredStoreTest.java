@@ -297,8 +297,9 @@ class RestoredStoreTest {
     }
   }
 
-  @Test
-  void theNodesRememberSuchAFileWhereNoFolderDoes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNodesRememberSuchAFileWhereNoFolderDoes(boolean urlChanged) throws Exception {
     var backup = new MemoryStore();
     var table = new Table(dir);
     Path late = dir.resolve("in/late.jsonl");
@@ -308,6 +309,9 @@ class RestoredStoreTest {
       cluster.client.stop("p");
       copy(cluster.store, backup);
       cluster.client.resume("p");
+      if (urlChanged) {
+        cluster.client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("out", table.url() + "/")));
+      }
       Files.writeString(late, "{\"n\":-2}\n");
       eventually(() -> Table.rows(table.folder).size() == 2);
     }
