@@ -23,4 +23,7 @@ A bucket that encrypts with KMS gives each copy another ETag, so its small objec
 **Tests.** `FollowedFolderTest.anObjectWhoseRenamingABarrierMeetsIsReadOnce` and `aRenamingThatBeginsWhileABarrierWaitsForACopyIsNoticedAfterIt` first failed with "Expecting code to raise a throwable". Their set-up changed afterwards,
 because the helper that reads also does a barrier's listing. `aBarrierWaitsOnlyForANewCopy` guards the cost.
 
-**Cost.** An epoch in which an equal object arrives commits up to 5 s later, and its input is not read meanwhile. A cleaner that deletes the original within those 5 s stops the pipeline as a rename would, which it did before only within one epoch. Not measured.
+**What this fix broke** (`equal-objects-stop-the-reading`). The task slept through the wait, so a stream of equal objects halved its throughput, as a tester of the fixes, a model, found. Now only the barrier waits, and what is open is read on.
+`SlowListingTest.aBacklogIsReadWhileABarrierWaitsForEqualObjects` first failed with 16 records in the epoch.
+
+**Cost.** An epoch in which an equal object arrives commits up to 5 s later, and objects that come meanwhile are opened after it. A cleaner that deletes the original within those 5 s stops the pipeline as a rename would, which it did before only within one epoch. Not measured.

@@ -274,13 +274,15 @@ final class SourceRunner extends TaskRunner {
     }
     // Consumers take a task's first word for whether it has a partition.
     boolean early = (!bounded && !discovered) || (now - readUntil < 0 && behind());
-    Barrier barrier = early ? null : barriers.poll();
+    Barrier barrier =
+        early || barriers.isEmpty() || intake.barrierMustWait() ? null : barriers.poll();
+    long listingNanos = barrier == null ? 0 : System.nanoTime() - now;
     // A connector that blocks uses up wake-ups, so the task must look for a barrier again.
     if (tellCommitted(barrier == null ? committedBefore : barrier.epoch()) && barrier == null) {
       return 0;
     }
     if (barrier != null) {
-      long start = System.nanoTime();
+      long start = System.nanoTime() - listingNanos;
       intake.beforeBarrier();
       shareRate(); // It may have found files.
       readUntil = start + 3 * Math.min(System.nanoTime() - start, LONGEST_LISTING_NANOS);

@@ -9,6 +9,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,6 +18,13 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class SlowListingTest {
   private static final int BARRIERS = 4;
+  private static final PipelineDefinition LENGTHS =
+      pipeline ->
+          pipeline
+              .read("in", String.class)
+              .untimed()
+              .map(Integer.class, SlowListingTest::slowly)
+              .writeTo("out");
 
   /** Stands for S3 in this module's tests: a bucket with a backlog, which is slow to list. */
   public static final class SlowBucket implements Stores.Provider {
@@ -27,6 +35,7 @@ class SlowListingTest {
 
     @Override
     public Store open(String url) {
+      var listings = new AtomicInteger();
       var bucket = new MemoryStore();
       String line = '"' + "x".repeat(4_000) + "\"\n";
       bucket.put("a", ByteBuffer.wrap(line.repeat(1_000).getBytes(UTF_8)));
@@ -37,6 +46,10 @@ class SlowListingTest {
               (_, method, arguments) -> {
                 if (method.getName().equals("listVersions")) {
                   Thread.sleep(300);
+                  if (url.contains("twins") && listings.incrementAndGet() > 1) {
+                    bucket.put("b", ByteBuffer.wrap("\"\"\n".getBytes(UTF_8)));
+                    bucket.put("c", ByteBuffer.wrap("\"\"\n".getBytes(UTF_8)));
+                  }
                 }
                 return method.getName().equals("version") ? "1" : method.invoke(bucket, arguments);
               });
@@ -50,14 +63,7 @@ class SlowListingTest {
 
   @Test
   void aBacklogIsReadThoughTheNextBarrierIsAlwaysDue() throws Exception {
-    PipelineDefinition lengths =
-        pipeline ->
-            pipeline
-                .read("in", String.class)
-                .untimed()
-                .map(Integer.class, SlowListingTest::slowly)
-                .writeTo("out");
-    try (var run = new LocalPipeline(lengths, "s3://slow/in?follow=true").start(1)) {
+    try (var run = new LocalPipeline(LENGTHS, "s3://slow/in?follow=true").start(1)) {
       for (int i = 0; i < BARRIERS; i++) {
         run.inject();
       }
@@ -67,6 +73,14 @@ class SlowListingTest {
         read += run.await(Report.Checkpointed.class).snapshots().getFirst().events();
       }
       assertThat(read).as("records after the first barrier").isPositive();
+    }
+  }
+
+  @Test
+  void aBacklogIsReadWhileABarrierWaitsForEqualObjects() throws Exception {
+    try (var run = new LocalPipeline(LENGTHS, "s3://slow/twins?follow=true")) {
+      run.start(1).commit();
+      assertThat(run.snapshots.getFirst().events()).isGreaterThan(100);
     }
   }
 }

@@ -79,8 +79,8 @@ final class LostHistory {
         && history.deliveries().outputs().values().stream().anyMatch(it -> it.owedEpoch() > 0)) {
       LOG.warn(
           "No output folder says which files {} read before its store was restored. Unless its last"
-              + " leader still has its folder and is up, any that have been deleted since the backup"
-              + " will be skipped if you do not put them back",
+              + " leader still has its folder and is up, any that have been deleted since the"
+              + " backup will be skipped if you do not put them back",
           pipeline);
     }
     var own = ReadSince.followedFiles(job.inputs(), history.snapshots());

@@ -3,7 +3,6 @@ package dev.reprise.cluster.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Set;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.FileRead;
@@ -15,7 +14,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.node;
 
-import java.util.HashMap;
 import dev.reprise.cluster.client.ReadNote;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.data.host.Threads;
@@ -16,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,7 +77,10 @@ final class KeptReadNotes implements AutoCloseable {
       for (Store.Listed other : disk.list(shelf + "/", "")) {
         String[] numbers = other.name().substring(other.name().indexOf('/') + 1).split("-", -1);
         long epoch = Long.parseLong(numbers[0]);
-        if (epoch < next.note.epoch() && (other.name().equals(before) || ReadNote.isOwn(ReadNote.NO_OUTPUT, epoch, Long.parseLong(numbers[1]), next.history))) {
+        if (epoch < next.note.epoch()
+            && (other.name().equals(before)
+                || ReadNote.isOwn(
+                    ReadNote.NO_OUTPUT, epoch, Long.parseLong(numbers[1]), next.history))) {
           disk.delete(other.name());
         }
       }

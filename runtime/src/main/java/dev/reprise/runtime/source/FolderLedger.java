@@ -8,7 +8,6 @@ import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +40,9 @@ final class FolderLedger {
 
   /** An input, and the round and the time at which its name came to be this file's. */
   private record Listed(Entry entry, long since, long sinceNanos) {}
+
+  /** A barrier that has not passed, with the round and the likenesses of its first listing. */
+  private record Due(long round, ToLongFunction<String> alike, OptionalLong waitUntil) {}
 
   final SeenFiles seen;
   private final FolderSource source;
@@ -70,6 +73,7 @@ final class FolderLedger {
   /** Which directory had the folder's name when it last held a file. */
   private @Nullable Directory directory;
 
+  private @Nullable Due due;
   private boolean started;
   private boolean away;
   private boolean admitted = true;
@@ -147,44 +151,57 @@ final class FolderLedger {
     judge(source.lister.list(false, sought));
   }
 
+  /**
+   * Lists the folder for a barrier that is due, and says whether that must wait. An object that is
+   * being renamed has both names, and passes for a copy once that commits.
+   */
+  boolean barrierMustWait() throws IOException {
+    if (due == null) {
+      lookNow();
+      due = new Due(round, RenamedFiles.alike(listing, source.remote), renamingsEnd());
+      return due.waitUntil.isPresent();
+    }
+    return due.waitUntil.stream().anyMatch(end -> System.nanoTime() - end < 0);
+  }
+
+  /**
+   * While a barrier waits, what is open is read on. What comes meanwhile has not been waited for.
+   */
+  boolean mayAdmit() {
+    return due == null;
+  }
+
   /** What has happened to the files by now must be known before their positions are committed. */
   void beforeBarrier() throws IOException {
-    lookNow();
-    long firstRound = round;
-    ToLongFunction<String> alikeAtFirst = RenamedFiles.alike(listing, source.remote);
-    if (source.remote) {
-      awaitRenamings();
+    var _ = barrierMustWait();
+    Due first = requireNonNull(due);
+    due = null;
+    if (first.waitUntil.isPresent()) {
+      lookNow();
     }
-    roundAtBarrier = firstRound; // What came during the wait has not been waited for.
+    roundAtBarrier = first.round;
     formerNames.barrier();
     ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
     for (FollowedFile file : open.values()) {
       if (listing.inputs.containsKey(file.name)) {
-        long beside = alike.applyAsLong(file.name) & alikeAtFirst.applyAsLong(file.name);
+        long beside = alike.applyAsLong(file.name) & first.alike.applyAsLong(file.name);
         file.read = file.read.with(file.read.traits().withAlike(beside));
       }
     }
   }
 
-  /** An object that is being renamed has both names, and passes for a copy once that commits. */
-  private void awaitRenamings() throws IOException {
+  /** When the last new object that may be another's copy will be old enough, if that is to come. */
+  private OptionalLong renamingsEnd() {
+    if (!source.remote) {
+      return OptionalLong.empty();
+    }
     Predicate<Entry> hasTwin = RenamedFiles.twins(listing);
     long now = System.nanoTime();
-    Duration wait =
-        inputs.values().stream()
-            .filter(it -> it.since > roundAtBarrier && hasTwin.test(it.entry))
-            .map(it -> RENAMING.minusNanos(now - it.sinceNanos))
-            .max(Comparator.naturalOrder())
-            .orElse(Duration.ZERO);
-    if (wait.isPositive()) {
-      try {
-        source.pause.sleep(wait);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
-      }
-      lookNow();
-    }
+    return inputs.values().stream()
+        .filter(it -> it.since > roundAtBarrier && hasTwin.test(it.entry))
+        .mapToLong(it -> it.sinceNanos + RENAMING.toNanos())
+        .filter(end -> end - now > 0)
+        .max();
   }
 
   private void judge(FolderListing made) throws IOException {

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,13 +56,6 @@ public final class FolderSource implements Source {
 
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
-
-  interface Pause {
-    void sleep(Duration time) throws IOException, InterruptedException;
-  }
-
-  /** How a barrier waits for an object's renaming to end. A test may put its steps in its place. */
-  Pause pause = Thread::sleep;
 
   private @Nullable SeenFiles seenFiles;
   private volatile @Nullable FolderLedger ledger;

@@ -201,7 +201,9 @@ public final class SourceIntake {
   public void discover() throws IOException {
     if (ledger != null) {
       ledger.update();
-      settle(ledger);
+      if (ledger.mayAdmit()) {
+        settle(ledger);
+      }
       return;
     }
     List<String> names = source.discover();
@@ -211,6 +213,11 @@ public final class SourceIntake {
         add(name, Cursor.START, 0);
       }
     }
+  }
+
+  /** Ask this of a barrier that is due, until it says no. The task may read on meanwhile. */
+  public boolean barrierMustWait() throws IOException {
+    return ledger != null && ledger.barrierMustWait();
   }
 
   /** Throws if a commit of the present positions could double or lose a followed file's records. */

@@ -133,7 +133,6 @@ final class Followers implements AutoCloseable {
           objects != null
               ? new FolderSource(objects.get(), true, FolderUrl.lost(url), _ -> true, encoding)
               : (FolderSource) new Connectors("p", null).source("in", url, encoding);
-      source.pause = _ -> whileABarrierWaits.take();
       seen =
           new SeenFiles(
               "in",
@@ -179,6 +178,9 @@ final class Followers implements AutoCloseable {
 
     void look() throws IOException {
       hasLooked = true;
+      if (intake.barrierMustWait()) {
+        whileABarrierWaits.take();
+      }
       intake.beforeBarrier();
       seen.await();
     }
