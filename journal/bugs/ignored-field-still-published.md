@@ -21,12 +21,7 @@ script covers the way from there to `status`.
 
 **Cost.** Such a pipeline always has a problem, which hides any of its housekeeping until it is upgraded.
 
-## The pipeline now stops
+## A stop was tried, and undone
 
-A word in `status` mends no leak. A field that has been published can't be taken back, while a stop loses nothing. So each source task now fails as it opens if an output has an annotation that says outright to leave a
-field out of JSON, such as `@JsonIgnore`, and the error names it. One that only may hide something, such as `@JsonView`, still gets the word in `status`. Leaving the field out stays set aside, since its readers would lose it in silence.
-
-**Test.** `ForeignFieldsTest.suchCodeStopsIfAnAnnotationSaysOutrightToLeaveAFieldOut`. It calls a new method, so it was not seen to fail, and only the script covers the call from the source's task. One run on real
-processes went on from the stop: `upgrade` was accepted, the waiting record was published once without the field, and `audit` found every epoch identical.
-
-**Cost.** This is an exception to the rule that running pipelines carry on. Such a pipeline is down from the upgrade of its nodes until its own.
+A word in `status` mends no leak, so ed3461db had such a pipeline fail as it opens, until it was upgraded. That worked on real processes, and the upgrade lost nothing. It was undone, because the round's rule is that running pipelines
+carry on, and this one would be down from the upgrade of its nodes until its own. The case stays open.

@@ -58,11 +58,7 @@ public final class ForeignAnnotations {
 
   private final boolean onlyHiding;
 
-  /** Whether an annotation counts only if it leaves a part out of JSON, whatever is configured. */
-  private final boolean outright;
-
-  private ForeignAnnotations(boolean output, String name, boolean onlyHiding, boolean outright) {
-    this.outright = outright;
+  private ForeignAnnotations(boolean output, String name, boolean onlyHiding) {
     this.onlyHiding = onlyHiding;
     this.output = output;
     this.where = (output ? "the output " : "the input ") + name;
@@ -74,14 +70,13 @@ public final class ForeignAnnotations {
 
   /** Throws {@link IllegalArgumentException}, naming the annotation and what it is on. */
   public static void refuse(Format<?> format, Class<?> type, boolean output, String name) {
-    new ForeignAnnotations(output, name, false, false).visit(format, type);
+    new ForeignAnnotations(output, name, false).visit(format, type);
   }
 
   /** What {@link #refuse} would say of an annotation that hides a part of an output, or null. */
-  public static @Nullable String hiddenIn(
-      Format<?> format, Class<?> type, String name, boolean outright) {
+  public static @Nullable String hiddenIn(Format<?> format, Class<?> type, String name) {
     try {
-      new ForeignAnnotations(true, name, true, outright).visit(format, type);
+      new ForeignAnnotations(true, name, true).visit(format, type);
       return null;
     } catch (IllegalArgumentException refusal) {
       return refusal.getMessage();
@@ -297,7 +292,7 @@ public final class ForeignAnnotations {
                     : ""));
   }
 
-  private boolean hides(Annotation annotation) {
+  private static boolean hides(Annotation annotation) {
     String name = nameOf(annotation);
     if (NAMING.contains(name)) {
       return "WRITE_ONLY".equals(Annotations.valueOf(annotation, "access"))
@@ -307,8 +302,7 @@ public final class ForeignAnnotations {
     return name.equals("JsonIgnoreProperties")
         ? has(annotation, "value")
             && !"true".equals(Annotations.valueOf(annotation, "allowGetters"))
-        : (outright ? IGNORING.contains(name) && name.startsWith("Json") : HIDING.contains(name))
-            && !"false".equals(Annotations.valueOf(annotation, "value"));
+        : HIDING.contains(name) && !"false".equals(Annotations.valueOf(annotation, "value"));
   }
 
   private IllegalArgumentException refusal(String annotation, String place, String rest) {

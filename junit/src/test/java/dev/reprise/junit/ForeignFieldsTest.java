@@ -447,23 +447,6 @@ class ForeignFieldsTest {
         .leak();
   }
 
-  private static <T> void start(Class<T> type) {
-    Dataflow.of(pipeline -> pipeline.read("in", type).untimed().writeTo("out"), Map.of())
-        .refuseIgnored();
-  }
-
-  @Test
-  void suchCodeStopsIfAnAnnotationSaysOutrightToLeaveAFieldOut() {
-    record Hired(@JsonProperty("n") long locker, @JsonIgnore String combination) {}
-    record Bundled(@Pin String combination) {}
-    record Viewed(@JsonView(Object.class) long locker, @JsonIgnore(false) String place) {}
-    assertThatThrownBy(() -> start(Hired.class))
-        .hasMessageContainingAll("Hired.combination", "upgrade");
-    assertThatThrownBy(() -> start(Bundled.class)).hasMessageContaining("@JsonIgnore");
-    start(Viewed.class);
-    assertThat(leakOf(Viewed.class)).contains("@JsonView");
-  }
-
   @Test
   void codeThatAnEarlierReleaseAcceptedSaysWhatItFailsToHide() {
     record Hired(@JsonProperty("n") long locker, @JsonIgnore String combination) {}

@@ -134,7 +134,6 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   Task open(Dataflow dataflow) throws IOException {
-    dataflow.refuseIgnored();
     source = owner.connectors().source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
     if (!bounded && source instanceof FolderSource folder) {

@@ -87,23 +87,10 @@ public final class Dataflow {
    */
   public @Nullable String leak() {
     return stages.stream()
-        .flatMap(it -> TypeChecks.hiddenIn(it, false))
+        .flatMap(TypeChecks::hiddenIn)
         .findFirst()
         .map(it -> "it publishes what may be meant to stay hidden, until it is upgraded. " + it)
         .orElse(null);
-  }
-
-  /** Such code does not run on if it would publish what is marked as never to be published. */
-  public void refuseIgnored() {
-    stages.stream()
-        .flatMap(it -> TypeChecks.hiddenIn(it, true))
-        .findFirst()
-        .ifPresent(it -> {
-          throw new IllegalArgumentException(
-              it
-                  + " Or remove the annotation if the field is meant for it. Nothing is read until"
-                  + " you upgrade the pipeline.");
-        });
   }
 
   /** What an untimed record writes has the time 0, and would expire never or at once. */

@@ -34,14 +34,13 @@ final class TypeChecks {
     }
   }
 
-  /** What its outputs have that an annotation may hide, or {@code outright} says to leave out. */
-  static Stream<String> hiddenIn(Stage stage, boolean outright) {
+  /** What its outputs have that an annotation would hide. */
+  static Stream<String> hiddenIn(Stage stage) {
     return FusedStep.leaves(stage.steps()).stream()
         .flatMap(step ->
             step instanceof FusedStep.ToSink<?> it
                 ? Stream.ofNullable(
-                    ForeignAnnotations.hiddenIn(
-                        it.format(), it.type(), stage.target(it.port()), outright))
+                    ForeignAnnotations.hiddenIn(it.format(), it.type(), stage.target(it.port())))
                 : Stream.empty());
   }
 
