@@ -22,4 +22,6 @@ So the restart was right.
 **Fix.** A node also counts as the pipeline's if a move to it was ordered before the fault struck, and the very next attempt ran on it. A move that is ordered after the fault excuses nothing, and nor does
 one that did not happen. No limit, timing, workload or seed has changed.
 
+**Checked independently** by a tester, a model, by reading. It found the first version slightly less strict: it did not ask that the next attempt had begun with the move. It now does. That addition has not been checked.
+
 **Test.** None of its own: the harness has to meet the race again to use this.

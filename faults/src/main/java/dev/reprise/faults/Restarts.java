@@ -44,22 +44,23 @@ record Restarts(
             .toList();
     return new Restarts(
         starts.getLast().attempt(),
-        starts.stream().filter(it -> it.reason().endsWith("had more than its share")).count(),
-        starts.stream().filter(it -> it.reason().equals("its leader changed")).count(),
-        logged(cluster, "Handing " + job.name() + " over").stream()
-            .filter(line -> millisOf(line) <= changes.getLast().timeMillis())
-            .count(),
+        starts.stream().filter(Restarts::isShift).count(),
+        starts.stream().filter(Restarts::isNewLeaders).count(),
+        handovers(cluster, job, changes.getLast().timeMillis()),
         logged(cluster, " of " + job.name() + " failed").size(),
         changes.getLast().timeMillis());
   }
 
   /** The nodes that the next attempt got by a move that was ordered before a fault struck. */
   Set<Integer> movedOnto(Cluster cluster, LedgerJob job, long struckMillis) throws IOException {
+    boolean handedOver = handovers(cluster, job, Long.MAX_VALUE) > handovers;
     Set<String> used =
         job.manifest().changes().values().stream()
             .flatMap(change -> change.entries().stream())
             .flatMap(entry ->
-                entry instanceof Entry.AttemptStarted start && start.attempt() == attempts + 1
+                entry instanceof Entry.AttemptStarted start
+                        && start.attempt() == attempts + 1
+                        && (isShift(start) || (isNewLeaders(start) && handedOver))
                     ? start.nodes().stream()
                     : Stream.empty())
             .collect(toSet());
@@ -78,6 +79,21 @@ record Restarts(
     long handedOver = Math.min(newLeaders - before.newLeaders, handovers - before.handovers);
     return failures == before.failures
         && attempts - before.attempts == shifts - before.shifts + handedOver;
+  }
+
+  private static boolean isShift(Entry.AttemptStarted start) {
+    return start.reason().endsWith("had more than its share");
+  }
+
+  private static boolean isNewLeaders(Entry.AttemptStarted start) {
+    return start.reason().equals("its leader changed");
+  }
+
+  private static long handovers(Cluster cluster, LedgerJob job, long untilMillis)
+      throws IOException {
+    return logged(cluster, "Handing " + job.name() + " over").stream()
+        .filter(line -> millisOf(line) <= untilMillis)
+        .count();
   }
 
   private static long millisOf(String line) {
