@@ -102,6 +102,7 @@ public record Pseudonymiser(
       var recorder = bundle.contents().crash() == null ? production : null;
       List<Path> files = new ArrayList<>();
       for (Bundle part : parts.all()) {
+        checkSpreadKeys(part);
         files.add(
             rewrite(
                 part,
@@ -113,6 +114,32 @@ public record Pseudonymiser(
       Path result = recorder == null ? joined : Rerecording.of(joined, recorder, how, scratch);
       checkNoneLeft(result, production == null ? data.ofTheFix() : data);
       return result;
+    }
+  }
+
+  /** The operator that adds up a window's hot keys has each as bytes, inside a key of its own. */
+  private void checkSpreadKeys(Bundle part) throws IOException, CannotVerify {
+    try (Tape tape = part.tape()) {
+      while (tape.next() instanceof Frame.Opening opening) {
+        Plan.Operator window = opening.plan().spreadBy(opening.task().operator());
+        if (window == null) {
+          return;
+        }
+        var task = new Describer(opening.plan(), opening.task());
+        List<Bytes> keys = new ArrayList<>();
+        part.forEachCell(cell -> keys.add(Bytes.of(cell.key())));
+        while (tape.next() instanceof Step step) {
+          step.split(task.routes()).forEach(it -> keys.add(it.key()));
+        }
+        for (Bytes key : keys) {
+          byte[] own = Codecs.of(byte[].class).read(new ByteReader(key.toArray()));
+          JsonNode was =
+              Trees.of(SchemaJson.print(task.schema(window.keySchema()), new ByteReader(own)));
+          if (!pseudonyms.replaceKey(was).equals(was)) {
+            throw cannotReplace();
+          }
+        }
+      }
     }
   }
 
@@ -159,8 +186,8 @@ public record Pseudonymiser(
   private static CannotVerify cannotReplace() {
     return new CannotVerify(
         "a value of those fields is also where it can't be replaced: in a list, map or join of the"
-            + " state, a line of CSV, a parameter, a schema or the code. Name fewer fields, or"
-            + " review the data and keep it as it is");
+            + " state, a spread key, a line of CSV, a parameter, a schema or the code. Name fewer"
+            + " fields, or review the data and keep it as it is");
   }
 
   private Path rewrite(Bundle part, @Nullable String edits) throws IOException {
