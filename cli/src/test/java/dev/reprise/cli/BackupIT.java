@@ -61,18 +61,18 @@ class BackupIT {
 
     if (snapshot) {
       sh(
-          "p=$(cat cluster/node-0/pid)\\ $(cat cluster/node-1/pid); kill -STOP $p;"
-              + " cp -a cluster/store backup; copied=$?; kill -CONT $p; exit $copied");
+          "p=$(cat cluster/node-0/pid)\\ $(cat cluster/node-1/pid); kill -STOP $p; mkdir backup &&"
+              + " cp -a cluster/store/. backup; copied=$?; kill -CONT $p; exit $copied");
     } else {
       shell.ok("cluster", "down", "--dir", "cluster");
-      sh("cp -a cluster/store backup");
+      sh("mkdir backup && cp -a cluster/store/. backup");
       up();
     }
     long backedUp = history("backup").published();
     awaitMoreOutput();
 
     shell.ok("cluster", "down", "--dir", "cluster");
-    sh("mv cluster/store cluster/store.old && cp -a backup cluster/store");
+    sh("mv cluster/store $(mktemp -d cluster/old.XXXXXX) && cp -a backup cluster/store");
     up();
     eventually("the output to stop", () -> shell.run("status", "p").out().contains("--redirect"));
     BitSet before = numbers("out");
