@@ -23,6 +23,9 @@ The case "timed step" now covers that.
 
 The first mend forgot restarts. A channel of the next attempt began at production's moved watermark, and took the trial's task there. With rescales added, 10 of 34 cases failed. A channel now counts only for what its sender has said, and half of the cases are rescaled.
 
+A tester of this fix, a model, found two more gaps. In `try-waits-for-an-operator-that-the-fix-lacks`, production had waited for an idle operator that the fix drops, and the trial took that wait for a grace. The limits of such channels now count, and the case "shape=renamed" failed before that.
+In `try-takes-a-moved-operator-for-a-holder`, an idle operator that production had moved to its reader's watermark was taken to hold that reader. It now holds only during a grace, or while another of its tasks is awake. **That one has only its script, and no test.**
+
 **What was set aside.** Reading the wishes from the consumer's log is wrong as soon as the fix changes a lag or adds an operator. Acting on them an epoch late leaves the last epoch's windows withdrawn.
 
 **Cost.** A trial in which a fix changes what an idle operator holds back runs its range two or more times, and `repair --stop` may do so while the pipeline is stopped. An empty batch takes about 6 more bytes of log. Neither was measured.

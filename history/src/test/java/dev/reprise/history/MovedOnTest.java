@@ -54,7 +54,11 @@ class MovedOnTest {
                   (it, state, _) -> state.wakeAt(it + 300),
                   (_, state, out) -> out.emit(state.time()))
               : (shape.contains("spread") ? windowed.spreading(_ -> true) : windowed)
-                  .aggregate("first", Long.class, Aggregate.count(), (_, it, _) -> it.start());
+                  .aggregate(
+                      shape.contains("renamed") ? "other" : "first",
+                      Long.class,
+                      Aggregate.count(),
+                      (_, it, _) -> it.start());
       if (shape.contains("published")) {
         first.writeTo("posted");
       }
@@ -93,6 +97,7 @@ class MovedOnTest {
             "shape=spread,least=700 > shape=spread",
             "shape=spread > shape=spread,least=700",
             "least=0 > inLag=8500,liveLag=8500",
+            "shape=published > shape=renamed",
             "least=0 > shape=between")
         .flatMap(change -> Stream.of(Arguments.of(change, 1), Arguments.of(change, 2)));
   }

@@ -8,6 +8,7 @@ import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
@@ -38,6 +39,9 @@ final class RecordedMerge {
   private final List<Inlet> inlets = new ArrayList<>();
   private final Map<Integer, Inlet> byRecordedChannel = new HashMap<>();
   private final Set<Inlet> notRun = new HashSet<>();
+
+  /** The limits of production's idle channels that the code lacks. */
+  private final Map<Integer, Long> lostLimits = new HashMap<>();
 
   /** Those that may hold the watermark back. */
   private final List<Inlet> timed = new ArrayList<>();
@@ -154,6 +158,10 @@ final class RecordedMerge {
       inlet.takeRecorded(step, batch, feed);
     } else if (inlet != null) {
       inlet.take(step, batch, feed);
+    } else if (Idleness.is(batch.channelWatermark()) && batch.channelWatermark() != Batch.IDLE) {
+      lostLimits.put(batch.channel(), Idleness.limit(batch.channelWatermark()));
+    } else {
+      lostLimits.remove(batch.channel());
     }
     noteWaking(wasIdle);
     if (!Idleness.is(batch.channelWatermark())) {
@@ -260,7 +268,7 @@ final class RecordedMerge {
    */
   private long lowestWatermark() {
     long production = EndOfInput.plain(was);
-    boolean held = false;
+    boolean held = lostLimits.values().stream().anyMatch(it -> it <= production);
     for (Inlet inlet : timed) {
       held |= inlet.idle && inlet.wasLimit() <= production && production != Long.MAX_VALUE;
     }
@@ -295,8 +303,11 @@ final class RecordedMerge {
     return asRecorded && !leftBehind ? Math.max(lowest, production) : lowest;
   }
 
-  private static boolean couldHold(Inlet inlet, long production) {
-    return inlet.was == production || (!inlet.idle && !inlet.passedBy);
+  /** An idle keyed operator may be at production's watermark merely because it was moved there. */
+  private boolean couldHold(Inlet inlet, long production) {
+    boolean isSource = inlet.channel.producer().operator().kind() == Plan.Kind.SOURCE;
+    return (inlet.was == production && (isSource || holdsAsNew(inlet)))
+        || (!inlet.idle && !inlet.passedBy);
   }
 
   /**
