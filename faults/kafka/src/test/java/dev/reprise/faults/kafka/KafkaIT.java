@@ -368,7 +368,8 @@ class KafkaIT {
     assertThat(rig.awaitOutput("grow", 1)).containsExactly("{\"end\":10,\"items\":10}");
 
     rig.kafka.admin().createPartitions(Map.of("grow-in", NewPartitions.increaseTo(4))).all().get();
-    try (var writer = rig.kafka.producer(Map.of("linger.ms", 100))) {
+    // The broker may not know of the partition yet, and a producer keeps its answer for minutes.
+    try (var writer = rig.kafka.producer(Map.of("linger.ms", 100, "metadata.max.age.ms", 200))) {
       eventually(() -> writer.partitionsFor("grow-in").size() == 4);
       for (String item : items(15, 25)) {
         var _ = writer.send(new ProducerRecord<>("grow-in", 3, null, item));
