@@ -18,6 +18,7 @@ import dev.reprise.engine.graph.CarriedType;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.EventFailed;
@@ -105,7 +106,12 @@ public final class DryRun {
         new FutureTask<>(() -> new DryRun(code.confined(), code.parameters(), samples, withKeys));
     Thread.ofPlatform().daemon().name("dry run").start(run);
     try {
-      return run.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      DryRun done = run.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      // Code that caught a refusal has gone on in a way that it would not in production.
+      if (code.confined() instanceof PipelineCode confined && confined.refused() != null) {
+        throw new Untried("%s may do I/O: it calls %s".formatted(version, confined.refused()));
+      }
+      return done;
     } catch (TimeoutException e) {
       run.cancel(true);
       throw new Untried(

@@ -82,6 +82,15 @@ class UntriedUpgradeTest {
   }
 
   @Test
+  void codeThatCatchesItsRefusalIsUntried() throws Exception {
+    run(Job.EVERY_OPERATOR);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cluster.jar(Measuring.FallingBack.class)))
+        .withMessageContaining("File.setReadOnly")
+        .withMessageEndingWith("add --keep-state one --keep-state two");
+  }
+
+  @Test
   void aDefinitionThatDoesIoIsOnlyUntried() throws Exception {
     run(Job.EVERY_OPERATOR);
     Path locking = cluster.jar(Measuring.Locking.class);

@@ -54,6 +54,24 @@ public class Measuring implements PipelineDefinition {
     }
   }
 
+  /** Has other keys, unless it is kept from changing a file. */
+  public static final class FallingBack extends Measuring {
+    private static final String PREFIX = prefix();
+
+    private static String prefix() {
+      try {
+        return "" + new File("no-such-file").setReadOnly();
+      } catch (Throwable _) {
+        return "";
+      }
+    }
+
+    @Override
+    String key(Word word) {
+      return PREFIX + word.word();
+    }
+  }
+
   /** Would change a file as it is defined. It has state, and no function for timers. */
   public static final class Writing implements PipelineDefinition {
     @Override
