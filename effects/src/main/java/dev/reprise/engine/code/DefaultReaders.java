@@ -6,6 +6,8 @@ import static dev.reprise.engine.code.Redirects.LOCALE;
 import static dev.reprise.engine.code.Redirects.STRING;
 import static dev.reprise.engine.code.Redirects.adding;
 import static dev.reprise.engine.code.Redirects.then;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
 
 import dev.reprise.engine.code.Redirects.Redirect;
 import dev.reprise.engine.effects.OwnFormats;
@@ -27,6 +29,7 @@ final class DefaultReaders {
 
   static void addTo(RedirectTable all) {
     dates(all);
+    messages(all);
     calendars(all);
     all.add("util/Scanner util/Calendar$Builder", "<init>", "*", WITH_OWN);
     all.add("util/Scanner", "reset", "", WITH_OWN);
@@ -73,7 +76,30 @@ final class DefaultReaders {
     all.add("text/SimpleDateFormat", "<init>", "", WITH_OWN);
     all.add(
         "text/SimpleDateFormat", "<init>", STRING + "Ljava/text/DateFormatSymbols;", IN_OWN_ZONE);
-    all.add("text/MessageFormat", "<init>", STRING + LOCALE, IN_OWN_ZONE);
+  }
+
+  /** Each call is also made as it is, so that a null throws what recorded crashes have. */
+  private static void messages(RedirectTable all) {
+    String owner = "text/MessageFormat";
+    ClassDesc message = ClassDesc.of("java.text.MessageFormat");
+    all.add(owner, "<init>", STRING + LOCALE, IN_OWN_ZONE);
+    all.add(
+        owner,
+        "applyPattern",
+        STRING,
+        (call, code) -> {
+          AS_IS.emit(call, code.dup2());
+          code.pop().invokestatic(HELPERS, "inOwnZone", MethodTypeDesc.of(message, message)).pop();
+        });
+    all.add(
+        owner,
+        "format",
+        "Ljava/lang/Object;",
+        (call, code) -> {
+          AS_IS.emit(call, code.dup2());
+          code.invokestatic(
+              HELPERS, "withChoices", MethodTypeDesc.of(CD_String, message, CD_Object, CD_String));
+        });
   }
 
   private static void calendars(RedirectTable all) {
@@ -84,6 +110,7 @@ final class DefaultReaders {
     all.add(CALENDAR, "getInstance", "", adjusted(calendar, "atNow"));
     all.add(CALENDAR, "getInstance", LOCALE, adjusted(calendar, "atNow"));
     all.add(CALENDAR, "getInstance", TIME_ZONE, adjusted(FORMAT_LOCALE, "atNow"));
+    all.add(CALENDAR, "getInstance", TIME_ZONE + LOCALE, adjusted(AS_IS, "atNow"));
     all.add(CALENDAR, "<init>", LOCALE, IN_OWN_ZONE);
     all.add(CALENDAR, "<init>", TIME_ZONE, FORMAT_LOCALE);
   }

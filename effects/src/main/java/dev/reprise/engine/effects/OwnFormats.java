@@ -66,7 +66,7 @@ public final class OwnFormats {
   public static DateFormat inOwnZone(DateFormat format) {
     TimeZone own = zone();
     if (own != null) {
-      format.getCalendar().setTimeZone(own);
+      JdkMethods.get(format, "getCalendar", Calendar.class).setTimeZone(own);
     }
     return format;
   }
@@ -77,7 +77,7 @@ public final class OwnFormats {
 
   public static MessageFormat inOwnZone(MessageFormat message) {
     if (zone() != null) {
-      for (Format part : message.getFormats()) {
+      for (Format part : JdkMethods.get(message, "getFormats", Format[].class)) {
         if (part instanceof DateFormat dates) {
           var _ = inOwnZone(dates);
         }
@@ -90,9 +90,16 @@ public final class OwnFormats {
   public static GregorianCalendar inOwnZone(GregorianCalendar calendar) {
     TimeZone own = zone();
     if (own != null) {
-      calendar.setTimeZone(own);
+      JdkMethods.set(calendar, "setTimeZone", TimeZone.class, own);
     }
     return calendar;
+  }
+
+  /** Takes what the JDK made of the message, and makes it again if a choice may have a date. */
+  public static String withChoices(MessageFormat message, Object arguments, String made) {
+    return zone() != null && ChosenMessages.areIn(message)
+        ? ChosenMessages.format(message, arguments)
+        : made;
   }
 
   /** Logs from before pipelines had their own defaults count no read of the clock here. */
@@ -105,8 +112,9 @@ public final class OwnFormats {
     Locale own = locale();
     if (own != null) {
       var weeks = new GregorianCalendar(own);
-      calendar.setFirstDayOfWeek(weeks.getFirstDayOfWeek());
-      calendar.setMinimalDaysInFirstWeek(weeks.getMinimalDaysInFirstWeek());
+      JdkMethods.set(calendar, "setFirstDayOfWeek", int.class, weeks.getFirstDayOfWeek());
+      JdkMethods.set(
+          calendar, "setMinimalDaysInFirstWeek", int.class, weeks.getMinimalDaysInFirstWeek());
     }
     return inOwnZone(calendar);
   }
@@ -115,10 +123,14 @@ public final class OwnFormats {
     Locale own = locale();
     if (own != null
         && DateFormat.getDateTimeInstance(SHORT, SHORT, own) instanceof SimpleDateFormat usual) {
-      format.applyPattern(usual.toPattern());
-      format.setDateFormatSymbols(DateFormatSymbols.getInstance(own));
-      format.setCalendar(usual.getCalendar());
-      format.setNumberFormat(usual.getNumberFormat());
+      JdkMethods.set(format, "applyPattern", String.class, usual.toPattern());
+      JdkMethods.set(
+          format,
+          "setDateFormatSymbols",
+          DateFormatSymbols.class,
+          DateFormatSymbols.getInstance(own));
+      JdkMethods.set(format, "setCalendar", Calendar.class, usual.getCalendar());
+      JdkMethods.set(format, "setNumberFormat", NumberFormat.class, usual.getNumberFormat());
     }
     return inOwnZone(format);
   }
@@ -126,7 +138,11 @@ public final class OwnFormats {
   public static DecimalFormat withOwn(DecimalFormat format) {
     Locale own = locale();
     if (own != null) {
-      format.setDecimalFormatSymbols(DecimalFormatSymbols.getInstance(own));
+      JdkMethods.set(
+          format,
+          "setDecimalFormatSymbols",
+          DecimalFormatSymbols.class,
+          DecimalFormatSymbols.getInstance(own));
     }
     return format;
   }

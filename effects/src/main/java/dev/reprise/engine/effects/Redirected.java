@@ -166,7 +166,8 @@ public final class Redirected {
   }
 
   public static String message(String pattern, Object[] arguments) {
-    return OwnFormats.inOwnZone(new MessageFormat(pattern, formatLocale())).format(arguments);
+    var message = OwnFormats.inOwnZone(new MessageFormat(pattern, formatLocale()));
+    return OwnFormats.withChoices(message, arguments, message.format(arguments));
   }
 
   public static DateFormat zoned(DateFormat format) {

@@ -33,7 +33,45 @@ public final class FormatHabits implements PipelineDefinition, BiFunction<String
   public Object apply(String zone, String locale) {
     TimeZone.setDefault(TimeZone.getTimeZone(zone));
     Locale.setDefault(Locale.forLanguageTag(locale));
-    return List.of(dates(), calendars(), others(), failure(null));
+    return List.of(dates(), calendars(), others(), messages(), subclasses(), failure(null));
+  }
+
+  private static List<String> messages() {
+    Object[] arguments = {new Date(0), 1, "{0}"};
+    String choice = "{1,choice,0#none|1#{2} at {0,time,HH:mm} ''{1,choice,1#{0,time,HH}}''}";
+    var applied = new MessageFormat("");
+    applied.applyPattern("{0,time,HH:mm}");
+    return List.of(
+        MessageFormat.format(choice, arguments),
+        MessageFormat.format("{1,choice,0#{0,time}|1#it''s {1}} {1,choice,1#one}", arguments),
+        new MessageFormat(choice).format(arguments),
+        applied.format(arguments));
+  }
+
+  /** Their methods can't be called until their constructors have ended. */
+  private static List<Object> subclasses() {
+    return List.of(
+        new SimpleDateFormat() {
+          private final List<DateFormat> real = List.of(new SimpleDateFormat());
+
+          @Override
+          public Calendar getCalendar() {
+            return real.getFirst().getCalendar();
+          }
+
+          @Override
+          public void setCalendar(Calendar calendar) {
+            real.getFirst().setCalendar(calendar);
+          }
+        }.format(new Date(0)),
+        new GregorianCalendar(2027, Calendar.MARCH, 1) {
+          private final List<Calendar> real = List.of(Calendar.getInstance());
+
+          @Override
+          public void setTimeZone(TimeZone zone) {
+            real.getFirst().setTimeZone(zone);
+          }
+        }.getTimeInMillis());
   }
 
   private static List<String> dates() {

@@ -1,0 +1,58 @@
+package dev.reprise.engine.effects;
+
+import java.text.ChoiceFormat;
+import java.text.FieldPosition;
+import java.text.Format;
+import java.text.MessageFormat;
+import java.text.ParsePosition;
+import java.util.Arrays;
+import java.util.Locale;
+
+/**
+ * Stands in for a message's choice. The JDK makes a new {@link MessageFormat} of the text that was
+ * chosen, and that one would have the node's zone.
+ */
+final class ChosenMessages extends Format {
+  private static final long serialVersionUID = 1;
+
+  private final ChoiceFormat choice;
+  private final Locale locale;
+  private final transient Object arguments;
+
+  private ChosenMessages(ChoiceFormat choice, Locale locale, Object arguments) {
+    this.choice = choice;
+    this.locale = locale;
+    this.arguments = arguments;
+  }
+
+  static boolean areIn(MessageFormat message) {
+    return Arrays.stream(JdkMethods.get(message, "getFormats", Format[].class))
+        .anyMatch(it -> it instanceof ChoiceFormat);
+  }
+
+  /** Leaves the message as it is. */
+  static String format(MessageFormat message, Object arguments) {
+    var copy = (MessageFormat) message.clone();
+    Format[] parts = copy.getFormats();
+    for (int i = 0; i < parts.length; i++) {
+      if (parts[i] instanceof ChoiceFormat choice) {
+        copy.setFormat(i, new ChosenMessages(choice, copy.getLocale(), arguments));
+      }
+    }
+    return copy.format(arguments);
+  }
+
+  @Override
+  public StringBuffer format(Object number, StringBuffer to, FieldPosition at) {
+    String chosen = choice.format(number);
+    return to.append(
+        chosen.contains("{")
+            ? format(OwnFormats.inOwnZone(new MessageFormat(chosen, locale)), arguments)
+            : chosen);
+  }
+
+  @Override
+  public Object parseObject(String text, ParsePosition at) {
+    return choice.parseObject(text, at);
+  }
+}
