@@ -3,6 +3,8 @@ package dev.reprise.engine.effects;
 import static java.text.DateFormat.DEFAULT;
 import static java.text.DateFormat.SHORT;
 
+import dev.reprise.engine.effects.formats.ChosenMessages;
+import dev.reprise.engine.effects.formats.JdkMethods;
 import java.text.DateFormat;
 import java.text.DateFormatSymbols;
 import java.text.DecimalFormat;
@@ -98,7 +100,7 @@ public final class OwnFormats {
   /** Takes what the JDK made of the message, and makes it again if a choice may have a date. */
   public static String withChoices(MessageFormat message, Object arguments, String made) {
     return zone() != null && ChosenMessages.areIn(message)
-        ? ChosenMessages.format(message, arguments)
+        ? ChosenMessages.format(message, arguments, OwnFormats::inOwnZone)
         : made;
   }
 

@@ -1,4 +1,4 @@
-package dev.reprise.engine.effects;
+package dev.reprise.engine.effects.formats;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -8,14 +8,14 @@ import java.lang.invoke.MethodType;
  * Calls the JDK's own getters and setters, and not what a pipeline's subclass has in their place,
  * whose constructor may not have run yet.
  */
-final class JdkMethods {
+public final class JdkMethods {
   private JdkMethods() {}
 
-  static <T> T get(Object target, String getter, Class<T> type) {
+  public static <T> T get(Object target, String getter, Class<T> type) {
     return type.cast(call(target, getter, MethodType.methodType(type)));
   }
 
-  static <T> void set(Object target, String setter, Class<T> type, T value) {
+  public static <T> void set(Object target, String setter, Class<T> type, T value) {
     var _ = call(target, setter, MethodType.methodType(void.class, type), value);
   }
 
