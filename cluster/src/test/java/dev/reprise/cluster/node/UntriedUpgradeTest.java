@@ -73,12 +73,16 @@ class UntriedUpgradeTest {
   }
 
   @Test
-  void aDefinitionThatOnlyReadsIsTried() throws Exception {
+  void aDefinitionThatReadsIsUntriedSinceANodeMayHaveOtherFiles() throws Exception {
     run(cluster.jar(Measuring.Configured.class), Job.EVERY_OPERATOR);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> upgrade(cluster.jar(Measuring.Misconfigured.class)))
-        .withMessageContaining("now has \"W");
-    upgrade(cluster.jar(Measuring.Rewritten.class));
+        .withMessageEndingWith("add --keep-state one --keep-state two");
+    Path rewritten = cluster.jar(Measuring.Rewritten.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(rewritten))
+        .withMessageContaining("java.io.File");
+    upgrade(rewritten, "one", "two");
   }
 
   @Test

@@ -29,7 +29,7 @@ public class Measuring implements PipelineDefinition {
     }
   }
 
-  /** Reads as its class is initialised, as a logger does, and again as it is defined. */
+  /** Reads as its class is initialised, and again as it is defined. */
   public static class Configured extends Measuring {
     private static final boolean HAS_SETTINGS = new File("settings").isFile();
 

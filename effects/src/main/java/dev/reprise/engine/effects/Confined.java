@@ -88,6 +88,10 @@ public final class Confined {
               + "|java\\.net\\.(Jar)?URLConnection\\.(get\\w+|setUseCaches|connect)"
               + "|java\\.lang\\.(ProcessHandle\\.(current|pid)|management\\.\\w+\\.get\\w+)");
 
+  /** Also where a jar has moved it into another package. */
+  private static final Pattern LOGGER =
+      Pattern.compile("\\b(org\\.apache\\.(logging\\.)?log4j|ch\\.qos\\.logback|org\\.slf4j)\\.");
+
   private static volatile @Nullable Consumer<String> onAnyRefusal;
 
   private Confined() {}
@@ -104,11 +108,15 @@ public final class Confined {
   }
 
   /**
-   * Lets confined code read files and ask about its machine, as a logger does. That is for code
-   * whose results nobody takes for production's.
+   * Lets the loggers of confined code read files and ask about the machine. Other code may not,
+   * since a node's files may be different ones, and may decide its keys.
    */
   public static void allowReading(Compartment code) {
     code.mayRead = true;
+  }
+
+  private static boolean mayRead(Lookup caller) {
+    return Compartment.of(caller).mayRead && LOGGER.matcher(caller.lookupClass().getName()).find();
   }
 
   public static boolean isAlways() {
@@ -131,7 +139,7 @@ public final class Confined {
   /** Throws, unless the call only reads and the code may. */
   public static void refuse(String call, Lookup caller) {
     Compartment code = Compartment.of(caller);
-    if (!code.mayRead || !ONLY_READS.matcher(call).matches()) {
+    if (!mayRead(caller) || !ONLY_READS.matcher(call).matches()) {
       refuse(call, code);
     }
   }
@@ -159,7 +167,7 @@ public final class Confined {
       case Class<?> made when !allows(made.getName().replace('.', '/'), "<init>()V") ->
           refuse(made.getName() + ".<init>", caller);
       case MethodHandle handle -> check(member(handle, caller), caller);
-      case URL url when Compartment.of(caller).mayRead && isLocalFile(url) -> {}
+      case URL url when mayRead(caller) && isLocalFile(url) -> {}
       case URL url when !url.toString().startsWith("jar:file:") ->
           refuse("java.net.URL.openConnection", caller);
       default -> {}

@@ -46,7 +46,7 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
     return load(jar, true);
   }
 
-  /** As {@link #confined}, but the code may read files and ask about its machine. */
+  /** As {@link #confined}, but its loggers may read files and ask about the machine. */
   public static PipelineCode confinedToReading(Path jar) throws IOException {
     PipelineCode code = confined(jar);
     Confined.allowReading(code.loader.compartment());
