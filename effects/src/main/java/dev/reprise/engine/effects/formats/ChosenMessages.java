@@ -21,7 +21,8 @@ public final class ChosenMessages extends Format {
   private final transient Object arguments;
   private final transient UnaryOperator<MessageFormat> zoned;
 
-  private ChosenMessages(ChoiceFormat choice, Locale locale, Object arguments, UnaryOperator<MessageFormat> zoned) {
+  private ChosenMessages(
+      ChoiceFormat choice, Locale locale, Object arguments, UnaryOperator<MessageFormat> zoned) {
     this.choice = choice;
     this.locale = locale;
     this.arguments = arguments;
@@ -34,7 +35,8 @@ public final class ChosenMessages extends Format {
   }
 
   /** Leaves the message as it is. */
-  public static String format(MessageFormat message, Object arguments, UnaryOperator<MessageFormat> zoned) {
+  public static String format(
+      MessageFormat message, Object arguments, UnaryOperator<MessageFormat> zoned) {
     var copy = (MessageFormat) message.clone();
     Format[] parts = copy.getFormats();
     for (int i = 0; i < parts.length; i++) {
