@@ -90,7 +90,7 @@ class UntriedUpgradeTest {
     run(Job.EVERY_OPERATOR);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> upgrade(cluster.jar(Measuring.FallingBack.class)))
-        .withMessageContaining("File.setReadOnly")
+        .withMessageContaining("java.io.File.<init>")
         .withMessageEndingWith("add --keep-state one --keep-state two");
   }
 
@@ -100,7 +100,7 @@ class UntriedUpgradeTest {
     Path locking = cluster.jar(Measuring.Locking.class);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> upgrade(locking))
-        .withMessageContaining("File.setReadOnly")
+        .withMessageContaining("java.io.File.<init>")
         .withMessageEndingWith("add --keep-state one --keep-state two");
     upgrade(locking, "one", "two");
   }
