@@ -25,6 +25,11 @@ Set aside untried: refusing every such set, which would stop pipelines that sort
 | `hash-map-entry-changes-on-removal.sh` | A `TreeMap`'s entry can take its neighbour's key when it is removed, and a `HashMap`'s never does. | `MapInKeyOrder` gives out entries that keep their keys. | `[1=11, 3=30, 3=31]` |
 | `entry-follows-a-cleared-map.sh`, from another tester | The first mend of that had an entry look its value up again, even after `clear`. | The tree now holds an entry object for each mapping. | `expected: 11L but was: 0L` |
 | `decoded-hash-set-is-refused-as-sorted.sh` | The check took a set that decoding had sorted for one that the code had. | It passes those. | `would come back unsorted` |
+| `decoded-map-cannot-be-serialized-back.sh`, from a third tester | Java's serialization looks for `KeyOrder` and `MapInKeyOrder` in the pipeline's loader, which hid them. | `RedirectingLoader` shares them. | `ClassNotFound dev.reprise.types.MapInKeyOrder` |
+| `decoded-entry-set-removal-is-quadratic.sh`, from the same | The set of entries inherited a `remove` that searches them all. | It removes by key. | `3 to be less than: 2` |
+
+**What is left.** A cast of such a field to `HashMap` or `HashSet` worked in 0.3.0, and now throws (the third tester's script with `HOW=cast`). The field must be declared as that class.
+Subclasses of the two that keep their keys sorted were set aside untried: they would have to override every method, and one that a later JDK added would see an empty table.
 
 **Cost.** Decoding such a table takes n log n steps rather than n. It was not measured. A key that is added to a decoded hash table is now met in its sorted place, and not last.
 A running pipeline that stores one of the refused sets fails until it is upgraded.

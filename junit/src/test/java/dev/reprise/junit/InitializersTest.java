@@ -5,6 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.ObjectStreamClass;
+import java.util.AbstractMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.reprise.engine.code.RedirectingLoader;
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -440,5 +448,48 @@ class InitializersTest {
             .doesNotHaveDuplicates();
       }
     }
+  }
+
+  @Test
+  void aPipelinesCodeCanReadBackADecodedTableThatItSerialized() throws Exception {
+    Due due = decodedDue();
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new ObjectOutputStream(bytes)) {
+      out.writeObject(List.of(due.parcels, due.seen));
+    }
+    try (var code = new RedirectingLoader(false);
+        var in =
+            new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())) {
+              @Override
+              protected Class<?> resolveClass(ObjectStreamClass it) throws ClassNotFoundException {
+                return Class.forName(it.getName(), false, code);
+              }
+            }) {
+      assertThat(in.readObject()).isEqualTo(List.of(due.parcels, due.seen));
+    }
+  }
+
+  @Test
+  void anEntryIsRemovedFromADecodedTableWithoutASearchOfTheOthers() {
+    Map<Long, Long> parcels = decodedDue().parcels;
+    var asked = new AtomicInteger();
+    var last =
+        new AbstractMap.SimpleEntry<>(3L, 30L) {
+          @Override
+          public boolean equals(Object other) {
+            asked.incrementAndGet();
+            return super.equals(other);
+          }
+
+          @Override
+          public int hashCode() {
+            return super.hashCode();
+          }
+        };
+
+    assertThat(parcels.entrySet().remove(Map.entry(1L, 11L))).isFalse();
+    assertThat(parcels.entrySet().remove(last)).isTrue();
+    assertThat(parcels).containsOnlyKeys(1L, 2L);
+    assertThat(asked).hasValueLessThan(2);
   }
 }

@@ -75,6 +75,13 @@ final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable Object
       }
 
       @Override
+      public boolean remove(@Nullable Object other) {
+        return other instanceof Map.Entry<?, ?> it
+            && contains(it)
+            && entries.remove(it.getKey()) != null;
+      }
+
+      @Override
       public Iterator<Map.Entry<@Nullable Object, @Nullable Object>> iterator() {
         return entries.values().iterator();
       }

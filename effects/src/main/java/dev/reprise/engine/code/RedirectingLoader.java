@@ -15,6 +15,7 @@ import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.Objects;
+import java.util.Set;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,13 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   }
 
   private static final byte[] OWN_POLL = ownPoll();
+
+  /** Decoded sets and maps consist of these, so Java's serialization must find them by name. */
+  private static final Set<String> DECODED_TABLES =
+      Set.of(
+          "dev.reprise.types.KeyOrder",
+          "dev.reprise.types.MapInKeyOrder",
+          "dev.reprise.types.MapInKeyOrder$Mapping");
 
   private final Compartment compartment = new Compartment();
   private final boolean confined;
@@ -67,7 +75,8 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   static boolean isShared(String name) {
     return name.startsWith("dev.reprise.api.")
         || name.startsWith("org.jspecify.annotations.")
-        || name.startsWith(Redirected.class.getPackageName() + ".");
+        || name.startsWith(Redirected.class.getPackageName() + ".")
+        || DECODED_TABLES.contains(name);
   }
 
   /** The JDK's loaders share one open copy of a jar, which the first to be closed closes. */
