@@ -19,6 +19,8 @@ sentinels. `--add-opens` would make a kept test copy less than production did.
 
 **What the fix broke.** A model that tested it found that a `StringWriter` was copied while the `PrintWriter` over it was not, so a branch lost its own writes (`copy-parts-a-writer-from-its-buffer.sh`).
 Now both are shared, as in 0.3.0. `aCopyPartsNoWriterFromItsBuffer` failed with `[1L, 0L]`.
+That mend shared too much, as another model found (`closeable-record-is-shared-whole.sh`): any `Closeable` object, and any buffer beside `System.err`. Now it shares only streams, and the console counts as no wrapper.
+`onlyAStreamIsSharedForFearOfAWrapper` and `theConsoleWrapsNoRecordsBuffer` both failed with `[1L, 2L]`.
 
 **What is left,** in `large-part-is-shared.sh`. An inner object that refers to over 1,000 values is shared. Nothing tells it from a catalogue, and [copying those](fork-still-shares-a-list.md) was tried, and stalled pipelines.
 Even to notice a change means walking it for each record. A `transient` field's object, a library's collection that has such a field, and the JDK's other objects, such as a `Matcher`, are shared too.

@@ -1,6 +1,8 @@
 package dev.reprise.types;
 
 import java.io.Closeable;
+import java.io.Flushable;
+import java.io.InputStream;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -214,12 +216,18 @@ public final class DeepCopy {
 
   /** A stream that can't be copied, such as a {@code PrintWriter}, would write to the original. */
   private boolean mayBeWrapped(Object value) {
-    return (value instanceof Closeable || value instanceof Checksum)
-        && ObjectParts.leadTo(
-            it -> it instanceof Closeable && ObjectParts.fields(it.getClass()).isEmpty(),
-            root,
-            MOST_VALUES,
-            DeepCopy::isFixed);
+    return ((value instanceof Closeable && value instanceof Flushable)
+            || value instanceof InputStream
+            || value instanceof Checksum)
+        && ObjectParts.leadTo(DeepCopy::mayWrap, root, MOST_VALUES, DeepCopy::isFixed);
+  }
+
+  @SuppressWarnings({"ReferenceEquality", "SystemOut"})
+  private static boolean mayWrap(Object value) {
+    return value instanceof Closeable
+        && value != System.out
+        && value != System.err
+        && ObjectParts.fields(value.getClass()).isEmpty();
   }
 
   private boolean leadsToNeeded(Object value) {

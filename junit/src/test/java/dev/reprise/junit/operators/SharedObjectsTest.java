@@ -4,6 +4,8 @@ import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.Closeable;
+import java.io.PrintStream;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
@@ -895,5 +897,34 @@ class SharedObjectsTest {
   @Test
   void aCopyPartsNoWriterFromItsBuffer() {
     assertThat(twice(Label.class, Label::new, Label::print)).containsExactly(1L, 1L);
+  }
+
+  static final class Ledger implements Closeable {
+    final PrintWriter warnings = new PrintWriter(new StringWriter());
+    final List<String> lines = new ArrayList<>();
+
+    long add() {
+      lines.add("a");
+      return lines.size();
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void onlyAStreamIsSharedForFearOfAWrapper() {
+    assertThat(twice(Ledger.class, Ledger::new, Ledger::add)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void theConsoleWrapsNoRecordsBuffer() {
+    record Logged(PrintStream warnings, StringWriter text) {}
+    assertThat(
+            twice(
+                Logged.class,
+                () -> new Logged(System.err, new StringWriter()),
+                it -> it.text.append('a').toString().length()))
+        .containsExactly(1L, 1L);
   }
 }
