@@ -12,6 +12,7 @@ import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
+import dev.reprise.api.StateField;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
@@ -21,6 +22,7 @@ import dev.reprise.junit.generated.Counters;
 import dev.reprise.junit.generated.Trip;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.fetch.TypedKey;
+import dev.reprise.state.Cell;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
@@ -224,5 +226,38 @@ class ProtobufValuesTest {
       assertThat(test.lines("out")).containsExactly("200000");
       assertThat(errors(test)).singleElement().asString().contains("once decoded");
     }
+  }
+
+  @Test
+  void theToolsShowThemUnsignedInAStatesMap() {
+    Plan plan =
+        Dataflow.of(
+                it ->
+                    it.read("in", Long.class)
+                        .untimed()
+                        .keyBy(Long.class, key -> key)
+                        .keeping(StateField.map("all", Counters.class, Counters.class))
+                        .process("op", Long.class, Long.class, (_, _, _) -> {})
+                        .writeTo("out"),
+                Map.of())
+            .plan(1, Map.of());
+    var message = new ByteWriter();
+    Codecs.of(Counters.class).write(LARGE, message);
+    byte[] large = message.toArray();
+    var tree = new ByteWriter();
+    tree.write(new byte[] {1, 0, 0, (byte) large.length}); // One entry, in a leaf.
+    tree.write(large);
+    tree.write(new byte[] {(byte) (large.length + 1), 0});
+    tree.write(large);
+    var state = new ByteWriter();
+    state.write(new byte[] {0, 0, 0, 2}); // It has only the map.
+    state.writeZigzag(tree.toArray().length);
+    state.write(tree.toArray());
+
+    String shown =
+        new Describer(plan, plan.tasks("op").getFirst())
+            .readable(new Cell(new byte[1], state.toArray(), 0, List.of()));
+
+    assertThat(shown.replace("\"", "")).contains("{key:%1$s,value:%1$s}".formatted(LARGE_AS_JSON));
   }
 }

@@ -208,7 +208,7 @@ public final class Describer {
 
   private TreeJson trees() {
     if (trees == null) {
-      trees = new TreeJson(schema(operator.stateSchema()), Trees::of);
+      trees = new TreeJson(schema(operator.stateSchema()), unsigned::marked, Trees::of);
     }
     return trees;
   }

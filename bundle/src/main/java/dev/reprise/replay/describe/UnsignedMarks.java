@@ -19,7 +19,11 @@ public record UnsignedMarks(Set<String> places) {
   }
 
   public Schema parse(String json) {
-    Schema schema = new Schema.Parser().parse(json);
+    return marked(new Schema.Parser().parse(json));
+  }
+
+  /** Changes the schema itself. */
+  Schema marked(Schema schema) {
     mark(schema, "", new HashSet<>());
     return schema;
   }

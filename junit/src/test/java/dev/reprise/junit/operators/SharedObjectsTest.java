@@ -4,14 +4,14 @@ import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.Closeable;
-import java.io.PrintStream;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
+import java.io.Closeable;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;

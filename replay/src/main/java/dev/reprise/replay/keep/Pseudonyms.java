@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.store.Json;
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,6 +51,9 @@ final class Pseudonyms {
 
   private final Set<String> numbers = new HashSet<>();
 
+  /** Those of the numbers that are another's {@link #twinOf}, with that other. */
+  private final Map<String, String> twins = new HashMap<>();
+
   /** The numbers that are replaced under any name. */
   private final Set<String> copied = new HashSet<>();
 
@@ -86,7 +90,7 @@ final class Pseudonyms {
     if (value.isTextual() && wanted.test(value.textValue())) {
       texts.add(value.textValue());
     } else if (value.isNumber() && wanted.test(value.asText())) {
-      numbers.add(value.asText());
+      noteNumber(value.asText());
     }
     if (value.isArray()) {
       value.forEach(it -> noteAll(it, keys, wanted));
@@ -96,7 +100,7 @@ final class Pseudonyms {
       if (maps.isData(key, keys) && wanted.test(key)) {
         texts.add(key);
         if (MapFields.isNumber(key, keys)) {
-          numbers.add(key);
+          noteNumber(key);
         }
       }
       noteAll(
@@ -106,11 +110,39 @@ final class Pseudonyms {
     }
   }
 
+  /** Protobuf's large unsigned numbers are negative once the code has copied them. */
+  private void noteNumber(String number) {
+    if (numbers.add(number)) {
+      String twin = twinOf(number);
+      if (Math.min(number.length(), twin.length()) >= TELLING_LENGTH && numbers.add(twin)) {
+        twins.put(twin, number);
+      }
+    }
+  }
+
+  /** The same bits, as an unsigned number if it is negative, and the reverse. Or else itself. */
+  private static String twinOf(String number) {
+    if (!number.matches("-?[0-9]{1,20}")) {
+      return number;
+    }
+    var value = new BigInteger(number);
+    if (value.signum() < 0) {
+      return value.bitLength() < Integer.SIZE
+          ? Integer.toUnsignedString(value.intValue())
+          : value.bitLength() < Long.SIZE ? Long.toUnsignedString(value.longValue()) : number;
+    }
+    return switch (value.bitLength()) {
+      case Integer.SIZE -> Integer.toString(value.intValue());
+      case Long.SIZE -> Long.toString(value.longValue());
+      default -> number;
+    };
+  }
+
   /** Notes a value that stands under another name. One that holds a noted text needs no more. */
   void noteAnywhere(JsonNode value) {
     if (value.isNumber() && value.asText().length() >= TELLING_LENGTH) {
       copied.add(value.asText());
-      numbers.add(value.asText());
+      noteNumber(value.asText());
     } else if (value.isTextual() && !isIn(value)) {
       texts.add(value.textValue());
       if (value.textValue().matches("[1-9][0-9]{4,}")) {
@@ -221,6 +253,10 @@ final class Pseudonyms {
   }
 
   private String standIn(String value) {
+    String noted = twins.get(value);
+    if (noted != null) {
+      return twinOf(standIn(noted));
+    }
     return standIns.computeIfAbsent(
         value,
         _ -> {
@@ -255,6 +291,9 @@ final class Pseudonyms {
     Matcher parts = Pattern.compile("(-?)(\\d)([\\d.]*)(.*)").matcher(value);
     if (!parts.matches()) {
       return draw(value);
+    }
+    if (value.matches("1[0-9]{19}")) {
+      return "1" + RANDOM.nextInt(8) + draw(value.substring(2)); // It may be a uint64.
     }
     int digits = parts.group(3).length() + 1;
     int first = Integer.parseInt(parts.group(2));

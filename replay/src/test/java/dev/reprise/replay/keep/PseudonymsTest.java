@@ -12,6 +12,7 @@ import dev.reprise.data.record.MessageLines;
 import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.search.SearchTerms;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -75,5 +76,27 @@ class PseudonymsTest {
     assertThat(pseudonyms.replace(state).toString())
         .contains("posts")
         .doesNotContain("anna", "731904552");
+  }
+
+  @Test
+  void anUnsignedNumberAndItsSignedFormHaveOneStandIn() {
+    for (String name : List.of("unsigned", "signed")) {
+      var pseudonyms = new Pseudonyms(List.of(name));
+      JsonNode was =
+          Trees.of(
+              "{\"unsigned\":[3232235777,18000000000000000000],"
+                  + "\"signed\":[-1062731519,-446744073709551616]}");
+      pseudonyms.note(was);
+      List<BigInteger> is =
+          was.valueStream()
+              .flatMap(JsonNode::valueStream)
+              .map(it -> pseudonyms.replaceKey(it).bigIntegerValue())
+              .toList();
+
+      assertThat(is.toString())
+          .doesNotContain("3232235777", "18000000000000000000", "1062731519", "446744073709551616");
+      assertThat(is.get(0)).hasToString(Integer.toUnsignedString(is.get(2).intValueExact()));
+      assertThat(is.get(1)).hasToString(Long.toUnsignedString(is.get(3).longValueExact()));
+    }
   }
 }

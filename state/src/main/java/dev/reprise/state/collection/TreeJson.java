@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class TreeJson {
    */
   private final Map<List<String>, Types> trees = new HashMap<>();
 
+  private final UnaryOperator<Schema> marked;
   private final Function<String, JsonNode> parser;
 
   /** A set of timers has a key and no values. */
@@ -56,7 +58,9 @@ public final class TreeJson {
   /** A timer of the set in a state's field. Its id is JSON. */
   public record Timer(String field, String id, long time) {}
 
-  public TreeJson(Schema state, Function<String, JsonNode> parser) {
+  /** {@code marked} gives an entry's schema as it is to be shown. */
+  public TreeJson(Schema state, UnaryOperator<Schema> marked, Function<String, JsonNode> parser) {
+    this.marked = marked;
     this.parser = parser;
     findTrees("", state, new HashSet<>());
   }
@@ -69,7 +73,9 @@ public final class TreeJson {
       if (values != null) {
         trees.put(
             List.of(holder, entries.name()),
-            new Types(key == null ? null : new Schema.Parser().parse(key), values));
+            new Types(
+                key == null ? null : marked.apply(new Schema.Parser().parse(key)),
+                values.stream().map(marked).toList()));
       }
     } else if (schema.isUnion()) {
       schema.getTypes().forEach(branch -> findTrees(holder, branch, seen));
