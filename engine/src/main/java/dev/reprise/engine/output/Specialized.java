@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +51,13 @@ public final class Specialized {
 
   private static Constructor<?> copy(Class<?> template) {
     try (InputStream in = template.getResourceAsStream(template.getSimpleName() + ".class")) {
+      if (in == null) {
+        throw new NoClassDefFoundError(
+            template.getName() + " has gone from the class path, as when Reprise is rebuilt");
+      }
       Constructor<?> constructor =
           MethodHandles.privateLookupIn(template, MethodHandles.lookup())
-              .defineHiddenClass(Objects.requireNonNull(in).readAllBytes(), true)
+              .defineHiddenClass(in.readAllBytes(), true)
               .lookupClass()
               .getDeclaredConstructors()[0];
       constructor.setAccessible(true);
