@@ -24,7 +24,9 @@ The case "timed step" now covers that.
 The first mend forgot restarts. A channel of the next attempt began at production's moved watermark, and took the trial's task there. With rescales added, 10 of 34 cases failed. A channel now counts only for what its sender has said, and half of the cases are rescaled.
 
 A tester of this fix, a model, found two more gaps. In `try-waits-for-an-operator-that-the-fix-lacks`, production had waited for an idle operator that the fix drops, and the trial took that wait for a grace. The limits of such channels now count, and the case "shape=renamed" failed before that.
-In `try-takes-a-moved-operator-for-a-holder`, an idle operator that production had moved to its reader's watermark was taken to hold that reader. It now holds only during a grace, or while another of its tasks is awake. **That one has only its script, and no test.**
+In `try-takes-a-moved-operator-for-a-holder`, an idle operator that production had moved to its reader's watermark was taken to hold that reader. It now holds only during a grace, or while another of its tasks is awake. `MovedOnTest.anOperatorThatWasMovedOnDoesNotHoldItsReaderThere` came later, and lacks the window of 5000 without that fix.
+A first draft, with a shorter lag, passed without it: the fix's watermark must rise while production's stays where the operator was moved.
+`aTrialThatDoesNotSettleCannotVerify` reaches the refusal with 22 operators in a row, since a pass takes a wish one operator back.
 
 **What was set aside.** Reading the wishes from the consumer's log is wrong as soon as the fix changes a lag or adds an operator. Acting on them an epoch late leaves the last epoch's windows withdrawn.
 

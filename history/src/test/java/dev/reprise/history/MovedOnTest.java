@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
@@ -12,6 +13,7 @@ import dev.reprise.api.Windows;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.sample.Bank;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(60)
 class MovedOnTest {
   private static final List<String> OUTPUTS = List.of("posted", "turnover", "large", "running");
+
+  /** More operators than a trial has passes. */
+  private static final int DEPTH = 22;
 
   /** Unites the windows or timers of a quiet input with a live input. */
   public static class United extends Bank {
@@ -62,6 +68,9 @@ class MovedOnTest {
       if (shape.contains("published")) {
         first.writeTo("posted");
       }
+      for (int i = 0; shape.contains("deep") && i < DEPTH; i++) {
+        first = first.operator("step" + i);
+      }
       (shape.contains("between") ? first.operator("between") : first)
           .union(live)
           .keyBy(_ -> "key")
@@ -73,7 +82,8 @@ class MovedOnTest {
 
     private static Flow<Long> read(Pipeline pipeline, String input) {
       Duration lag = Duration.ofMillis(Long.parseLong(pipeline.parameter(input + "Lag")));
-      return pipeline.read(input, Long.class).eventTime(it -> it, lag);
+      long grain = Long.parseLong(pipeline.parameter(input + "Grain", "1"));
+      return pipeline.read(input, Long.class).eventTime(it -> it - it % grain, lag);
     }
   }
 
@@ -106,12 +116,36 @@ class MovedOnTest {
   @ParameterizedTest
   @MethodSource("changes")
   void theCorrectionsLeadToWhatARealRunPublishes(String change, int width) throws Exception {
+    compare(change, width, "in 600", "live 0", "live 9000", "in 3500", "in 9500", "live 20000");
+  }
+
+  /** The last line raises the fix's watermark, and leaves production's where "first" was moved. */
+  @Test
+  void anOperatorThatWasMovedOnDoesNotHoldItsReaderThere() throws Exception {
+    compare("liveGrain=5000 > liveGrain=1", 2, "in 600", "live 0", "live 5000", "live 7000");
+  }
+
+  @Test
+  void aTrialThatDoesNotSettleCannotVerify() throws Exception {
+    try (var production = start("production", parameters("shape=deep,least=700"), 1)) {
+      give(production, "in", "600");
+      for (int i = 0; i < DEPTH; i++) {
+        production.commitAfter(0);
+      }
+      give(production, "live", "9000");
+
+      assertThatThrownBy(() -> attempt(production, parameters("shape=deep")))
+          .isInstanceOf(CannotVerify.class)
+          .hasMessageContaining("20 passes");
+    }
+  }
+
+  private void compare(String change, int width, String... lines) throws Exception {
     Map<String, String> bug = parameters(change.split(" > ", -1)[0]);
     Map<String, String> fix = parameters(change.split(" > ", -1)[1]);
     try (var production = start("production", bug, width);
         var real = start("real", fix, width)) {
-      for (String line :
-          List.of("in 600", "live 0", "live 9000", "in 3500", "in 9500", "live 20000")) {
+      for (String line : lines) {
         if (width == 1 && line.equals("in 3500")) {
           production.start(2, operators(bug));
           real.start(2, operators(fix));
@@ -162,7 +196,7 @@ class MovedOnTest {
   }
 
   /** Once the line is read and the quiet input is idle, each barrier passes word on by one task. */
-  private static void give(Recording run, String[] line) throws Exception {
+  private static void give(Recording run, String... line) throws Exception {
     Path file = run.dir.resolve("inputs").resolve(line[0]).resolve("a");
     Files.write(file, List.of(line[1]), CREATE, APPEND);
     long length = Files.size(file);
