@@ -6,6 +6,6 @@
 - **Fix.** `Dataflow.of` takes the plan that is replayed, and spreads a window only if that did. Code that no longer spreads it has no hot keys.
 - **Test.** `ChangedSpreadingTest`. Its first nine cases failed, with `Can't read stored data as union[Left, Right]`, `no operator is called 'count-hot'` and `it had one input, and now has two`.
 - **What failed on the way.** `keep` still said that "no test could be cut" if the fix stopped spreading the line's own key. It looked for a record that the fix sends through `NAME-hot`, lest the test pass on silence. It no longer does.
-- **Limits.** Production's choice of keys is not recorded, so a replay lists the records that now take the other way as changed, though no line changes. If production spread other keys than the fix does, a newly hot key's records go to a part of `NAME-hot` that the chain lacks, as before, and `keep` refuses.
+- **Limits.** Production's choice of keys is not recorded, so a replay lists the records that now take the other way as changed, though no line changes.
   A window that is also renamed is built as the code has it.
 - **Cost.** A replay does not call the predicate of `spreading` that production lacked.

@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  *       its time, and the end of the epoch.
  *   <li>An added record that is behind its sender's watermark can't overtake that. It waits for the
  *       first of: the next sent on its channel, a higher watermark, and the end of the epoch.
+ *   <li>A record that only the changed code spreads goes straight to its window, if the chain lacks
+ *       the key that would add it up.
  * </ul>
  *
  * Watermarks, and records from events outside the chain, stay as production had them.
@@ -166,7 +168,9 @@ final class Splice {
     Map<Lane, Queue<Bytes>> old = new LinkedHashMap<>();
     if (was != null) {
       forEachSent(
-          was, (lane, record) -> old.computeIfAbsent(lane, _ -> new ArrayDeque<>(1)).add(record));
+          was,
+          was,
+          (lane, record) -> old.computeIfAbsent(lane, _ -> new ArrayDeque<>(1)).add(record));
     }
     if (is != null) {
       is.writes()
@@ -179,6 +183,7 @@ final class Splice {
       }
       forEachSent(
           is,
+          was,
           (lane, record) -> {
             Queue<Bytes> left = old.get(lane);
             add(
@@ -198,16 +203,40 @@ final class Splice {
             it -> add(lane, new Edit(epoch, order, lane.channel, it, null, behind, false))));
   }
 
-  private void forEachSent(HandledEvent event, BiConsumer<Lane, Bytes> action) {
+  private void forEachSent(
+      HandledEvent event, @Nullable HandledEvent recorded, BiConsumer<Lane, Bytes> action) {
     for (LogEntry.Output output : event.event().outputs()) {
       Plan.Route route = event.route(output);
-      if (route.consumer() != null) {
-        Bytes key = Event.key(Event.first(output.records()));
-        for (int part : receivers(event, route.consumer(), key)) {
-          action.accept(new Lane(part, key, route.channel()), output.records());
-        }
+      if (!send(event, route, output.records(), action)
+          && route.consumer() != null
+          && event.writes().isAdder(route.target())
+          && !isSentTo(route.target(), output.records(), recorded)) {
+        var plain = Unspread.of(event.writes(), route.consumer().operator(), output.records());
+        send(event, plain.route(), plain.record(), action);
       }
     }
+  }
+
+  /** Whether production sent an operator this record's key. Its total is then in the chain. */
+  private static boolean isSentTo(String operator, Bytes record, @Nullable HandledEvent recorded) {
+    Bytes key = Event.key(Event.first(record));
+    return recorded != null
+        && recorded.event().outputs().stream()
+            .anyMatch(it ->
+                recorded.route(it).target().equals(operator)
+                    && Event.key(Event.first(it.records())).equals(key));
+  }
+
+  /** Returns whether any part takes the record. */
+  private boolean send(
+      HandledEvent sender, Plan.Route route, Bytes record, BiConsumer<Lane, Bytes> action) {
+    if (route.consumer() == null) {
+      return false;
+    }
+    Bytes key = Event.key(Event.first(record));
+    List<Integer> takers = receivers(sender, route.consumer(), key);
+    takers.forEach(part -> action.accept(new Lane(part, key, route.channel()), record));
+    return !takers.isEmpty();
   }
 
   private List<Integer> receivers(HandledEvent sender, Plan.Task consumer, Bytes key) {

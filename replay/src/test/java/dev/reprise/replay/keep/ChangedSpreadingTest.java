@@ -72,7 +72,16 @@ class ChangedSpreadingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', ann", "bob, ''", "ann, ''", "ann, bob"})
+  @CsvSource({"bob, ann", "ann, ann", "ann, bob"})
+  void aLineStaysWhicheverWayItsRecordsNowGo(String was, String is) throws Exception {
+    Answers code = new Answers().set(Map.of("hot", is));
+
+    assertThat(Transcript.of(chain(was), code.givenTo(Counts::new), List.of()).lines(false))
+        .anyMatch(it -> it.contains("\"account\":\"ann\",\"payments\":4"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ann", "bob, ''", "ann, ''", "ann, bob", "bob, ann"})
   void aFixThatChangesItTooIsKept(String was, String is, @TempDir Path project) throws Exception {
     var options = new Keeper.Options(null, List.of(), null, Map.of("hot", is, "extra", "0"));
     Keeper.Kept kept = Keeper.keep(chain(was), null, project, options, Progress.NONE);
@@ -81,7 +90,7 @@ class ChangedSpreadingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', ann", "bob, ''", "ann, ''"})
+  @CsvSource({"'', ann", "bob, ''", "ann, ''", "bob, ann"})
   void aTestThatWasKeptBeforeStillPasses(String was, String is, @TempDir Path project)
       throws Exception {
     var options = new Keeper.Options(null, List.of(), null, Map.of("extra", "0"));
