@@ -17,6 +17,11 @@ The failure is no crash of an event, so `dead-letter` can't set the sound record
 
 **Set aside, on paper.** Refusing a lone first record, or holding its watermark back, would stop or stall made-up data that comes a record at a time. A common made-up time, 1,800,000,000,000, is such a case until it has passed.
 
-**Limits.** Records that are over a year old do not trigger it, since made-up data's late records often have the time 0. With several inputs, a task that has not read the wrong record learns of it only at the next restart.
+**Limits.** Records that are over a year old do not trigger it, since made-up data's late records often have the time 0.
+
+**With several inputs** a task at first went only by its own input's watermark. So one that had not read the wrong record made its records late until the next restart, and an idle input did so for good if the wrong record was another's.
+Its fixer, a model, noted that. A task now also goes by its consumers' watermark, as heard or as restored, whichever input moved it. If some input allows future times, that proves nothing, so the task reads its own input's last commit, once an attempt.
+`FutureRecordTest.norIsOneWithSeveralInputs` timed out before that, waiting for the failure. `anotherInputsFutureTimesMayBeMeant` holds the other side.
+A task hears of its consumers' watermark at each barrier at the latest, so a record that comes within an epoch of the wrong one, on another task, can still be late. The next one stops the pipeline.
 
 **Cost.** Two comparisons for each record. Not measured.

@@ -82,6 +82,50 @@ class FutureRecordTest {
     }
   }
 
+  /** The record of the present goes to a task that has not read the wrong one. */
+  @ParameterizedTest
+  @CsvSource({"in/0.jsonl,wrong", "live/a,wrong", "in/0.jsonl,meant"})
+  void norIsOneWithSeveralInputs(String file, String future) throws Exception {
+    try (var run = afterAFutureTimeIn(file, future)) {
+      Files.writeString(dir.resolve("in/d"), line(NOW));
+      run.awaitCrash();
+      Crash crash = run.start(8, Set.of("in")).awaitCrash().history.crashes().getLast();
+      assertThat(crash.exception()).contains("in the future", "of d from");
+    }
+  }
+
+  @Test
+  void anotherInputsFutureTimesMayBeMeant() throws Exception {
+    try (var run = afterAFutureTimeIn("live/a", "meant")) {
+      Files.writeString(dir.resolve("in/d"), line(NOW));
+      commitFirstLineOfD(run);
+    }
+  }
+
+  private Recording afterAFutureTimeIn(String file, String future) throws Exception {
+    var run = new Recording(dir, 1).set(Map.of("future", future));
+    Files.delete(dir.resolve("in/1.jsonl"));
+    Files.delete(dir.resolve("in/2.jsonl"));
+    Files.createFile(Files.createDirectory(dir.resolve("live")).resolve("a"));
+    Files.writeString(dir.resolve(file), line(WRONG));
+    String url = "?follow=true&idle=20ms";
+    run.use(Booked.class, Map.of("in", dir.resolve("in") + url, "live", dir.resolve("live") + url))
+        .start(8, Set.of("in"));
+    do {
+      run.commitAfter(0);
+    } while (run.history.snapshots().stream()
+        .anyMatch(it -> it.operator().equals("ledger") && it.watermark() < WRONG - 1));
+    return run.commitAfter(0).commitAfter(0);
+  }
+
+  private static void commitFirstLineOfD(Recording run) throws Exception {
+    while (run.history.snapshots().stream()
+        .flatMap(task -> task.positions().stream())
+        .noneMatch(at -> "d".equals(at.name()) && at.lines() == 1)) {
+      run.commitAfter(0);
+    }
+  }
+
   @Test
   void madeUpDataInTheFutureMayHaveLateRecords() throws Exception {
     try (var run = new Recording(dir, 1)) {
@@ -107,11 +151,7 @@ class FutureRecordTest {
         run.feed(Collections.nCopies(6, new Bank.Payment(1, "a", "b", WRONG, 1))).commit();
       }
       Files.writeString(dir.resolve("in").resolve("d"), line(WRONG));
-      while (run.history.snapshots().stream()
-          .flatMap(task -> task.positions().stream())
-          .noneMatch(at -> "d".equals(at.name()) && at.lines() == 1)) {
-        run.commitAfter(0);
-      }
+      commitFirstLineOfD(run);
     }
   }
 

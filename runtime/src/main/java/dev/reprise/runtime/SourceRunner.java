@@ -175,10 +175,10 @@ final class SourceRunner extends TaskRunner {
     return task;
   }
 
-  /** Its consumers' watermark is its own only if the pipeline has no other input. */
+  /** Another input may have taken its consumers beyond its own watermark while it was idle. */
   private LongSupplier inputsWatermark() {
     int planned = self.operator().partitions().size();
-    long atStart =
+    long own =
         restored().stream()
             .flatMap(it -> it.positions().stream())
             .filter(it -> !it.idle() && !it.ended())
@@ -186,9 +186,12 @@ final class SourceRunner extends TaskRunner {
             .mapToLong(Position::watermark)
             .min()
             .orElse(IdleWatermark.highestIn(restored()));
-    return owner.assignment.submission().inputs().size() > 1
-        ? () -> atStart
-        : () -> Math.max(atStart, EndOfInput.last(shipper.consumersWatermark()));
+    long atStart =
+        owner.assignment.restore().stream()
+            .filter(it -> self.operator().ports().contains(new Plan.Port(false, it.operator())))
+            .mapToLong(it -> EndOfInput.last(it.watermark()))
+            .reduce(own, Math::max);
+    return () -> Math.max(atStart, EndOfInput.last(shipper.consumersWatermark()));
   }
 
   /** The highest that this input has committed, on any task. */

@@ -40,17 +40,19 @@ final class FutureTimes {
   }
 
   /**
-   * A time in the future that follows no other is let in, as made-up data's must be. This throws if
-   * a record that is late by far then shows the input to be a real one. That record is not at
-   * fault.
+   * A time in the future that follows no other is let in, as made-up data's must be. This says
+   * whether a record that is late by far then shows the input to be a real one.
    */
-  void checkLate(long time, long watermark, String input, String partition) {
-    if (isAhead(watermark) && !isAhead(time) && time > clock.getAsLong() - RECENT) {
-      throw new IllegalStateException(
-          "an earlier record has moved the watermark of '%s' to %s, which is in the future, so the records of %s from %s on would be late. Mend or remove that record, or have the code give it another time, and go back to before it with `reprise upgrade --from-epoch`, or submit the pipeline anew. If the times are meant, call allowFutureTimes() on the input"
-              .formatted(
-                  input, Instant.ofEpochMilli(watermark), partition, Instant.ofEpochMilli(time)));
-    }
+  boolean showsWrong(long time, long watermark) {
+    return isAhead(watermark) && !isAhead(time) && time > clock.getAsLong() - RECENT;
+  }
+
+  /** The record that would be late is not at fault. */
+  static IllegalStateException madeLate(long time, long watermark, String input, String partition) {
+    return new IllegalStateException(
+        "an earlier record has moved the watermark that '%s' feeds to %s, which is in the future, so the records of %s from %s on would be late. Mend or remove that record, or have the code give it another time, and go back to before it with `reprise upgrade --from-epoch`, or submit the pipeline anew. If the times are meant, call allowFutureTimes() on their input"
+            .formatted(
+                input, Instant.ofEpochMilli(watermark), partition, Instant.ofEpochMilli(time)));
   }
 
   static IllegalArgumentException refusal(long time) {

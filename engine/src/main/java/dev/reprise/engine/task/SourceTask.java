@@ -65,6 +65,7 @@ public final class SourceTask implements Task {
   private final boolean explainsLines;
   private final long watermarkDelay;
   private final @Nullable FutureTimes futureTimes;
+  private final boolean anotherMayBeAhead;
   private long watermark;
   private long highest = Long.MIN_VALUE;
   private LongSupplier others = () -> Long.MIN_VALUE;
@@ -102,6 +103,12 @@ public final class SourceTask implements Task {
         eventTime == null || eventTime.allowsFutureTimes() || start.hasOldRules()
             ? null
             : new FutureTimes();
+    this.anotherMayBeAhead =
+        dataflow.stages().stream()
+            .anyMatch(it ->
+                it.logic() instanceof Logic.Source<?> other
+                    && other.eventTime() != null
+                    && other.eventTime().allowsFutureTimes());
     this.lazy = LazyKernel.ofLines(chain, source);
     this.handler =
         chain.specialized.create(
@@ -164,7 +171,7 @@ public final class SourceTask implements Task {
     committed = watermark;
   }
 
-  /** Gives the watermark that the whole input is known to have reached. */
+  /** Gives the watermark that the whole input, or a consumer of it, is known to have reached. */
   public void refuseToBeLateFor(LongSupplier watermark) {
     inForce = watermark;
   }
@@ -236,8 +243,8 @@ public final class SourceTask implements Task {
         } else if (!doubted.isEmpty()) {
           judgeFirst(name, chunk, allowed);
         }
-        if (allowed + FutureTimes.LEAP < passed && futureTimes != null) {
-          futureTimes.checkLate(allowed + watermarkDelay, passed, operator.name(), name);
+        if (allowed + FutureTimes.LEAP < passed) {
+          checkLate(name, allowed + watermarkDelay, passed);
         }
         reached = Math.max(reached, allowed);
         sawATime = true;
@@ -277,6 +284,20 @@ public final class SourceTask implements Task {
       }
       futureTimes.check(time, from == Long.MIN_VALUE ? from : from + watermarkDelay);
     }
+  }
+
+  /**
+   * If another input's future times are meant, only this one's own can be wrong. Its last commit is
+   * read just once, since an input that has shown the present lets no such time in.
+   */
+  private void checkLate(String partition, long time, long passed) {
+    if (futureTimes == null || inForce == null || !futureTimes.showsWrong(time, passed)) {
+      return;
+    }
+    if (!anotherMayBeAhead || futureTimes.isAhead(Math.max(highest, committed.getAsLong()))) {
+      throw FutureTimes.madeLate(time, passed, operator.name(), partition);
+    }
+    inForce = null;
   }
 
   private void doubtFirst(LogEntry.Lines chunk, int start, long line, long time) {
