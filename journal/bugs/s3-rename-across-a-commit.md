@@ -16,7 +16,13 @@ or the same length from 5 MiB up, since the copy of an object that was uploaded 
 
 During the pause the second needs `b` published, and the first forbids it. Holding every equal object for an operator would stop the second for good. So some pause is always too long. The first script had one of 20 s,
 and stays as `faults/known/inputs/slow-s3-rename.sh`. We did not stretch the wait to pass it: that would only move the limit, and hold commits longer.
-A bucket that encrypts with KMS gives each copy another ETag, so its small objects get no wait.
+
+To check this, read that script as the second history: it needs no change. It sends `PUT a`, `PUT b`, waits up to 20 s for the second record, and sends `DELETE a`. A producer and a cleaner that keep every rule of the manual would send just that, and the manual
+owes them the record twice, where the script asks for it once. No output meets both, whatever is remembered and however long the system waits. A tool that renames by `CopyObject` shows a reader no more, since S3 keeps no mark of where an object came from.
+`FollowedFolderTest.equalObjectsAreBothRead` and `filesWithEqualBytesAreNotTakenForOneAnother` hold the other side. So only a change of the promise is left, to stop at every equal object, and that would stop any feed that sends one batch twice, such as a heartbeat.
+
+**A bucket that encrypts with KMS** gives each copy another ETag, so its small objects got no wait. Since landing 3, a young object that has another's length is also compared by its last 4 KB, which the original's task had noted when it found it.
+`aRenamingIsWaitedForThoughTheCopyHasAnotherETag` first failed with "Expecting code to raise a throwable". It was not tried on a real bucket with KMS. It costs each task that does not have such an object open one small read of it, at one barrier.
 
 **Set aside, on paper.** Leaving the new object unread for a while would hold the watermark for ever if equal objects kept coming, or else make their records late.
 
@@ -26,4 +32,7 @@ because the helper that reads also does a barrier's listing. `aBarrierWaitsOnlyF
 **What this fix broke** (`equal-objects-stop-the-reading`). The task slept through the wait, so a stream of equal objects halved its throughput, as a tester of the fixes, a model, found. Now only the barrier waits, and what is open is read on.
 `SlowListingTest.aBacklogIsReadWhileABarrierWaitsForEqualObjects` first failed with 16 records in the epoch.
 
-**Cost.** An epoch in which an equal object arrives commits up to 5 s later, and objects that come meanwhile are opened after it. A cleaner that deletes the original within those 5 s stops the pipeline as a rename would, which it did before only within one epoch. Not measured.
+That in turn left an object that came during the wait unopened, so it held no watermark while the others were read on, and its records could be late. Its fixer, a model, had named this as a lead. Now it is opened as soon as it is listed, and is read only after the barrier.
+`anObjectThatComesWhileABarrierWaitsHoldsTheWatermarkAndIsReadAfterIt` first failed with one partition for three.
+
+**Cost.** An epoch in which an equal object arrives commits up to 5 s later, and objects that come meanwhile are read after it. A cleaner that deletes the original within those 5 s stops the pipeline as a rename would, which it did before only within one epoch. Not measured.

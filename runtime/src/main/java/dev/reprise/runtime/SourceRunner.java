@@ -15,12 +15,14 @@ import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.runtime.connect.InputUrl;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.forgotten.ForgottenFiles;
 import dev.reprise.runtime.source.FolderSource;
 import dev.reprise.runtime.source.PollSchedule;
 import dev.reprise.runtime.source.RateLimit;
 import dev.reprise.runtime.source.SeenFiles;
 import dev.reprise.runtime.source.SourceIntake;
 import dev.reprise.runtime.source.SourceLeadLimit;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
@@ -80,6 +82,7 @@ final class SourceRunner extends TaskRunner {
   private volatile @Nullable String leak;
 
   private final SeenFiles seenFiles;
+  private final ForgottenFiles forgottenFiles;
   private volatile boolean bounded;
 
   /**
@@ -128,6 +131,8 @@ final class SourceRunner extends TaskRunner {
             Connectors.isFolder(url) ? FolderUrl.parse(url).folder() : "",
             owner.uploads,
             () -> objectName(Layout.Kind.SEEN));
+    this.forgottenFiles =
+        new ForgottenFiles(owner.worker.store, owner.uploads, () -> objectName(Layout.Kind.STATE));
     this.lead = new SourceLeadLimit(owner.assignment.tasksOf(self.operator()));
     this.hasPartitions = self.index() < self.operator().partitions().size();
   }
@@ -141,6 +146,7 @@ final class SourceRunner extends TaskRunner {
       seenFiles.recall(
           owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
       folder.noteIn(seenFiles);
+      folder.forgetInto(forgottenFiles);
       if (from.carriesOn()) {
         folder.forgetLost();
       }
@@ -428,6 +434,11 @@ final class SourceRunner extends TaskRunner {
   @Override
   List<FileRead> deletedFiles() {
     return intake.deletedFiles();
+  }
+
+  @Override
+  CompletableFuture<List<StoredObject>> forgottenFiles() {
+    return forgottenFiles.save();
   }
 
   @Override

@@ -323,8 +323,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     long late = task.outbox().late();
     boolean done = task.emittedWatermark() == Long.MAX_VALUE;
     String name = self.operator().name();
+    CompletableFuture<List<StoredObject>> forgotten = forgottenFiles();
     var _ =
         snapshotState(ended)
+            .thenCombine(forgotten, (runs, _) -> runs)
             .thenCombine(
                 staged,
                 (runs, parts) ->
@@ -341,7 +343,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         deleted,
                         List.of(),
                         last,
-                        dropped))
+                        dropped,
+                        forgotten.join()))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     epoch = ended + 1;
@@ -384,6 +387,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** The followed files that the epoch's snapshot is to remember. */
   List<FileRead> deletedFiles() {
     return List.of();
+  }
+
+  /** The digests of those that it no longer remembers, once they are durable. */
+  CompletableFuture<List<StoredObject>> forgottenFiles() {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /** The last committed snapshots of this task's operator. */

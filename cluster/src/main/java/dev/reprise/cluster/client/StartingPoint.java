@@ -104,11 +104,7 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
       throw e instanceof Damaged ? e : new IOException(ifMissing, e);
     }
     return snapshots.stream()
-        .map(task ->
-            task.carriedOver(
-                task.runs().stream()
-                    .map(run -> run.in(Objects.requireNonNull(copies.get(run.object()))))
-                    .toList()))
+        .map(task -> task.carriedOver(run -> Objects.requireNonNull(copies.get(run))))
         .toList();
   }
 }

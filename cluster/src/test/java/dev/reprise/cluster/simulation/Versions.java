@@ -41,11 +41,7 @@ final class Versions {
     return new Request.Origin(
         "epoch " + then.lastEpoch(),
         then.committed().plan(),
-        then.snapshots().stream()
-            .map(task ->
-                task.carriedOver(
-                    task.runs().stream().map(run -> run.in(copies.get(run.object()))).toList()))
-            .toList());
+        then.snapshots().stream().map(task -> task.carriedOver(copies::get)).toList());
   }
 
   /** Gives the output another place, asking until that is done or no output is left. */

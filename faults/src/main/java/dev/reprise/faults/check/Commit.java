@@ -9,6 +9,7 @@ import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A committed epoch as the harness first saw it. */
 public record Commit(String pipeline, Epoch epoch, List<TaskSnapshot> snapshots) {
@@ -28,7 +29,10 @@ public record Commit(String pipeline, Epoch epoch, List<TaskSnapshot> snapshots)
   }
 
   public List<StoredObject> runs() {
-    return snapshots.stream().flatMap(task -> task.runs().stream()).map(Run::object).toList();
+    return snapshots.stream()
+        .flatMap(
+            task -> Stream.concat(task.runs().stream().map(Run::object), task.forgotten().stream()))
+        .toList();
   }
 
   public List<StoredObject> staged() {

@@ -146,7 +146,8 @@ final class SourceRun extends TaskRun {
             was.deleted(),
             was.readAgain(),
             this.last == Long.MIN_VALUE ? null : this.last,
-            0));
+            0,
+            was.forgotten()));
   }
 
   @Override

@@ -26,8 +26,9 @@ import org.slf4j.LoggerFactory;
  * bytes that were read, is read on from there.
  *
  * <p>Every commit holds them, so their number is bounded. A task keeps its own for as long as they
- * are among the whole input's last, and one is forgotten only to make room for a new file. An
- * unknown file that is no newer than a forgotten one could be that one, and waits.
+ * are among the whole input's last, and one is forgotten only to make room for a new file. A file
+ * that has the name and the digest of a forgotten one waits. So does an unknown file in a directory
+ * that is no newer than a forgotten one, since it could be that one renamed.
  */
 final class DeletedFiles {
   static final int KEPT_BY_AN_INPUT = 500;
@@ -36,11 +37,6 @@ final class DeletedFiles {
 
   /** How long a file that was read on in doubt is named. */
   private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
-
-  /**
-   * An object may have the time at which its upload began, or that of the original of a replica.
-   */
-  private static final long LONGEST_UPLOAD_MILLIS = Duration.ofDays(1).toMillis();
 
   private record Judged(ReturnedFile kind, long version, long nanos) {}
 
@@ -58,6 +54,9 @@ final class DeletedFiles {
   private final Map<String, Judged> returned = new HashMap<>();
 
   private final Set<String> tooOld = new HashSet<>();
+
+  /** The files that start as forgotten ones did, as they were listed when that was found. */
+  private final Map<String, Entry> readLongAgo = new HashMap<>();
 
   /** Sentences about those that have grown under names that are not input, by those names. */
   private final Map<String, String> grown = new HashMap<>();
@@ -131,6 +130,7 @@ final class DeletedFiles {
   void listed(FolderListing listing, Predicate<String> isNew) {
     returned.keySet().retainAll(listing.inputs.keySet());
     tooOld.clear();
+    readLongAgo.entrySet().removeIf(it -> !it.getValue().equals(listing.inputs.get(it.getKey())));
     listing.inputs.forEach((name, entry) -> {
       if (!own.containsKey(name) && !order.remove(name) && isNew.test(name) && !isTooOld(entry)) {
         arrivals++;
@@ -163,10 +163,12 @@ final class DeletedFiles {
 
   private void forget(FileRead file) {
     forgottenGone = Math.max(forgottenGone, file.goneMillis());
-    long modified = ReadSoFar.of(file).traits().modifiedMillis();
-    if (source.remote) {
-      forgottenModified = Math.max(forgottenModified, modified - LONGEST_UPLOAD_MILLIS);
-    } else {
+    ReadSoFar read = ReadSoFar.of(file);
+    if (read.from() == 0 && file.lines() > (source.hasHeaders() ? 1 : 0)) {
+      source.forgotten().add(file.name(), read.offset(), read.crc32c());
+    }
+    if (!source.remote) {
+      long modified = read.traits().modifiedMillis();
       long latest = modified == 0 ? file.goneMillis() : Math.min(modified, file.goneMillis());
       forgottenModified = Math.max(forgottenModified, latest);
     }
@@ -181,7 +183,13 @@ final class DeletedFiles {
         tooOld.add(name);
         return null;
       }
-      return start;
+      if (readLongAgo.containsKey(name)
+          || source.forgotten().hasStartOf(source.folder, name, entry.length())) {
+        readLongAgo.put(name, entry);
+        return null;
+      }
+      // A copy that is being put back starts empty.
+      return entry.length() == 0 && source.forgotten().mayHave(name) ? null : start;
     }
     long version = source.version(name);
     Judged last = returned.get(name);
@@ -208,6 +216,10 @@ final class DeletedFiles {
     return start;
   }
 
+  private static String howMany(int waiting) {
+    return waiting == 1 ? "" : "; " + waiting + " such files wait";
+  }
+
   /** Adds a sentence for each file that the operator should look at. */
   void addNotices(FolderListing listing, Map<String, String> notices) throws IOException {
     String in = " in " + source.folder.url() + " ";
@@ -221,8 +233,14 @@ final class DeletedFiles {
     for (String name : tooOld) {
       notices.put(
           name,
-          "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten; %d such files wait. If its records are new, %s; if not, delete it"
-              .formatted(name, in, tooOld.size(), source.remote ? "upload it again" : "touch it"));
+          "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten%s. If its records are new, touch it; if not, delete it"
+              .formatted(name, in, howMany(tooOld.size())));
+    }
+    for (String name : readLongAgo.keySet()) {
+      notices.put(
+          name,
+          "%s%sis not read, as it starts with the bytes of a file of that name that was read and deleted%s. Put any new records in a file of another name, and delete it"
+              .formatted(name, in, howMany(readLongAgo.size())));
     }
     grown.keySet().removeIf(name -> listing.deep || !FolderLister.isInHiddenFolder(name));
     for (FileRead file : listing.others.isEmpty() ? List.<FileRead>of() : own.values()) {

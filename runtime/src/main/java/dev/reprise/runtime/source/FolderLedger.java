@@ -164,11 +164,14 @@ final class FolderLedger {
     return due.waitUntil.stream().anyMatch(end -> System.nanoTime() - end < 0);
   }
 
-  /**
-   * While a barrier waits, what is open is read on. What comes meanwhile has not been waited for.
-   */
-  boolean mayAdmit() {
-    return due == null;
+  /** Whether a file came while a barrier waits. Nobody has waited for it, so it is read later. */
+  boolean cameAfterBarrier(String name) {
+    return due != null && cameAfter(due.round, name);
+  }
+
+  private boolean cameAfter(long earlierRound, String name) {
+    Listed listed = inputs.get(name);
+    return listed != null && listed.since > earlierRound;
   }
 
   /** What has happened to the files by now must be known before their positions are committed. */
@@ -183,7 +186,7 @@ final class FolderLedger {
     formerNames.barrier();
     ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
     for (FollowedFile file : open.values()) {
-      if (listing.inputs.containsKey(file.name)) {
+      if (listing.inputs.containsKey(file.name) && !cameAfter(first.round, file.name)) {
         long beside = alike.applyAsLong(file.name) & first.alike.applyAsLong(file.name);
         file.read = file.read.with(file.read.traits().withAlike(beside));
       }
@@ -191,17 +194,18 @@ final class FolderLedger {
   }
 
   /** When the last new object that may be another's copy will be old enough, if that is to come. */
-  private OptionalLong renamingsEnd() {
+  private OptionalLong renamingsEnd() throws IOException {
     if (!source.remote) {
       return OptionalLong.empty();
     }
-    Predicate<Entry> hasTwin = RenamedFiles.twins(listing);
     long now = System.nanoTime();
-    return inputs.values().stream()
-        .filter(it -> it.since > roundAtBarrier && hasTwin.test(it.entry))
-        .mapToLong(it -> it.sinceNanos + RENAMING.toNanos())
-        .filter(end -> end - now > 0)
-        .max();
+    ToLongFunction<String> end =
+        name -> requireNonNull(inputs.get(name)).sinceNanos + RENAMING.toNanos();
+    List<String> young =
+        inputs.keySet().stream()
+            .filter(name -> cameAfter(roundAtBarrier, name) && end.applyAsLong(name) - now > 0)
+            .toList();
+    return RenamedFiles.twins(young, listing, open.values(), source.folder).mapToLong(end).max();
   }
 
   private void judge(FolderListing made) throws IOException {

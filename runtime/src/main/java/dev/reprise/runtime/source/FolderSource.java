@@ -7,6 +7,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.formats.InputCompression;
 import dev.reprise.formats.framing.Framing;
+import dev.reprise.runtime.forgotten.ForgottenFiles;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.OpenFiles;
 import dev.reprise.store.Parallel;
@@ -58,6 +59,7 @@ public final class FolderSource implements Source {
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
   private @Nullable SeenFiles seenFiles;
+  private @Nullable ForgottenFiles forgottenFiles;
   private volatile @Nullable FolderLedger ledger;
   private final @Nullable Encoding encoding;
   final ByteWriter framedLines = new ByteWriter();
@@ -93,6 +95,15 @@ public final class FolderSource implements Source {
   /** A task that follows the folder calls this before it opens a file. */
   public void noteIn(SeenFiles seen) {
     seenFiles = seen;
+  }
+
+  /** And this, which its intake then restores. */
+  public void forgetInto(ForgottenFiles forgotten) {
+    forgottenFiles = forgotten;
+  }
+
+  ForgottenFiles forgotten() {
+    return requireNonNull(forgottenFiles);
   }
 
   /** Starts to keep account of a followed folder. See {@link FolderLedger#FolderLedger}. */

@@ -93,7 +93,7 @@ final class FollowedFile extends FileReader {
   @Override
   public Status read(int maxLines, Source.Receiver into) throws IOException {
     long now = System.nanoTime();
-    if (gone || ledger.waitsFor(name)) {
+    if (gone || ledger.waitsFor(name) || ledger.cameAfterBarrier(name)) {
       return absent();
     }
     if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {

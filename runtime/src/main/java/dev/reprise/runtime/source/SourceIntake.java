@@ -1,5 +1,7 @@
 package dev.reprise.runtime.source;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
@@ -127,7 +129,11 @@ public final class SourceIntake {
   }
 
   private FolderLedger follow(
-      FolderSource folder, Map<String, Position> saved, List<TaskSnapshot> restored) {
+      FolderSource folder, Map<String, Position> saved, List<TaskSnapshot> restored)
+      throws IOException {
+    Set<Integer> ownPlanned =
+        planned.keySet().stream().filter(this::owns).map(String::hashCode).collect(toSet());
+    folder.forgotten().restore(restored, hash -> ownsKey(hash) || ownPlanned.contains(hash));
     List<FileRead> known = new ArrayList<>();
     saved.forEach((name, at) -> {
       if (at.offset() > 0 || planned.containsKey(name)) {
@@ -142,7 +148,10 @@ public final class SourceIntake {
   }
 
   private boolean owns(String name) {
-    int key = planned.getOrDefault(name, name.hashCode());
+    return ownsKey(planned.getOrDefault(name, name.hashCode()));
+  }
+
+  private boolean ownsKey(int key) {
     return Math.floorMod(key, self.operator().parallelism()) == self.index();
   }
 
@@ -201,9 +210,7 @@ public final class SourceIntake {
   public void discover() throws IOException {
     if (ledger != null) {
       ledger.update();
-      if (ledger.mayAdmit()) {
-        settle(ledger);
-      }
+      settle(ledger);
       return;
     }
     List<String> names = source.discover();

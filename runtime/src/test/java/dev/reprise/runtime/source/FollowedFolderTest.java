@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.api.connect.Source;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
@@ -45,6 +46,9 @@ class FollowedFolderTest {
   private final MemoryStore bucket = new MemoryStore();
   private final Map<String, Long> times = new ConcurrentHashMap<>();
   private final AtomicInteger requests = new AtomicInteger();
+
+  /** Whether equal objects get different versions, as in a bucket that encrypts with KMS. */
+  private volatile boolean encrypts;
 
   @BeforeEach
   void follow() throws IOException {
@@ -421,6 +425,34 @@ class FollowedFolderTest {
     assertThatThrownBy(run::readAll).hasMessageContaining("renamed b");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRenamingIsWaitedForThoughTheCopyHasAnotherETag(int parallelism) throws IOException {
+    encrypts = true;
+    put("a", "0\n");
+    run.start(parallelism).readAll().commit();
+    put("b", "0\n");
+    run.whileABarrierWaits = () -> bucket.delete("a");
+    assertThatThrownBy(run::commit).hasMessageContaining("renamed b");
+  }
+
+  @Test
+  void anObjectThatComesWhileABarrierWaitsHoldsTheWatermarkAndIsReadAfterIt() throws Exception {
+    put("a", "0\n");
+    Followers.Task task = run.start(1).readAll().commit().tasks.getFirst();
+    put("copy", "0\n");
+    assertThat(task.intake.barrierMustWait()).isTrue();
+    put("new", "1\n");
+    while (task.partitions().size() < 3 && task.intake.barrierMustWait()) {
+      Thread.sleep(5);
+      task.intake.discover();
+    }
+    assertThat(task.partitions()).hasSize(3);
+    assertThat(task.read(2, 10)).isEqualTo(Source.Status.WAITING);
+    assertThat(run.commit().committed).containsExactly("0");
+    assertThat(run.readAll().commit().committed).containsExactly("0", "0", "1");
+  }
+
   @Test
   void aBarrierWaitsOnlyForANewCopy() throws IOException {
     var waits = new AtomicInteger();
@@ -462,7 +494,32 @@ class FollowedFolderTest {
     times.put("begun long ago", now - Duration.ofHours(20).toMillis());
     put("begun long ago", "-1\n");
     assertThat(run.start(2).readAll().commit().committed).containsOnlyOnce("0", "-1");
-    assertThat(run.problem()).contains("0 in ", "upload it again");
+    assertThat(run.problem()).contains("0 in ", "was read and deleted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsWrittenAgainLongAfterItWasDeletedIsNotReadAgain(boolean onS3) throws IOException {
+    int count = DeletedFiles.KEPT_BY_AN_INPUT + 100;
+    for (int round = 0; round < 3; round++) {
+      for (int n = round * count; n < (round + 1) * count; n++) {
+        put("" + n, n + "\n", onS3);
+      }
+      run.start(3 - round).readAll().commit();
+      for (int n = round * count; n < (round + 1) * count; n++) {
+        bucket.delete("" + n);
+        Files.deleteIfExists(in.resolve("" + n));
+      }
+      run.commit();
+    }
+    for (int n = 0; n < count; n++) {
+      put("" + n, n == 1 ? "1\n-1\n" : n == 2 ? "-2\n" : n + "\n", onS3);
+    }
+    for (int parallelism : List.of(0, 4)) {
+      (parallelism == 0 ? run : run.start(parallelism)).readAll().commit();
+      assertThat(run.committed).hasSize(3 * count + 1).endsWith("-2");
+      assertThat(run.problem()).contains("was read and deleted", "another name");
+    }
   }
 
   @Test
@@ -593,6 +650,10 @@ class FollowedFolderTest {
     }
   }
 
+  private String version(String name) throws IOException {
+    return (encrypts ? name : "") + new String(bucket.read(name), UTF_8);
+  }
+
   /** Makes the input a bucket, in which an object's version goes by its bytes, as on S3. */
   private void put(String name, String text) throws IOException {
     bucket.put(name, ByteBuffer.wrap(text.getBytes(UTF_8)));
@@ -608,7 +669,7 @@ class FollowedFolderTest {
                         if (method.getName().equals("listVersions")) {
                           List<Store.Versioned> all = new ArrayList<>();
                           for (Store.Listed it : bucket.list("", "")) {
-                            String version = new String(bucket.read(it.name()), UTF_8);
+                            String version = version(it.name());
                             all.add(
                                 new Store.Versioned(
                                     it.name(),
@@ -619,7 +680,7 @@ class FollowedFolderTest {
                           return all;
                         }
                         return method.getName().equals("version")
-                            ? new String(bucket.read((String) arguments[0]), UTF_8)
+                            ? version((String) arguments[0])
                             : method.invoke(bucket, arguments);
                       } catch (InvocationTargetException e) {
                         throw e.getCause();

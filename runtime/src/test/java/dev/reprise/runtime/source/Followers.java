@@ -7,6 +7,8 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.runtime.forgotten.ForgottenFiles;
+import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -147,17 +149,21 @@ final class Followers implements AutoCloseable {
                       "" + notes++));
       seen.recall(store, "p", committedAttempt, epoch);
       source.noteIn(seen);
+      source.forgetInto(
+          new ForgottenFiles(
+              store, (_, name, content) -> put(name, content), () -> "digests-" + notes++));
       intake = new SourceIntake(source, self, snapshots, idle, this::apply);
       intake.start().forEach(at -> positions.put(at.partition(), at));
     }
 
     private CompletableFuture<StoredObject> put(String name, ByteBuffer... content) {
+      StoredObject object = Checked.describe(name, content);
       try {
         store.put(name, content);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      return CompletableFuture.completedFuture(new StoredObject(name, 0, 0));
+      return CompletableFuture.completedFuture(object);
     }
 
     private void apply(LogEntry.Lines cause) {
@@ -204,8 +210,21 @@ final class Followers implements AutoCloseable {
         seen.endEpoch();
         List<Position> at = intake.withCursors(List.copyOf(positions.values()));
         snapshot =
-            new TaskSnapshot("in", index, 0, at, List.of(), List.of(), output.size(), 0, false)
-                .withFiles(intake.deletedFiles(), List.of());
+            new TaskSnapshot(
+                "in",
+                index,
+                0,
+                at,
+                List.of(),
+                List.of(),
+                output.size(),
+                0,
+                false,
+                intake.deletedFiles(),
+                null,
+                null,
+                0,
+                source.forgotten().save().join());
         closed = output;
         output = new ArrayList<>();
       }

@@ -7,6 +7,7 @@ import dev.reprise.store.StoredObject;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastWatermark the highest that any of a source's partitions has had short of its end
  * @param droppedTimers the clock timers that the end of input has left unfired. The first task
  *     counts those of its operator's earlier attempts too
+ * @param forgotten the digests of the followed files that are no longer among {@code deleted}
  */
 public record TaskSnapshot(
     String operator,
@@ -38,10 +40,12 @@ public record TaskSnapshot(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> deleted,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> readAgain,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lastWatermark,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedTimers) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedTimers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<StoredObject> forgotten) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
+    forgotten = forgotten == null ? List.of() : forgotten;
   }
 
   /** One that remembers no files. */
@@ -57,7 +61,7 @@ public record TaskSnapshot(
       boolean drained) {
     this(
         operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
-        null, 0);
+        null, 0, null);
   }
 
   @Override
@@ -68,6 +72,11 @@ public record TaskSnapshot(
   @Override
   public List<FileRead> readAgain() {
     return requireNonNull(readAgain);
+  }
+
+  @Override
+  public List<StoredObject> forgotten() {
+    return requireNonNull(forgotten);
   }
 
   public TaskSnapshot withFiles(List<FileRead> nowDeleted, List<FileRead> nowReadAgain) {
@@ -84,7 +93,8 @@ public record TaskSnapshot(
         nowDeleted,
         nowReadAgain,
         lastWatermark,
-        droppedTimers);
+        droppedTimers,
+        forgotten);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -103,7 +113,8 @@ public record TaskSnapshot(
         deleted,
         readAgain,
         lastWatermark,
-        droppedTimers);
+        droppedTimers,
+        forgotten);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
@@ -120,17 +131,18 @@ public record TaskSnapshot(
         deleted,
         readAgain,
         lastWatermark,
-        droppedTimers);
+        droppedTimers,
+        forgotten);
   }
 
-  /** The same state in other runs, as of an epoch in which the task did nothing. */
-  public TaskSnapshot carriedOver(List<Run> copies) {
+  /** The same state in copies of its objects, as of an epoch in which the task did nothing. */
+  public TaskSnapshot carriedOver(UnaryOperator<StoredObject> copy) {
     return new TaskSnapshot(
         operator,
         index,
         watermark,
         positions,
-        copies,
+        runs.stream().map(run -> run.in(copy.apply(run.object()))).toList(),
         List.of(),
         0,
         0,
@@ -138,13 +150,15 @@ public record TaskSnapshot(
         deleted,
         readAgain,
         lastWatermark,
-        0);
+        0,
+        forgotten().stream().map(copy).toList());
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */
   public static Set<StoredObject> runs(List<TaskSnapshot> snapshots) {
     Set<StoredObject> objects = new LinkedHashSet<>();
     snapshots.forEach(snapshot -> snapshot.runs().forEach(run -> objects.add(run.object())));
+    snapshots.forEach(snapshot -> objects.addAll(snapshot.forgotten()));
     return objects;
   }
 }
