@@ -15,8 +15,6 @@ made a new high in five rounds of three collections in a row. A heap that does n
 the collector's log shows that the table is still loading in the first collections. This time the quarter of the room was at first the only rule. A leak of about 1.5% of what was allocated then went
 unnoticed for more than 20 collections, so the other two rules were added.
 
-**What remains.** A table that is still loading after nine such collections looks like a leak. A tester of this fix, a model, showed that with a bounded cache that fills gradually to 379 of 496 MiB ([the case](../../faults/known/node-fixes/bounded-cache-is-barred.sh)), where 370 passes.
-No mend was tried. Until it stops, such a cache grows just as the set of [the first bug](growing-map-freezes-nodes.md) does, and waiting longer for it would bring that freeze back.
-The alarm stays. Without it a leak freezes the node and every neighbour for minutes, while this stops one pipeline that is near the end of the heap, and says why.
+**What remained.** A table that was still loading after nine such collections looked like a leak, which has [its own entry](bounded-cache-is-barred.md).
 
 **Cost.** A leak is found after 9 to 15 collections of the whole heap, where it took 3. One of less than about 0.3% of what is allocated takes longer.

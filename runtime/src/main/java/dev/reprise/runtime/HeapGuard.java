@@ -49,10 +49,11 @@ final class HeapGuard {
   private final Map<Submission, Bar> barred = new ConcurrentHashMap<>();
 
   private final ReferenceQueue<byte[]> cleared = new ReferenceQueue<>();
-  private final Thrashing thrashing = new Thrashing();
+  private final Thrashing thrashing;
   private @Nullable Reference<byte[]> ballast;
 
-  HeapGuard(Set<RunningTasks> running, Consumer<RunningTasks> stop) {
+  HeapGuard(Set<RunningTasks> running, Consumer<RunningTasks> stop, Thrashing.Clock clock) {
+    this.thrashing = new Thrashing(clock);
     this.running = running;
     this.stop = stop;
   }
@@ -74,7 +75,8 @@ final class HeapGuard {
       ballast = null;
       return news;
     }
-    if (thrashing.worsens(ballast == null ? 0 : BALLAST_BYTES) && used() > HEAP / 2) {
+    if (thrashing.worsens(ballast == null ? 0 : BALLAST_BYTES, running.size() > 1)
+        && used() > HEAP / 2) {
       if (ballast != null) {
         ballast.clear();
         ballast = null;

@@ -8,6 +8,12 @@ final class HeapTrend {
   /** For so many rounds, growth may be the end of a table's loading. */
   private static final int LOADING_ROUNDS = 2;
 
+  /** And for so long, since a cache that has a bound grows just as a leak does until then. */
+  private static final long LOADING_MILLIS = 15_000;
+
+  /** That time is over once the room is less than this part of what is held. */
+  private static final int LAST_ROOM = 32;
+
   /** What is in flight seldom makes so many new highs in a row. */
   private static final int MOST_RISES = 4;
 
@@ -15,6 +21,7 @@ final class HeapTrend {
 
   private int rounds;
   private int rises;
+  private long thrashedMillis;
   private long loaded;
   private long highest;
   private long frozenMillis;
@@ -27,8 +34,9 @@ final class HeapTrend {
     frozenMillis = collectingMillis * 10 > elapsedMillis * 9 ? frozenMillis + elapsedMillis : 0;
     rises = heldBytes - highest > roomBytes / 100 ? rises + 1 : 0;
     highest = Math.max(highest, heldBytes);
-    if (rounds < LOADING_ROUNDS) {
-      rounds++;
+    thrashedMillis += elapsedMillis;
+    boolean mayLoad = thrashedMillis < LOADING_MILLIS && roomBytes > heldBytes / LAST_ROOM;
+    if (++rounds <= LOADING_ROUNDS || mayLoad) {
       loaded = highest;
       return false;
     }

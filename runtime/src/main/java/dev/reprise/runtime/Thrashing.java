@@ -24,7 +24,26 @@ final class Thrashing {
   private static final int COLLECTIONS = 3;
 
   /** After so long without such a round, the heap may have other contents. */
-  private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long CALM_MILLIS = 30_000;
+
+  /** The most of the time that collecting may take unremarked, if other pipelines wait for it. */
+  private static final double WITH_NEIGHBOURS = 2.0 / 3;
+
+  /** A lone pipeline slows only itself, while the node has time to answer. */
+  private static final double ALONE = 0.95;
+
+  /** The time, and how much of it a collector has taken. */
+  interface Clock {
+    Clock REAL = new Clock() {};
+
+    default long millis() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    default long millisOf(GarbageCollectorMXBean collector) {
+      return collector.getCollectionTime();
+    }
+  }
 
   /** Null with a collector that never stops the JVM for the whole heap. */
   private final @Nullable GarbageCollectorMXBean collector =
@@ -39,33 +58,35 @@ final class Thrashing {
           .map(MemoryPoolMXBean::getName)
           .collect(Collectors.toSet());
 
+  private final Clock clock;
   private HeapTrend trend = new HeapTrend();
   private long countBefore;
   private long millisBefore;
   private long since;
   private long lastThrashed;
 
-  Thrashing() {
+  Thrashing(Clock clock) {
+    this.clock = clock;
     forget();
   }
 
   /** Whether the heap thrashes, and will not do as it is. The ballast is not counted as growth. */
-  boolean worsens(long ballastBytes) {
+  boolean worsens(long ballastBytes, boolean neighbours) {
     long count = count() - countBefore;
     if (count == 0) {
-      since = System.nanoTime();
+      since = clock.millis();
     }
     if (count < COLLECTIONS || collector == null) {
       return false;
     }
     long began = since;
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+    long elapsedMillis = clock.millis() - began;
     long collectingMillis = millis() - millisBefore;
     forget();
-    if (collectingMillis * 3 <= elapsedMillis * 2) {
+    if (collectingMillis <= elapsedMillis * (neighbours ? WITH_NEIGHBOURS : ALONE)) {
       return false;
     }
-    if (began - lastThrashed > CALM_NANOS) {
+    if (began - lastThrashed > CALM_MILLIS) {
       startAfresh();
     }
     lastThrashed = since;
@@ -90,7 +111,7 @@ final class Thrashing {
   void forget() {
     countBefore = count();
     millisBefore = millis();
-    since = System.nanoTime();
+    since = clock.millis();
   }
 
   private long count() {
@@ -98,6 +119,6 @@ final class Thrashing {
   }
 
   private long millis() {
-    return collector == null ? 0 : collector.getCollectionTime();
+    return collector == null ? 0 : clock.millisOf(collector);
   }
 }

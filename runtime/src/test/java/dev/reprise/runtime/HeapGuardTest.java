@@ -3,17 +3,18 @@ package dev.reprise.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.management.GarbageCollectorMXBean;
+import com.sun.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.AbstractSet;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** Each case has a JVM of its own, with a node's collector. */
+/** Each case has a JVM of its own, with a node's collector and a clock that counts collections. */
 class HeapGuardTest {
   private static final int MOST_COLLECTIONS = 20;
   private static final Set<String> SEEN = new HashSet<>();
@@ -33,6 +34,21 @@ class HeapGuardTest {
     assertThat(run("table")).isEqualTo("none");
   }
 
+  @Test
+  void aCacheThatFillsUpToItsBoundRaisesNone() throws Exception {
+    assertThat(run("cache")).isEqualTo("none");
+  }
+
+  @Test
+  void growthThatLeavesALonePipelinesNodeSomeTimeRaisesNone() throws Exception {
+    assertThat(run("alone")).isEqualTo("none");
+  }
+
+  @Test
+  void theSameGrowthRaisesTheAlarmIfNeighboursWait() throws Exception {
+    assertThat(run("beside")).isEqualTo("alarm");
+  }
+
   private static String run(String set) throws Exception {
     Process process =
         new ProcessBuilder(
@@ -41,6 +57,8 @@ class HeapGuardTest {
                 "-Xmx128m",
                 "-Xmn32m",
                 "-XX:+UseParallelGC",
+                "-XX:ActiveProcessorCount=2",
+                "-XX:-UseAdaptiveSizePolicy",
                 "-cp",
                 System.getProperty("java.class.path"),
                 HeapGuardTest.class.getName(),
@@ -52,21 +70,62 @@ class HeapGuardTest {
   }
 
   public static void main(String[] args) throws InterruptedException {
-    var guard = new HeapGuard(Collections.singleton(null), _ -> {});
     GarbageCollectorMXBean full =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
+        ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
             .filter(it -> it.getName().equals("PS MarkSweep"))
             .findFirst()
             .orElseThrow();
+    Thrashing.Clock clock =
+        switch (args[0]) {
+          case "cache" -> new Counting(full, 100, 0);
+          case "alone", "beside" -> new Counting(full, 1_800, 200);
+          default -> new Counting(full, 2_000, 0);
+        };
+    var guard = new HeapGuard(pipelines(args[0].equals("beside") ? 2 : 1), _ -> {}, clock);
     boolean alarm =
         switch (args[0]) {
           case "grows" -> alarms(guard, _ -> 5_000, until(full, MOST_COLLECTIONS));
+          case "alone", "beside" -> alarms(guard, _ -> 5_000, until(full, 14));
+          case "cache" -> {
+            IntPredicate fills = until(full, 10);
+            yield alarms(
+                guard, turn -> fills.test(turn) ? 5_000 : 0, until(full, MOST_COLLECTIONS));
+          }
           case "stays" -> alarms(guard, turn -> turn < 140 ? 5_000 : 0, turn -> turn < 600);
           // The table does not fit into the old generation with the guard's ballast.
           default -> alarms(guard, turn -> turn < 172 ? 5_000 : 0, until(full, MOST_COLLECTIONS));
         };
     SEEN.clear();
     System.out.println(alarm ? "alarm" : "none");
+  }
+
+  /** Each collection of the whole heap takes a fixed time, and so does the work between two. */
+  private record Counting(GarbageCollectorMXBean full, long pauseMillis, long workMillis)
+      implements Thrashing.Clock {
+    @Override
+    public long millis() {
+      return full.getCollectionCount() * (pauseMillis + workMillis);
+    }
+
+    @Override
+    public long millisOf(GarbageCollectorMXBean collector) {
+      return collector.getCollectionCount() * pauseMillis;
+    }
+  }
+
+  /** Until there is an alarm, the guard only counts them. */
+  private static Set<RunningTasks> pipelines(int count) {
+    return new AbstractSet<>() {
+      @Override
+      public Iterator<RunningTasks> iterator() {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public int size() {
+        return count;
+      }
+    };
   }
 
   private static IntPredicate until(GarbageCollectorMXBean collector, int moreCollections) {
