@@ -13,3 +13,8 @@
 **What failed on the way.** We weighed counting only missing files, but a file that was edited misleads too.
 
 **Cost.** A stateful pipeline that reads a file needs `--keep-state` for each change of code or parameters.
+
+## A read that deletes
+
+A logger may read files in the check, but `Files.newInputStream` with `DELETE_ON_CLOSE` and a `JarFile` with `OPEN_DELETE` counted as reads. This was a lead, and no logger is known to do it. Both are now refused by their arguments.
+`ConfinedLoggerTest.aReadThatDeletesIsRefused` failed first for each, since the file was gone.

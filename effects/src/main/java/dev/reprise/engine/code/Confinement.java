@@ -2,6 +2,7 @@ package dev.reprise.engine.code;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import dev.reprise.engine.effects.Confined;
@@ -13,7 +14,9 @@ import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.nio.file.OpenOption;
 
 /** Has {@link Confined} stop each call that is not known to be harmless, just before it is made. */
 final class Confinement {
@@ -61,17 +64,30 @@ final class Confinement {
       code.with(call);
     } else {
       refuse(call.method(), code);
+      checkMode(owner + "." + signature(call.method()), code);
       code.with(call);
     }
   }
 
+  /** Two calls that read can also be told to delete. */
+  private static void checkMode(String call, CodeBuilder code) {
+    if (call.startsWith("java/nio/file/Files.newInputStream(")) {
+      callChecker(code.dup(), "checkOptions", ClassDesc.of(OpenOption.class.getName()).arrayType());
+    } else if (call.startsWith("java/util/jar/JarFile.<init>(Ljava/io/File;ZI")) {
+      callChecker(call.endsWith("I)V") ? code.dup() : code.dup2().pop(), "checkMode", CD_int);
+    }
+  }
+
+  private static void callChecker(CodeBuilder code, String name, ClassDesc takes) {
+    MethodBodies.callAsCaller(code, Confined.class, name, MethodTypeDesc.of(CD_void, takes));
+  }
+
   private static void check(CodeBuilder code) {
-    MethodBodies.callAsCaller(code, Confined.class, "check", MethodTypeDesc.of(CD_void, CD_Object));
+    callChecker(code, "check", CD_Object);
   }
 
   private static void refuse(MemberRefEntry method, CodeBuilder code) {
     code.ldc(method.owner().asInternalName().replace('/', '.') + "." + method.name());
-    MethodBodies.callAsCaller(
-        code, Confined.class, "refuse", MethodTypeDesc.of(CD_void, CD_String));
+    callChecker(code, "refuse", CD_String);
   }
 }

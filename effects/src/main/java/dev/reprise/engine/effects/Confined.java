@@ -8,10 +8,14 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Member;
 import java.net.URL;
+import java.nio.file.OpenOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,6 +175,18 @@ public final class Confined {
       case URL url when !url.toString().startsWith("jar:file:") ->
           refuse("java.net.URL.openConnection", caller);
       default -> {}
+    }
+  }
+
+  public static void checkOptions(OpenOption[] options, Lookup caller) {
+    if (Arrays.asList(options).contains(StandardOpenOption.DELETE_ON_CLOSE)) {
+      refuse("java.nio.file.Files.newInputStream with DELETE_ON_CLOSE", Compartment.of(caller));
+    }
+  }
+
+  public static void checkMode(int mode, Lookup caller) {
+    if ((mode & ZipFile.OPEN_DELETE) != 0) {
+      refuse("java.util.jar.JarFile with OPEN_DELETE", Compartment.of(caller));
     }
   }
 
