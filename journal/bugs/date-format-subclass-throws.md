@@ -14,6 +14,14 @@ This also covers `message-format-keeps-the-nodes-zone` and `calendar-with-zone-a
 
 **What failed on the way.** Nothing.
 
-**What remains.** A choice keeps the node's zone if the message is formatted into a `StringBuffer`, or through a variable of a subclass or of `Format`. A subclass of `Calendar.Builder` still has its own setters called early.
+**What remains.** A choice keeps the node's zone if the message is formatted through a variable of a subclass, as the manual says.
 
 **Cost.** With an own zone, a message with a choice is formatted twice, and the adjustments go through method handles. Not measured.
+
+## Buffers and builders
+
+A choice also kept the node's zone when it was formatted into a `StringBuffer` or through a `Format`, and a subclass of `Calendar.Builder` had its own setters called early. Those calls are now redirected, and the builder goes
+through `JdkMethods`. A message in a buffer is replaced after the JDK has appended it, so that a null still throws the JDK's own words. It is then formatted three times, and a `FieldPosition` keeps the places of the first.
+
+The same test has these cases. It failed first with `"this.real" is null`, and its lists differ without the new redirects. `RedirectsTest.everyClockSaysWhatWasRecorded` now has the four overloads of
+`GregorianCalendar.getInstance`, and fails without the one that had no test.

@@ -7,11 +7,11 @@ import static dev.reprise.engine.code.Redirects.STRING;
 import static dev.reprise.engine.code.Redirects.adding;
 import static dev.reprise.engine.code.Redirects.then;
 import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_String;
 
 import dev.reprise.engine.code.Redirects.Redirect;
 import dev.reprise.engine.effects.OwnFormats;
 import dev.reprise.engine.effects.Redirected;
+import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
@@ -21,6 +21,7 @@ final class DefaultReaders {
   private static final ClassDesc HELPERS = ClassDesc.of(OwnFormats.class.getName());
   private static final String DATE_FORMATS = "text/DateFormat text/SimpleDateFormat";
   private static final String CALENDAR = "util/GregorianCalendar";
+  private static final String OBJECT = "Ljava/lang/Object;";
   private static final String TIME_ZONE = "Ljava/util/TimeZone;";
   private static final Redirect WITH_OWN = adjusted(AS_IS, "withOwn");
   private static final Redirect IN_OWN_ZONE = adjusted(AS_IS, "inOwnZone");
@@ -91,15 +92,26 @@ final class DefaultReaders {
           AS_IS.emit(call, code.dup2());
           code.pop().invokestatic(HELPERS, "inOwnZone", MethodTypeDesc.of(message, message)).pop();
         });
-    all.add(
-        owner,
-        "format",
-        "Ljava/lang/Object;",
-        (call, code) -> {
-          AS_IS.emit(call, code.dup2());
-          code.invokestatic(
-              HELPERS, "withChoices", MethodTypeDesc.of(CD_String, message, CD_Object, CD_String));
-        });
+    String formats = owner + " text/Format";
+    all.add(formats, "format", OBJECT, (call, code) -> withChoices(call, code.dup2()));
+    for (String arguments : List.of(OBJECT, "[" + OBJECT)) {
+      all.add(
+          formats,
+          "format",
+          arguments + "Ljava/lang/StringBuffer;Ljava/text/FieldPosition;",
+          // Copies the first two of four.
+          (call, code) -> withChoices(call, code.dup2_x2().pop2().dup2_x2().dup2_x2().pop2()));
+    }
+  }
+
+  /** Under the call's operands, the stack has a copy of the format and its arguments. */
+  private static void withChoices(Redirects.Call call, CodeBuilder code) {
+    AS_IS.emit(call, code);
+    ClassDesc made = call.type().returnType();
+    code.invokestatic(
+        HELPERS,
+        "withChoices",
+        MethodTypeDesc.of(made, ClassDesc.of("java.text.Format"), CD_Object, made));
   }
 
   private static void calendars(RedirectTable all) {

@@ -141,12 +141,19 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     if (firstClock == OutsideReadings.NO_CLOCK) {
       readClock();
     }
-    OwnDefaults.ofCaller()
-        .forEach((kind, own) -> {
-          if (!noted.containsKey(kind)) {
-            note(kind, own, 0, 0);
-          }
-        });
+    OwnDefaults all = OwnDefaults.ofCaller();
+    all.current.forEach((kind, own) -> {
+      if (!noted.containsKey(kind)) {
+        note(kind, own, 0, 0);
+      }
+    });
+    // Early ones too, or a replay could not tell them from those that only a fix has.
+    all.constants.forEach((constant, own) -> {
+      if (own.late() || everLate.contains(constant.kind().name())) {
+        everLate.add(constant.name());
+        note(constant.name(), own, 0, 0);
+      }
+    });
     return new OutsideReadings(firstClock, ticks, asked, defaults).encode();
   }
 

@@ -5,6 +5,7 @@ import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.record.Rule;
+import dev.reprise.engine.effects.OwnDefaults.Constant;
 import dev.reprise.engine.effects.OwnDefaults.Kind;
 import dev.reprise.engine.effects.OwnDefaults.Setting;
 import dev.reprise.types.RulesInForce;
@@ -134,16 +135,20 @@ public abstract class Outside {
     return own;
   }
 
-  /** The same for a static initializer, whose default is recorded under that name. */
-  Setting readForConstant(Kind kind, String name, Setting own) {
+  /** The same for a static initializer. */
+  Setting readForConstant(Constant constant, Setting own) {
     return own;
   }
 
   /** Counts a read of a default, and returns how many the event had made before it. */
   final long countDefaultRead(long event) {
-    defaultsRead = event == eventOfDefaults ? defaultsRead : 0;
+    defaultsRead = defaultsReadBy(event);
     eventOfDefaults = event;
     return defaultsRead++;
+  }
+
+  final long defaultsReadBy(long event) {
+    return event == eventOfDefaults ? defaultsRead : 0;
   }
 
   /** Must be called between causes, since an event's number comes again in the next epoch. */

@@ -55,18 +55,30 @@ public final class OwnDefaults {
     }
   }
 
+  /** A default as one class's initializer read it. */
+  record Constant(Kind kind, String type) {
+    String name() {
+      return kind + " " + type;
+    }
+  }
+
+  private static final OwnDefaults UNSET = new OwnDefaults();
+
   /** Until then, nobody need find out who is calling. */
   private static volatile boolean anySet;
 
-  /** By kind, and also by kind and class where that class's initializer read a late one. */
-  private final Map<String, Setting> all = new ConcurrentHashMap<>();
+  /** By kind. */
+  final Map<String, Setting> current = new ConcurrentHashMap<>();
+
+  /** What each static initializer first read. */
+  final Map<Constant, Setting> constants = new ConcurrentHashMap<>();
 
   OwnDefaults() {}
 
   /** Those of the pipeline that this thread is running. */
-  static Map<String, Setting> ofCaller() {
+  static OwnDefaults ofCaller() {
     Compartment calling = anySet ? Compartment.calling() : null;
-    return calling == null ? Map.of() : calling.defaults.all;
+    return calling == null ? UNSET : calling.defaults;
   }
 
   static @Nullable TimeZone zone(@Nullable Outside outside) {
@@ -81,18 +93,18 @@ public final class OwnDefaults {
     if (outside != null && !outside.allowsOwnDefaults()) {
       return null;
     }
-    Map<String, Setting> all = ofCaller();
-    Setting own = all.getOrDefault(kind.name(), Setting.NONE);
+    Setting own = ofCaller().current.getOrDefault(kind.name(), Setting.NONE);
     String type = Initializing.innermost();
     if (type == null) {
       return (outside == null ? own : outside.readDefault(kind, own)).value;
     }
     // A replay runs the initializer later, when the default may be another.
-    String name = kind + " " + type;
-    if (own.late()) {
-      all.putIfAbsent(name, own);
+    var constant = new Constant(kind, type);
+    Compartment calling = Compartment.calling();
+    if (calling != null) {
+      calling.defaults.constants.putIfAbsent(constant, own);
     }
-    return (outside == null ? own : outside.readForConstant(kind, name, own)).value;
+    return (outside == null ? own : outside.readForConstant(constant, own)).value;
   }
 
   public static void setDefault(@Nullable TimeZone zone, Lookup caller) {
@@ -121,7 +133,7 @@ public final class OwnDefaults {
     anySet = true;
     var setting = new Setting(value, Setters.calling(caller.lookupClass()));
     for (Kind kind : kinds) {
-      Compartment.of(caller).defaults.all.put(kind.name(), setting);
+      Compartment.of(caller).defaults.current.put(kind.name(), setting);
     }
   }
 }

@@ -98,10 +98,23 @@ public final class OwnFormats {
   }
 
   /** Takes what the JDK made of the message, and makes it again if a choice may have a date. */
-  public static String withChoices(MessageFormat message, Object arguments, String made) {
-    return zone() != null && ChosenMessages.areIn(message)
+  public static String withChoices(Format format, Object arguments, String made) {
+    return format instanceof MessageFormat message && mayMissTheZone(message)
         ? ChosenMessages.format(message, arguments, OwnFormats::inOwnZone)
         : made;
+  }
+
+  /** The same for a message that the JDK has appended. */
+  public static StringBuffer withChoices(Format format, Object arguments, StringBuffer made) {
+    if (format instanceof MessageFormat message && mayMissTheZone(message)) {
+      made.setLength(made.length() - message.format(arguments).length());
+      made.append(ChosenMessages.format(message, arguments, OwnFormats::inOwnZone));
+    }
+    return made;
+  }
+
+  private static boolean mayMissTheZone(MessageFormat message) {
+    return zone() != null && ChosenMessages.areIn(message);
   }
 
   /** Logs from before pipelines had their own defaults count no read of the clock here. */
@@ -163,8 +176,11 @@ public final class OwnFormats {
     TimeZone zone = zone();
     Locale locale = locale();
     if (zone != null) {
-      builder.setTimeZone(zone);
+      JdkMethods.build(builder, "setTimeZone", TimeZone.class, zone);
     }
-    return locale == null ? builder : builder.setLocale(locale);
+    if (locale != null) {
+      JdkMethods.build(builder, "setLocale", Locale.class, locale);
+    }
+    return builder;
   }
 }

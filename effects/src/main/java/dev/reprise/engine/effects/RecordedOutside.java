@@ -6,6 +6,7 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.effects.OwnDefaults.Constant;
 import dev.reprise.engine.effects.OwnDefaults.Kind;
 import dev.reprise.engine.effects.OwnDefaults.Setting;
 import java.util.HashMap;
@@ -131,22 +132,31 @@ public final class RecordedOutside extends Outside {
 
   @Override
   Setting readDefault(Kind kind, Setting own) {
-    OutsideReadings.Default found = earlierDefaults.get(kind.name());
+    Setting found = choose(kind, own, recorded(kind.name()));
     if (!readings.defaults().isEmpty()) {
-      long event = Math.max(0, event());
-      long read = countDefaultRead(event);
-      for (OutsideReadings.Default next : readings.defaults()) {
-        boolean past = next.event() < event || (next.event() == event && next.read() <= read);
-        found = past && next.kind().equals(kind.name()) ? next : found;
-      }
+      var _ = countDefaultRead(Math.max(0, event()));
     }
-    return choose(kind, own, found);
+    return found;
   }
 
+  /** One that production had not made gets what the event's next read would. */
   @Override
-  Setting readForConstant(Kind kind, String name, Setting own) {
-    var found = readings.defaults().stream().filter(it -> it.kind().equals(name)).findFirst();
-    return choose(kind, own, found.orElse(earlierDefaults.get(name)));
+  Setting readForConstant(Constant constant, Setting own) {
+    OutsideReadings.Default made = recorded(constant.name());
+    return choose(constant.kind(), own, made != null ? made : recorded(constant.kind().name()));
+  }
+
+  private OutsideReadings.@Nullable Default recorded(String name) {
+    OutsideReadings.Default found = earlierDefaults.get(name);
+    if (!readings.defaults().isEmpty()) {
+      long event = Math.max(0, event());
+      long read = defaultsReadBy(event);
+      for (OutsideReadings.Default next : readings.defaults()) {
+        boolean past = next.event() < event || (next.event() == event && next.read() <= read);
+        found = past && next.kind().equals(name) ? next : found;
+      }
+    }
+    return found;
   }
 
   /** Production's, unless this code has run a setter by now, or no longer has production's. */

@@ -7,6 +7,7 @@ import dev.reprise.api.PipelineDefinition;
 import java.text.DateFormat;
 import java.text.DateFormatSymbols;
 import java.text.DecimalFormat;
+import java.text.Format;
 import java.text.ListFormat;
 import java.text.MessageFormat;
 import java.text.NumberFormat;
@@ -24,7 +25,12 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Sets a zone and a locale, and lists what the JDK's formats and calendars then give. */
-@SuppressWarnings({"JavaUtilDate", "DefaultLocale", "StaticQualifiedUsingExpression"})
+@SuppressWarnings({
+  "JavaUtilDate",
+  "JdkObsolete",
+  "DefaultLocale",
+  "StaticQualifiedUsingExpression"
+})
 public final class FormatHabits implements PipelineDefinition, BiFunction<String, String, Object> {
   @Override
   public void define(Pipeline pipeline) {}
@@ -41,10 +47,17 @@ public final class FormatHabits implements PipelineDefinition, BiFunction<String
     String choice = "{1,choice,0#none|1#{2} at {0,time,HH:mm} ''{1,choice,1#{0,time,HH}}''}";
     var applied = new MessageFormat("");
     applied.applyPattern("{0,time,HH:mm}");
+    var message = new MessageFormat(choice);
+    Format general = message;
     return List.of(
         MessageFormat.format(choice, arguments),
         MessageFormat.format("{1,choice,0#{0,time}|1#it''s {1}} {1,choice,1#one}", arguments),
         new MessageFormat(choice).format(arguments),
+        message.format(arguments, new StringBuffer("due "), null).toString(),
+        message.format((Object) arguments, new StringBuffer("due "), null).toString(),
+        general.format(arguments),
+        general.format(arguments, new StringBuffer("due "), null).toString(),
+        unformatted(null),
         applied.format(arguments));
   }
 
@@ -71,7 +84,20 @@ public final class FormatHabits implements PipelineDefinition, BiFunction<String
           public void setTimeZone(TimeZone zone) {
             real.getFirst().setTimeZone(zone);
           }
-        }.getTimeInMillis());
+        }.getTimeInMillis(),
+        new Calendar.Builder() {
+          private final List<Calendar.Builder> real = List.of(new Calendar.Builder());
+
+          @Override
+          public Calendar.Builder setTimeZone(TimeZone zone) {
+            return real.getFirst().setTimeZone(zone);
+          }
+
+          @Override
+          public Calendar.Builder setLocale(Locale locale) {
+            return real.getFirst().setLocale(locale);
+          }
+        }.setDate(2027, Calendar.MARCH, 1).build().getTimeInMillis());
   }
 
   private static List<String> dates() {
@@ -120,6 +146,14 @@ public final class FormatHabits implements PipelineDefinition, BiFunction<String
         Currency.getInstance("CAD").getSymbol(),
         Locale.FRANCE.getDisplayCountry(),
         TimeZone.getTimeZone("UTC").getDisplayName());
+  }
+
+  private static String unformatted(MessageFormat missing) {
+    try {
+      return missing.format(new Object[0], new StringBuffer(), null).toString();
+    } catch (NullPointerException e) {
+      return e.getMessage();
+    }
   }
 
   /** A recorded crash has the message. */

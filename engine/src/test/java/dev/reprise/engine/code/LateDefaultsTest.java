@@ -117,6 +117,26 @@ class LateDefaultsTest {
   }
 
   @Test
+  void aConstantThatProductionHadNotMadeHasTheZoneOfTheReadThatItReplaces() throws IOException {
+    call(production.get(), "open", "America/Lima");
+    handle(production, live, "read");
+    call(production.get(), "open", "Asia/Kabul");
+    handle(production, live, "read");
+
+    PipelineCode code = define(jar);
+    RecordedOutside replay = playing(endCause());
+    assertThat(handle(code, replay, "early")).isEqualTo("America/Lima");
+    assertThat(handle(code, replay, "read")).isEqualTo("America/Lima 1.5");
+    assertThat(handle(code, replay, "late")).isEqualTo("Asia/Kabul");
+  }
+
+  @Test
+  void aConstantIsNotRecordedUnlessItsDefaultIs() {
+    handle(production, live, "early");
+    assertThat(OutsideReadings.decode(endCause()).defaults()).isEmpty();
+  }
+
+  @Test
   void aFixThatRemovesTheSetterOrRunsAnotherIsNotOverruled() throws IOException {
     call(production.get(), "open", "America/Lima");
     handle(production, live, "read");

@@ -102,6 +102,10 @@ public final class OrdinaryJava implements PipelineDefinition, Supplier<Map<Stri
         Calendar.getInstance().getTimeInMillis(),
         Calendar.getInstance(TimeZone.getTimeZone("UTC")).getTimeInMillis(),
         Calendar.getInstance(TimeZone.getTimeZone("UTC"), Locale.ROOT).getTimeInMillis(),
+        GregorianCalendar.getInstance().getTimeInMillis(),
+        GregorianCalendar.getInstance(Locale.ROOT).getTimeInMillis(),
+        GregorianCalendar.getInstance(TimeZone.getTimeZone("UTC")).getTimeInMillis(),
+        GregorianCalendar.getInstance(TimeZone.getTimeZone("UTC"), Locale.ROOT).getTimeInMillis(),
         new GregorianCalendar().getTimeInMillis());
   }
 

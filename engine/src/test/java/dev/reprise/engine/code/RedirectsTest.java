@@ -80,7 +80,7 @@ class RedirectsTest {
   @Test
   void everyClockSaysWhatWasRecorded() {
     assertEquals(
-        Collections.nCopies(16, NOW).toString(), during(ORIGIN, 0, redirected()).get("clock"));
+        Collections.nCopies(20, NOW).toString(), during(ORIGIN, 0, redirected()).get("clock"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.reprise.engine.effects.formats;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.Calendar;
 
 /**
  * Calls the JDK's own getters and setters, and not what a pipeline's subclass has in their place,
@@ -17,6 +18,10 @@ public final class JdkMethods {
 
   public static <T> void set(Object target, String setter, Class<T> type, T value) {
     var _ = call(target, setter, MethodType.methodType(void.class, type), value);
+  }
+
+  public static <T> void build(Calendar.Builder target, String setter, Class<T> type, T value) {
+    var _ = call(target, setter, MethodType.methodType(Calendar.Builder.class, type), value);
   }
 
   private static Object call(Object target, String name, MethodType type, Object... arguments) {
