@@ -6,7 +6,7 @@
 
 **Cause.** For results that don't depend on speed, those ticks must fire before the record. The source has already sent the record, so the next barrier is behind it, and can't be reached until they have.
 
-**What was considered,** on paper only. No code was tried.
+**What was considered** at first, on paper only.
 
 | Design | Why it was not built |
 |---|---|
@@ -26,3 +26,15 @@ The third and fourth designs were then followed through the code. **Again no cod
 
 What is left to try is the fourth design as a fallback, as for [an epoch that fills the store](open-epoch-fills-store.md): roll back an epoch that one key's timers have held for long, and only then read a line at a time, and wait at each leap.
 Meanwhile `inTimeOrder` should avoid the wait, as it keeps records in state. That was not run.
+
+## A third look, with runs
+
+- **`inTimeOrder` did not avoid the wait.** The case with it still had all 20,000 ticks in one epoch. Its input is paced like any other, so the key was visited before its record, in one cause.
+  That visit is needless, since the record only joins its key's state, behind the timers. `InputPacer` now leaves it out, unless another `process` would see the order. `BeforeARecordTest.inTimeOrderARecordWaitsInStateSoThatABarrierCanPassAmongItsKeysTimers` got the visit before that.
+  Visits are in the log, so old captures replay as they were.
+- **Reading a line at a time is not enough.** With `rate=1`, one epoch still had all the ticks. The watermark of the leap comes with the line that makes it.
+
+So the fallback needs more than slow reading. The source must learn a line's time without handling it, keep its cursor before that line, and send a watermark that its own log does not explain, which `try` would have to follow.
+Its consumers must say when their timers have fired, and the leader must tell this wait from slow code. None of that was built, and a plain `process` still waits.
+
+With the change, the case with `inTimeOrder` had at most 2,559 ticks in an epoch.

@@ -54,6 +54,9 @@ public final class InputPacer {
   /** Whether it has one task, whose results another process takes. */
   private final boolean chained;
 
+  /** Whether a record can wait in its key's state for that key's timers, unseen by any process. */
+  private final boolean storesRecords;
+
   /** Whether the times of its results don't say which watermark each came at. */
   private final boolean mixesTimes;
 
@@ -75,6 +78,7 @@ public final class InputPacer {
     long implied = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
     this.chained = operator.parallelism() == 1 && feedsAProcess(plan, operator);
     this.keepsOrder = chained && partitions(plan, operator) <= 1;
+    this.storesRecords = process != null && process.outOfOrder() != null && !chained;
     this.everyTime = implied != NEVER && (chained || WatermarkUse.possibleIn(dataflow.definedBy()));
     this.delay = everyTime || hasTimers || lifetime > 0 ? implied : NEVER;
     this.mixesTimes = delay > 1 && timesAreMixed(dataflow, plan, operator);
@@ -148,7 +152,8 @@ public final class InputPacer {
             || lifetime != other.lifetime
             || (hasTimers && !other.hasTimers)
             || (everyTime && !other.everyTime)
-            || (keepsOrder && !other.keepsOrder));
+            || (keepsOrder && !other.keepsOrder)
+            || (!storesRecords && other.storesRecords));
   }
 
   /**
@@ -236,7 +241,7 @@ public final class InputPacer {
       more = passPiece(task);
     }
     var piece = new Bytes(records.array(), from, more ? cursor.start() : records.to());
-    LogEntry.DueKeys overdue = waits && !visited ? task.overdue(piece) : null;
+    LogEntry.DueKeys overdue = waits && !visited && !storesRecords ? task.overdue(piece) : null;
     visited = overdue != null;
     if (visited) {
       return overdue;

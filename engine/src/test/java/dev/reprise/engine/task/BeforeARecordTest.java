@@ -146,6 +146,38 @@ class BeforeARecordTest {
   }
 
   @Test
+  void inTimeOrderARecordWaitsInStateSoThatABarrierCanPassAmongItsKeysTimers() {
+    start(pipeline ->
+        keyed(pipeline)
+            .inTimeOrder(_ -> {})
+            .process(
+                "op",
+                Long.class,
+                Long.class,
+                (_, state, out) -> {
+                  out.emit(state.time());
+                  state.wakeAt(state.time() + 30);
+                },
+                (_, state, out) -> {
+                  out.emit(state.time());
+                  state.wakeAt(state.time() + 30);
+                })
+            .writeTo("out"));
+    handleAt(0, record(1, 1, 99));
+    pacer.take(record(1, 100, 99), task, () -> true);
+    LogEntry.Cause next = pacer.next(task, true);
+
+    assertThat(next).isInstanceOf(LogEntry.Input.class);
+    assertThat(handleAt(0, (LogEntry.Input) next)).isEmpty();
+    task.apply(new LogEntry.Input(0, 100, 100, Bytes.EMPTY));
+    while (task.timersDue()) {
+      task.fireSlice(1);
+    }
+    assertThat(new String(task.outbox().buffer(0).toArray(), UTF_8).lines())
+        .containsExactly("1", "31", "61", "91", "100");
+  }
+
+  @Test
   void aRecordWaitsForOtherKeysTimersIfTheNextProcessWouldSeeTheOrder() {
     start(pipeline ->
         keyed(pipeline)
