@@ -56,6 +56,9 @@ public final class SourceIntake {
 
     long quietSinceBefore;
 
+    /** Whether it was having its grace before the last read. */
+    boolean inGraceBefore;
+
     Lane(int number, String name, Source.Reader reader) {
       this.number = number;
       this.name = name;
@@ -78,6 +81,9 @@ public final class SourceIntake {
 
   /** The partitions that were idle until the last read. */
   private List<Lane> woken = List.of();
+
+  /** Those that are not idle only because another has woken, and that have shown no news. */
+  private final Set<Lane> inGrace = new HashSet<>();
 
   private int nextNumber;
   private int everyones;
@@ -126,6 +132,9 @@ public final class SourceIntake {
         }
       }
     }
+    if (inGrace.size() < lanes.size()) {
+      inGrace.clear();
+    }
   }
 
   private FolderLedger follow(
@@ -164,7 +173,9 @@ public final class SourceIntake {
     if (!at.ended()) {
       Lane lane = open(number, name, cursor(at.offset(), at.note()));
       counted(number, at.lines());
-      lane.patience = at.idle() ? grace() : idleNanos;
+      if (at.idle()) {
+        beginGrace(lane);
+      }
     }
   }
 
@@ -192,8 +203,19 @@ public final class SourceIntake {
     return new Cursor(offset, Objects.requireNonNullElse(stored, ""));
   }
 
-  private long grace() {
-    return idleNanos == NEVER ? NEVER : Math.min(idleNanos, GRACE_NANOS);
+  private void beginGrace(Lane lane) {
+    lane.quietSince = NEVER;
+    lane.patience = idleNanos == NEVER ? NEVER : Math.min(idleNanos, GRACE_NANOS);
+    inGrace.add(lane);
+  }
+
+  /** A short {@code idle} ends a grace early only if no partition is awake, as between tasks. */
+  private boolean hasWaitedEnough(Lane lane, long now) {
+    boolean anyAwake = idleLanes + inGrace.size() < lanes.size();
+    return now - lane.quietSince
+        >= (anyAwake && inGrace.contains(lane)
+            ? Math.max(lane.patience, GRACE_NANOS)
+            : lane.patience);
   }
 
   /** The positions that the task starts from. */
@@ -309,6 +331,7 @@ public final class SourceIntake {
     Bytes lines = chunk.lines();
     lane.patienceBefore = lane.patience;
     lane.quietSinceBefore = lane.quietSince;
+    lane.inGraceBefore = inGrace.contains(lane);
     boolean quiet = status != Status.MORE && status != Status.WAITING && lines.length() == 0;
     woken = List.of();
     if (!quiet) {
@@ -316,6 +339,7 @@ public final class SourceIntake {
         woken = idleLanes == lanes.size() ? List.copyOf(lanes.values()) : List.of(lane);
         wakeIfAllIdle();
       }
+      inGrace.remove(lane);
       lane.quietSince = NEVER;
       lane.patience = lines.length() > 0 ? idleNanos : lane.patience;
     } else if (lane.quietSince == NEVER) {
@@ -326,7 +350,7 @@ public final class SourceIntake {
       then = Then.ENDED;
     } else if (status == Status.GONE) {
       then = Then.GONE;
-    } else if (quiet && (status == Status.ENDED || now - lane.quietSince >= lane.patience)) {
+    } else if (quiet && (status == Status.ENDED || hasWaitedEnough(lane, now))) {
       then = Then.IDLE;
     }
     if (lines.length() > 0 || then != (lane.idle ? Then.IDLE : Then.MORE)) {
@@ -348,6 +372,9 @@ public final class SourceIntake {
     if (lane != null) {
       lane.patience = lane.patienceBefore;
       lane.quietSince = lane.quietSinceBefore;
+      if (lane.inGraceBefore) {
+        inGrace.add(lane);
+      }
     }
     // What it woke is idle again, so that the next record starts a whole grace.
     for (Lane each : woken) {
@@ -372,8 +399,7 @@ public final class SourceIntake {
   private void wakeIfAllIdle() {
     if (idleLanes == lanes.size()) {
       for (Lane lane : lanes.values()) {
-        lane.quietSince = NEVER;
-        lane.patience = grace();
+        beginGrace(lane);
         note(lane, Then.MORE);
       }
     }
@@ -388,6 +414,9 @@ public final class SourceIntake {
         new LogEntry.Lines(lane.number, lane.name, offset, lane.lines + 1, then, context, lines));
     idleLanes += (then == Then.IDLE ? 1 : 0) - (lane.idle ? 1 : 0);
     lane.idle = then == Then.IDLE;
+    if (then != Then.MORE) {
+      inGrace.remove(lane);
+    }
     if (then == Then.GONE) {
       lanes.remove(lane.number);
       own.remove(lane.name);
