@@ -12,13 +12,13 @@ A directory's mark is now always spent, so that a witness which has rightly gone
 **A second fix, for directories.** We had argued that nothing could tell the two apart, since a rename can write no note in the same step. That was wrong: it sets the time of the directory that gets the name. If that is older than the mark,
 no copy that has gone was shown, and the output asks. The next leader looks before it renames anything itself.
 
-**What can't be mended.** These two histories leave the same names, bytes and times. In both, the leader marks epoch N and dies, and the reader later takes a file of epoch N-1.
+**What we then thought could not be mended.** These two histories leave the same names, bytes and times. In both, the leader marks epoch N and dies, and the reader later takes a file of epoch N-1.
 
 1. The leader had shown N's file, and the reader had taken it. Writing it again doubles it, and asking would make a plain failover need an operator.
 2. The leader had not, and something deleted just that copy. Going on loses it.
 
 On S3 the same holds without the reader's last step, since a bucket has no time of change, and an upload that was completed is as absent as one that was aborted.
-`faults/known/restores/destroyed-copy-behind-a-busy-reader.sh` shows the second history.
+`destroyed-copy-behind-a-busy-reader` showed the second history. The third landing [mended that for directories](destroyed-copy-behind-a-busy-reader.md), and took the second fix out again.
 
 **Designs set aside, on paper.** A note before the rename only moves the moment at which the leader must die. A receipt after it would end the loss, but a leader that is killed between the two would then need an operator, and on S3 that gap is a whole request.
 A hard link to each copy shows a file that was moved within its file system, but not one that a reader deleted.

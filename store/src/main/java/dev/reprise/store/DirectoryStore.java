@@ -14,13 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -47,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryStore implements RenamingStore {
   private static final String DRAFT = ".reprise-draft-";
+  private static final String RECEIPT = "-moved";
 
   /** A live writer that loses its draft only fails, and by now the kernel has done its step 3. */
   private static final Duration DRAFT_LIFE = Duration.ofMinutes(10);
@@ -266,7 +265,7 @@ public final class DirectoryStore implements RenamingStore {
           to,
           () -> {
             if (statIfPresent(from) != null) {
-              Files.move(from, to, ATOMIC_MOVE);
+              moveWithReceipt(from, to);
             } else {
               bounds.checkThere();
               absent.add(name.getKey());
@@ -281,21 +280,22 @@ public final class DirectoryStore implements RenamingStore {
     return absent;
   }
 
-  /** A rename sets its directory's time in the same step, so that is read last. */
-  @Override
-  public Set<String> goneUnrenamed(Collection<String> names, String since) throws IOException {
-    Set<String> gone = new HashSet<>();
-    for (String name : names) {
-      if (statIfPresent(path(name)) == null) {
-        gone.add(name);
-      }
-    }
+  /** Nothing comes between the two steps, since a death there leaves the move in doubt. */
+  private static void moveWithReceipt(Path from, Path to) throws IOException {
+    Path receipt = from.resolveSibling(from.getFileName() + RECEIPT);
+    Files.move(from, to, ATOMIC_MOVE);
     try {
-      FileTime written = Files.getLastModifiedTime(path(since));
-      return Files.getLastModifiedTime(root).compareTo(written) < 0 ? gone : Set.of();
-    } catch (NoSuchFileException _) {
-      return Set.of();
+      Files.createFile(receipt);
+    } catch (FileSystemException _) {
+      // A full disk must not stop the moves, since their reader may be what makes room.
     }
+  }
+
+  @Override
+  public boolean lacksReceipt(String name) throws IOException {
+    boolean lacks = statIfPresent(path(name + RECEIPT)) == null;
+    bounds.checkThere();
+    return lacks;
   }
 
   @Override

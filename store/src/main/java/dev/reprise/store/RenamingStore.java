@@ -1,7 +1,6 @@
 package dev.reprise.store;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 
@@ -16,12 +15,10 @@ public interface RenamingStore extends Store {
   Set<String> rename(Map<String, String> names) throws IOException;
 
   /**
-   * Those of the names that have gone, if none can have been renamed into the top directory since
-   * the object {@code since} was written. Otherwise, or if it can't tell, there are none.
+   * Whether nothing proves that an object which has gone was moved. Just after each move, {@link
+   * #rename} leaves an empty object, whose name extends the old one and which the caller deletes.
    */
-  default Set<String> goneUnrenamed(Collection<String> names, String since) throws IOException {
-    return Set.of();
-  }
+  boolean lacksReceipt(String name) throws IOException;
 
   /**
    * A view that writes nothing, and calls nothing absent, unless its path leads to a directory that

@@ -4,6 +4,7 @@ import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,6 +33,8 @@ final class RemoteFolder {
   }
 
   private static final class Directory extends RemoteStore implements RenamingStore {
+    private static final String RECEIPT = "-moved";
+
     private final String anchor;
 
     Directory(Host host, Bucket place, String anchor) {
@@ -53,11 +56,29 @@ final class RemoteFolder {
     public Set<String> rename(Map<String, String> names) throws IOException {
       Set<String> absent = new HashSet<>();
       for (var name : names.entrySet()) {
-        if (!call(name.getValue(), () -> move(reached(), name.getKey(), name.getValue()))) {
+        if (!call(name.getValue(), () -> rename(name.getKey(), name.getValue()))) {
           absent.add(name.getKey());
         }
       }
       return absent;
+    }
+
+    /** One step here. {@code OutputFolderTest} has the death between a move and its receipt. */
+    private boolean rename(String from, String to) throws IOException {
+      boolean moved = move(reached(), from, to);
+      try {
+        if (moved) {
+          reached().put(from + RECEIPT, new byte[0]);
+        }
+      } catch (StoreFull _) {
+        // A real directory goes on too.
+      }
+      return moved;
+    }
+
+    @Override
+    public boolean lacksReceipt(String name) throws IOException {
+      return !has(name + RECEIPT);
     }
 
     @Override

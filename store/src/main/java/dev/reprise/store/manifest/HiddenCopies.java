@@ -62,6 +62,7 @@ record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
     for (var move : moves.entrySet()) {
       String hidden = move.getKey();
       if (!absent.contains(hidden)) {
+        memory.used().add(hidden);
         outcomes.put(move.getValue(), Outcome.SHOWN);
       } else if (own.contains(hidden) && !folder.has(move.getValue())) {
         unused.add(hidden);

@@ -26,8 +26,9 @@ import java.util.concurrent.Executor;
  *
  * <p>A copy that is gone, and whose file is absent, may have been shown and moved away. It may also
  * have been deleted, or lost by a server that crashed. Writing it again could double it, and going
- * on could lose it. So it is taken for shown only after a plain change of leader, and otherwise the
- * output stops and asks. These notes beside the mark serve later leaders:
+ * on could lose it. So it is taken for shown only after a plain change of leader, and in a
+ * directory only if its rename has left a receipt. Otherwise the output stops and asks. These notes
+ * beside the mark serve later leaders:
  *
  * <pre>
  * MARK-FILE.doubt   the file may never have appeared. If the mark is deleted, it is written again
@@ -48,7 +49,6 @@ final class Showing {
   private final Hiding hiding;
   private final String mark;
   private final MarksUnderWay.OfMark memory;
-  private final boolean askedBefore;
 
   /** By the name of their note. */
   private final Map<String, String> replacements = new HashMap<>();
@@ -63,7 +63,6 @@ final class Showing {
     this.hiding = hiding;
     this.mark = mark;
     this.memory = memory;
-    askedBefore = asked(mark, notes);
     for (String name : notes) {
       if (name.startsWith(mark + "-again-")) {
         replacements.put(name, new String(folder.read(name), UTF_8));
@@ -115,13 +114,6 @@ final class Showing {
   Map<String, Outcome> show(EpochMark marked, Map<String, Content> files, Executor threads)
       throws IOException {
     Map<String, String> tickets = tickets(marked);
-    if (folder instanceof RenamingStore directory
-        && !askedBefore
-        && !memory.unused().containsAll(tickets.values())) {
-      // Once this leader has renamed a copy, nothing shows that no other leader had.
-      var copies = tickets.values().stream().filter(it -> OutputFolder.isNoteOf(mark, it)).toList();
-      memory.unused().addAll(directory.goneUnrenamed(copies, mark));
-    }
     Map<String, Outcome> outcomes = hiding.show(mark, tickets, memory, threads);
     for (var file : outcomes.entrySet()) {
       if (file.getValue() == Outcome.SPOILT) {
@@ -154,12 +146,25 @@ final class Showing {
     Set<String> doubtful = new TreeSet<>();
     for (var each : outcomes.entrySet()) {
       String file = each.getKey();
-      boolean suspect = each.getValue() == Outcome.GONE && (!trusted || noted.contains(file));
+      boolean suspect =
+          each.getValue() == Outcome.GONE
+              && (!trusted || noted.contains(file) || lacksReceipt(marked, file, notes));
       if (each.getValue() == Outcome.LOST || (suspect && !folder.has(file))) {
         doubtful.add(file);
       }
     }
     return doubtful;
+  }
+
+  /** Releases that named no witness left no receipts, and an operator's answer stands for one. */
+  private boolean lacksReceipt(EpochMark marked, String file, List<String> notes)
+      throws IOException {
+    String ticket = requireNonNull(marked.tickets().get(file));
+    return folder instanceof RenamingStore directory
+        && marked.witness() != null
+        && !asked(mark, notes)
+        && !memory.used().contains(ticket)
+        && directory.lacksReceipt(ticket);
   }
 
   /**

@@ -535,6 +535,57 @@ class OutputFolderTest {
   }
 
   @Test
+  void aCopyThatGoesBehindABusyReaderIsNotTakenForShown(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    publish(folder, "out", 1);
+    folder.delete(dieAfterMarking(folder, 2).get("p-out-2-0"));
+    takeFiles(folder);
+
+    assertThatIOException()
+        .isThrownBy(() -> publish(folder, "out", 2))
+        .withMessageContaining("can't tell whether p-out-2-0 in");
+    takeFiles(folder);
+    folder.delete(".reprise/p/out/.0000000002");
+    publish(folder, "out", 2);
+    takeFiles(folder);
+    assertThat(taken).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  /** Once its file has gone, this leaves the same names and bytes as a deleted copy does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRenameThatLacksItsReceiptIsInDoubtOnlyIfItsFileHasGone(boolean gone, @TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    Files.move(dir.resolve(dieAfterMarking(folder, 1).get("p-out-1-0")), dir.resolve("p-out-1-0"));
+    if (gone) {
+      takeFiles(folder);
+      assertThatIOException()
+          .isThrownBy(() -> publish(folder, "out", 1))
+          .withMessageContaining("can't tell whether p-out-1-0 in");
+      folder.put(".reprise/p/out/.0000000001");
+    }
+    publish(folder, "out", 1);
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-out-1-0", "p-out-1-1");
+  }
+
+  /** Returns the mark's tickets. */
+  private Map<String, String> dieAfterMarking(Store folder, int epoch) throws IOException {
+    Store dying =
+        watched(
+            folder,
+            call -> {
+              if (call.equals("rename")) {
+                throw new IOException("killed");
+              }
+            });
+    assertThatIOException().isThrownBy(() -> publish(dying, "out", epoch));
+    byte[] mark = folder.read(".reprise/p/out/." + Layout.number(epoch));
+    return Json.parse(mark, EpochMark.class).tickets();
+  }
+
+  @Test
   void aFileInDoubtIsNotDroppedWhenItsNameChanges(@TempDir Path dir) throws IOException {
     Store folder = new DirectoryStore(dir);
     lead(folder, "out", false);

@@ -1,0 +1,33 @@
+# A deleted hidden copy passed for a file that was shown, if a reader was busy
+
+**Found by** the fixer of [destroyed-copy-passes-for-moved](destroyed-copy-passes-for-moved.md), a model, as what that fix left. **It is fixed for directories, and open on S3.**
+
+**How it showed.** The leader died between an epoch's mark and its rename. One hidden copy was deleted, and a reader took an earlier file. The next leader went on, and the copy's records were lost.
+
+**Cause.** A copy that had gone was believed to have been shown unless something spoke against it. The directory's time could, but the reader had changed that.
+
+**Fix.** In a directory, it is now believed only on proof. The system call after each rename makes an empty receipt, which goes once the mark is spent. A file that is absent and has no receipt is in doubt, so no deletion can
+pass for a rename. The look at the directory's time is gone. A mark of 0.3.0 or before has no receipts, and is judged as those releases did.
+
+**Tests.** `OutputFolderTest.aCopyThatGoesBehindABusyReaderIsNotTakenForShown` and `aRenameThatLacksItsReceiptIsInDoubtOnlyIfItsFileHasGone` failed without the fix, as nothing was thrown.
+The simulation takes a rename and its receipt as one step, so only the second test has a death between them.
+
+**Cost.** One empty file is made and deleted for each output file, with no further sync. If a leader dies between the two calls, and the reader takes that file before the next leader looks, the output now stops and asks,
+though nothing was lost. We did not measure that gap. On NFS it is a round trip.
+
+**Set aside, on paper.** A hard link to the copy would prove a rename within that gap, by its count of links. But a copy may itself be a link to the staged part, as may other copies, so the count proves nothing.
+A note before the rename needs no operator, but only makes the loss rarer.
+
+## Why S3 stays open
+
+`faults/known/restores/aborted-upload-behind-a-reader.sh` stages two histories on MinIO, and prints the objects and uploads that the next leader finds. They are the same.
+
+| Run | The leader is killed as it asks to complete an upload, and then | The right thing is to |
+|---|---|---|
+| Plain | the request is dropped, and something aborts the upload | write the file again, or ask |
+| `TWIN=1` | the request arrives, and the reader takes the file | go on |
+
+The leader did the same in both up to its death, so nothing that it could write beforehand tells them apart, and the completion can write no second object. A next leader must therefore lose the first's file, double the second's, or ask in both.
+
+We tried asking in both, by never trusting another leader's upload that has gone. All three runs of `PublishingTest.eachFileAppearsOnceWhereverALeaderStalls` then failed with "can't tell whether", on a plain change of leader.
+A receipt for each file would not help, since the gap is the whole request and the receipt's, in every epoch. That would trade a loss which needs a death and an abort of just one upload for an ordinary failover that needs an operator, so we undid it.
