@@ -15,6 +15,8 @@ Script: `brokers/failure-at-the-end-leaves-the-group-behind.sh`.
 Now nothing is owed if the broker has no `__consumer_offsets`. For a group that the URL names, that is believed only after a try has timed out, since a new cluster makes the topic when it is first asked.
 `NoGroupsIT` first failed with "Expecting code not to raise a throwable".
 
+That went too far: see [late-group-topic-drops-the-offsets](late-group-topic-drops-the-offsets.md).
+
 **Designs that were dropped unbuilt.**
 
 | Design | Why not |

@@ -22,4 +22,6 @@ just got through. It now has 4,000. `BatchLimitTest` was written with the fix.
 **What is left** has the case `faults/known/brokers/other-writers-batch-outgrows-the-quota.sh`. The output still waits at a batch that the quota can never pass, if that is another writer's, a single record, or one that was written before the quota was lowered. No consumer with that quota could pass it either.
 Nothing is lost or doubled meanwhile, and the output goes on once the quota is raised.
 
+In the third landing we looked at stepping over such a batch, and wrote no code. An empty, throttled answer is also what a commit or an abort gets while the client is in debt, so the lane could step over an abort and take a later commit for its own.
+
 **Cost.** Each new producer sends its first large transaction, of 6 s at most by default, in batches of 16 KiB, and reads up to 512 KiB of it back. Not measured.

@@ -75,7 +75,11 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     fetcher = new BrokerFetcher(settings, isolation);
     topics = new Topics(settings);
     leaders = new Leaders(settings);
-    groupOffsets = new GroupOffsets(at -> topics.setOffsets(group, at).toCompletionStage());
+    var writer =
+        new OffsetWriter(
+            () -> topics.askOffsetsOf(group).toCompletionStage(),
+            at -> topics.setOffsets(group, at).toCompletionStage());
+    groupOffsets = new GroupOffsets(writer::write);
     try {
       places = topics.await(topics.partitions());
     } catch (IOException e) {
@@ -97,7 +101,9 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     String group = group(settings, address);
     try (var topics = new Topics(settings)) {
       Map<TopicPartition, Topics.Place> places = topics.await(topics.partitions());
-      if (settings.option("group", "").isEmpty() && topics.lacksGroups()) {
+      if (settings.option("group", "").isEmpty()
+          && topics.lacksGroups()
+          && !topics.canHaveGroups()) {
         return;
       }
       Map<TopicPartition, OffsetAndMetadata> known;
@@ -105,7 +111,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
         known = topics.offsetsOf(group);
       } catch (IOException e) {
         // Being asked has made the broker set its groups up, if it can.
-        if (!topics.lacksGroups()) {
+        if (!topics.lacksGroups() || topics.canHaveGroups()) {
           throw new IOException("can't read the offsets of the group " + group, e.getCause());
         }
         LOG.warn("Kafka has no consumer groups, so none has the offsets of {}", address.pipeline());

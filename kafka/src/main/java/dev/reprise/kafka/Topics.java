@@ -96,14 +96,18 @@ final class Topics implements AutoCloseable {
   }
 
   Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) throws IOException {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-        .forEach((partition, at) -> {
-          if (at != null) {
-            offsets.put(partition, at);
-          }
+    return await(askOffsetsOf(group));
+  }
+
+  KafkaFuture<Map<TopicPartition, OffsetAndMetadata>> askOffsetsOf(String group) {
+    return admin
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .thenApply(all -> {
+          Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(all);
+          offsets.values().removeIf(Objects::isNull);
+          return offsets;
         });
-    return offsets;
   }
 
   /** Whether the brokers say that they have no topic for groups' offsets. */
@@ -114,6 +118,18 @@ final class Topics implements AutoCloseable {
     } catch (IOException e) {
       return e.getCause() instanceof UnknownTopicOrPartitionException;
     }
+  }
+
+  /** Whether they say that they are enough for that topic's replicas, so that it will be made. */
+  boolean canHaveGroups() throws IOException {
+    Collection<Node> brokers = await(admin.describeCluster().nodes());
+    if (brokers.isEmpty()) {
+      throw new IOException("Kafka at %s has no live broker".formatted(settings.brokers()));
+    }
+    String any = brokers.iterator().next().idString();
+    return leastNumber(ConfigResource.Type.BROKER, any, "offsets.topic.replication.factor")
+        .filter(replicas -> replicas <= brokers.size())
+        .isPresent();
   }
 
   /** The same for these partitions, once no open transaction could change them. */

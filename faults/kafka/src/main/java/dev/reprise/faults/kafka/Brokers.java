@@ -231,7 +231,16 @@ public final class Brokers implements AutoCloseable {
 
   /** Sends a signal such as STOP or CONT. */
   public void signal(int number, String name) throws IOException, InterruptedException {
-    Process process = requireNonNull(servers.get(number).process);
+    signal(requireNonNull(servers.get(number).process), name);
+  }
+
+  /** The same for a controller that is {@link Controller#APART}. */
+  public void signalController(String name) throws IOException, InterruptedException {
+    signal(requireNonNull(controller), name);
+  }
+
+  private static void signal(Process process, String name)
+      throws IOException, InterruptedException {
     Machine.run("sh", "-c", "kill -" + name + " " + process.pid());
   }
 

@@ -229,6 +229,21 @@ class KafkaIT {
     return keys;
   }
 
+  @Test
+  void aTaskThatWakesAfterItsSuccessorHasEndedLeavesTheGroupAlone() throws Exception {
+    rig.topics("woken", 1);
+    var connector = new KafkaConnector();
+    var address =
+        new Address(rig.broker.address() + "/woken-in", Map.of("group", "woken"), "test", "in");
+    try (var paused = connector.source(address)) {
+      paused.committed(Map.of("woken-in-0", new Cursor(3, "")));
+      eventually(() -> offsetOf("woken", "woken-in") == 3);
+      connector.settle(address, Map.of("woken-in-0", new Cursor(9, "")));
+      paused.committed(Map.of("woken-in-0", new Cursor(5, "")));
+    }
+    assertThat(offsetOf("woken", "woken-in")).isEqualTo(9);
+  }
+
   private static long offsetOf(String group, String topic) {
     var offsets = rig.kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
     var at = offsets.toCompletionStage().toCompletableFuture().join().get(partition(topic));

@@ -1,7 +1,9 @@
 package dev.reprise.faults.kafka;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Source.Cursor;
@@ -37,6 +39,30 @@ class NoGroupsIT {
                 () -> new KafkaConnector().settle(address, Map.of("in-0", new Cursor(5, ""))))
             .doesNotThrowAnyException();
       }
+    }
+  }
+
+  @Test
+  void aGroupThatCannotExistYetIsStillOwedItsOffsets(@TempDir Path dir) throws Exception {
+    try (var broker = new Brokers(dir, 1, Brokers.Controller.APART);
+        var kafka = new Kafka(broker)) {
+      kafka.create("in", 1);
+      var cursors = Map.of("in-0", new Cursor(5, ""));
+      var brief =
+          Map.of(
+              "group", "nightly", "request.timeout.ms", "10000", "default.api.timeout.ms", "10000");
+      var hasty = new Address(broker.address() + "/in", brief, "test", "in");
+      broker.signalController("STOP");
+      assertThatIOException()
+          .isThrownBy(() -> new KafkaConnector().settle(hasty, cursors))
+          .withMessageContaining("nightly");
+
+      broker.signalController("CONT");
+      var patient = new Address(hasty.place(), Map.of("group", "nightly"), "test", "in");
+      new KafkaConnector().settle(patient, cursors);
+      var offsets =
+          kafka.admin().listConsumerGroupOffsets("nightly").partitionsToOffsetAndMetadata();
+      assertThat(offsets.get().values()).singleElement().matches(at -> at.offset() == 5);
     }
   }
 }
