@@ -23,6 +23,11 @@ final class Router {
   /** Longer than an election, so a controller that is this long gone has no successor. */
   private static final Duration ELECTION = Duration.ofSeconds(10);
 
+  /**
+   * Long enough for machines to boot. A cluster that has been down for longer is taken to be off.
+   */
+  private static final Duration RESTART = Duration.ofMinutes(10);
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(1);
@@ -94,13 +99,14 @@ final class Router {
 
   /**
    * As {@link #ask}, but once the cluster has been reached, no outage of it or the store ends it.
+   * Until then, it waits only for a cluster that may be restarting.
    */
   Reply askUntilAnswered(Request request) throws IOException {
     for (boolean warned = false; ; warned = true) {
       try {
         return ask(request);
       } catch (IOException e) {
-        if (!everAnswered || Thread.currentThread().isInterrupted()) {
+        if (Thread.currentThread().isInterrupted() || !(everAnswered || mayBeRestarting(e))) {
           throw e;
         }
         if (!warned) {
@@ -109,6 +115,12 @@ final class Router {
         sleep(OUTAGE_PAUSE);
       }
     }
+  }
+
+  private boolean mayBeRestarting(IOException failure) throws IOException {
+    return failure instanceof NoCluster
+        && verdict != StoreProof.Verdict.COPY
+        && Instant.ofEpochMilli(term().pulseMillis()).plus(RESTART).isAfter(Instant.now());
   }
 
   /** Whether the node works on this store, and not on the one that this was copied from. */
