@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -185,14 +186,30 @@ final class EpochDelivery {
         context.errands.publishers(history.nodes(), places(history, version, snapshots));
     var files = ReadSince.followedFiles(submission.inputs(), snapshots);
     String read = files.isEmpty() ? null : context.env.noteRead(history, epoch, files);
+    Map<String, IOException> failures = new ConcurrentSkipListMap<>();
     Parallel.forEach(
         context.env.threads(),
         targets.stream().filter(target -> parts.containsKey(target.output())).toList(),
         target -> {
           var given = partsFor(history, target, requireNonNull(parts.get(target.output())));
-          give(history, sinks, target, given, read, publishers);
+          try {
+            give(history, sinks, target, given, read, publishers);
+          } catch (IOException e) {
+            failures.put(target.output(), e);
+          }
         });
+    if (!failures.isEmpty()) {
+      throw together(List.copyOf(failures.values()));
+    }
     return after(targets, parts.keySet(), reached);
+  }
+
+  /** An operator should learn of every output that has stopped, and not of one at a time. */
+  private static IOException together(List<IOException> failures) {
+    List<String> texts = failures.stream().map(IOException::toString).distinct().toList();
+    return texts.size() == 1
+        ? failures.getFirst()
+        : new IOException(String.join("; also ", texts), failures.getFirst());
   }
 
   /** Whether messages have been redirected to files, which hold values alone. */

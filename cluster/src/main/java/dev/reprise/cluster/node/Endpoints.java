@@ -33,14 +33,13 @@ final class Endpoints {
 
   LoadedSink sink(Submission submission, String output, String url) throws IOException {
     var loan = new LoanedCode(jars, submission.code());
-    Sink sink;
     try {
-      sink = connectors(loan, submission.name()).sink(output, url);
+      Connectors connectors = connectors(loan, submission.name());
+      return new LoadedSink(connectors.sink(output, url), loan, () -> connectors.sinkMayRead(url));
     } catch (Throwable e) {
       loan.close();
       throw e;
     }
-    return new LoadedSink(sink, loan);
   }
 
   void settle(Submission submission, String input, Map<String, Cursor> cursors) throws IOException {

@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cluster.dryrun.Logging;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,20 @@ class DiscardingSinkTest {
       table.send();
       table.awaitPublished(cluster.client, "p");
       assertThat(Table.rows(table.folder)).containsExactly(table.sent().getFirst());
+    }
+  }
+
+  @Test
+  void oneThatHasNoCodeToReadMayLogItsEpochsUnderAnyLeader() throws Exception {
+    var table = new Table(dir, Logging.class);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submitEmpty(cluster.client, table.url(), "out");
+      TestCluster.eventually(() -> cluster.client.status("p").epoch() > 0);
+    }
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.send();
+      table.awaitPublished(cluster.client, "p");
+      assertThat(cluster.client.status("p").problem()).isNull();
     }
   }
 

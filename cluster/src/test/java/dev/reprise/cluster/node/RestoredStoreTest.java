@@ -55,6 +55,28 @@ class RestoredStoreTest {
     }
   }
 
+  @Test
+  void statusNamesEveryOutputThatHasStopped() throws Exception {
+    var backup = new MemoryStore();
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString(), "left,right");
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.stop("p");
+      copy(cluster.store, backup);
+      cluster.client.resume("p");
+      table.send();
+      table.awaitPublished(cluster.client, "p");
+    }
+    restore(backup);
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      Table.awaitProblem(cluster.client, "restored from a backup");
+      assertThat(cluster.client.status("p").problem())
+          .contains("--redirect left", "--redirect right");
+    }
+  }
+
   /** After the backup, the pipeline carries on in the same place in some way. */
   @ParameterizedTest
   @ValueSource(

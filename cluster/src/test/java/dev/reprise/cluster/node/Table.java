@@ -3,6 +3,7 @@ package dev.reprise.cluster.node;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.toMap;
 
 import dev.reprise.api.connect.Connector;
 import dev.reprise.cluster.client.ClusterClient;
@@ -26,10 +27,17 @@ import java.util.stream.Stream;
 final class Table {
   final Path folder;
   private final Path dir;
+  private final Class<?> code;
   private final Path input;
   private int sent;
 
   Table(Path dir) throws IOException {
+    this(dir, Tabling.class);
+  }
+
+  /** {@code code} has the input, parameter and scheme of {@link Tabling}. */
+  Table(Path dir, Class<?> code) throws IOException {
+    this.code = code;
     this.dir = dir;
     folder = Files.createDirectories(dir.resolve("table"));
     input = Files.createDirectories(dir.resolve("in")).resolve("rows.jsonl");
@@ -51,14 +59,14 @@ final class Table {
 
   void submitEmpty(ClusterClient client, String url, String output) throws Exception {
     Path services = Files.createDirectories(dir.resolve("library/META-INF/services"));
-    Files.writeString(services.resolve(Connector.class.getName()), Tabling.class.getName());
+    Files.writeString(services.resolve(Connector.class.getName()), code.getName());
     client.submit(
         new Job(
             "p",
-            PipelineJar.of(dir, Tabling.class, dir.resolve("library")),
+            PipelineJar.of(dir, code, dir.resolve("library")),
             Map.of("output", output),
             Map.of("rows", input.getParent() + "?follow=true"),
-            Map.of(output, url),
+            Stream.of(output.split(",", -1)).collect(toMap(name -> name, _ -> url)),
             1,
             Duration.ofMillis(100),
             null));

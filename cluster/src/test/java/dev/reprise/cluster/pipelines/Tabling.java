@@ -20,7 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Copies numbers to the output that the parameter "output" names. As a connector, it appends them
+ * Copies numbers to the outputs that the parameter "output" names. As a connector, it appends them
  * to the file "rows" of a folder, skips the epochs that it has, and checks nothing. Other files in
  * that folder make {@code publish} misbehave: "fails", "hangs", "mute", "ahead", "dry" and
  * "discards".
@@ -37,7 +37,9 @@ public final class Tabling implements PipelineDefinition, Connector {
           output,
           Format.envelope(Format.avro(), (Row row, Envelope to) -> to.key("row-" + row.n())));
     } else {
-      rows.writeTo(output);
+      for (String each : output.split(",", -1)) {
+        rows.writeTo(each);
+      }
     }
   }
 

@@ -23,6 +23,7 @@ public final class ConnectorSink implements PartSink {
   private final LoadedSink loaded;
   private final boolean atOnce;
   private Sink.@Nullable Writer writer;
+  private @Nullable Boolean mayRead;
 
   /** {@code submission} has the sink's code. */
   public ConnectorSink(
@@ -66,15 +67,24 @@ public final class ConnectorSink implements PartSink {
               errands.put(place, new PublishingErrand.Send(submission, parts.only(own))));
       Map<Integer, Map<String, String>> answers = publishers.run(errands);
       errands.keySet().removeAll(answers.keySet());
-      if (answers.containsValue(PublishingErrand.Send.SKIPPED)) {
-        receipt.leaveUnread();
-      }
+      boolean skipped = answers.containsValue(PublishingErrand.Send.SKIPPED);
       // Each takes as much memory as a node's whole share.
       for (PublishingErrand left : errands.values()) {
-        here.run(left, opener, threads, () -> {});
+        skipped |= here.run(left, opener, threads, () -> {}).equals(PublishingErrand.Send.SKIPPED);
+      }
+      if (skipped) {
+        receipt.leaveUnread();
       }
       sink.published(output);
     }
+    if (receipt.skipped() && !receipt.claimed() && !mayRead()) {
+      receipt.discard();
+    }
+  }
+
+  private boolean mayRead() throws IOException {
+    mayRead = mayRead != null ? mayRead : loaded.ability().mayRead();
+    return mayRead;
   }
 
   private Sink.Output unfetched(CommittedParts parts, Receipt receipt) {

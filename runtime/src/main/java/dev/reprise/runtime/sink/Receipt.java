@@ -59,6 +59,11 @@ public final class Receipt {
     leftUnread = true;
   }
 
+  /** What it left unread it would never have read, whatever it has. */
+  void discard() {
+    leftUnread = false;
+  }
+
   void identify() {
     identified = true;
   }

@@ -3,6 +3,7 @@ package dev.reprise.runtime.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
@@ -10,6 +11,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Deliveries;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,7 +74,25 @@ class ConnectorSinkTest {
     assertThat(open.getCount()).isZero();
   }
 
-  private void publish(Path nodesDisk, Sink sink) throws IOException {
+  @Test
+  void sharesThatAreSkippedCountEvenIfTheLeaderStandsInForTheirNode() throws IOException {
+    ParallelSink skipping = shares -> assertThat(shares.epoch()).isOne();
+    assertThat(publish(disk, skipping).skipped()).isTrue();
+  }
+
+  private static final class SilentNodes implements PublishingNodes {
+    @Override
+    public int placeOf(OutgoingPart part) {
+      return 0;
+    }
+
+    @Override
+    public Map<Integer, Map<String, String>> run(Map<Integer, PublishingErrand> errands) {
+      return Map.of();
+    }
+  }
+
+  private Receipt publish(Path nodesDisk, Sink sink) throws IOException {
     List<OutgoingPart> parts = new ArrayList<>();
     for (int i = 0; i < PARTS; i++) {
       var line = UTF_8.encode(i + "\n");
@@ -82,13 +102,28 @@ class ConnectorSinkTest {
               Checked.describe("staged" + i, line), "" + i, i, 0, 1, i + ".", 0, null));
     }
     var to = new Destination("p", "out", "own://place");
+    var submission =
+        new Submission(
+            "p",
+            Checked.describe("code", UTF_8.encode("")),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            1,
+            List.of(),
+            null,
+            null,
+            null,
+            null);
     var epoch =
         new CommittedParts(to, "p-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts);
     try (var node = new NodeOutputs(store, Stores::open, nodesDisk, () -> 0);
         var open =
             new ConnectorSink(
-                node, (_, _, _) -> new LoadedSink(sink, () -> {}), null, to, Runnable::run)) {
-      open.publish(epoch, null, new Receipt(1));
+                node, (_, _, _) -> new LoadedSink(sink, () -> {}), submission, to, Runnable::run)) {
+      var receipt = new Receipt(1);
+      open.publish(epoch, new SilentNodes(), receipt);
+      return receipt;
     }
   }
 }
