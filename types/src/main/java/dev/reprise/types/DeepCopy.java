@@ -1,5 +1,9 @@
 package dev.reprise.types;
 
+import static dev.reprise.types.forks.Sightings.LARGE;
+
+import dev.reprise.types.forks.Changes;
+import dev.reprise.types.forks.Sightings;
 import java.io.Closeable;
 import java.io.Flushable;
 import java.io.InputStream;
@@ -12,6 +16,7 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.Checksum;
@@ -28,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies all that code could change in a value, whether or not its type can be stored. A copy
- * behaves as the value does: a collection keeps its kind and order, and a transient field its
- * object. What can't change is shared, and so keeps its identity. So is a constant.
+ * behaves as the value does: a collection keeps its kind and order. What can't change is shared,
+ * and so keeps its identity. So is a constant.
  */
 public final class DeepCopy {
   private static final class MayChange extends ClassValue<Boolean> {
@@ -64,37 +68,55 @@ public final class DeepCopy {
   /** No stored value is deeper. What is, is shared. */
   private static final int MOST_DEPTH = 500;
 
-  /**
-   * An object inside a record that refers to more values than this is taken for reference data, as
-   * a product is that knows its catalogue. To copy it for each record would stall the pipeline.
-   */
-  private static final int MOST_VALUES = 1000;
-
   /** A value that code is about to be given, and a copy in case the code changes it. */
   public static final class Kept {
-    private final DeepCopy made = new DeepCopy(_ -> true, _ -> true);
     private final Object original;
-    private final Object copy;
+    private DeepCopy made;
+    private Object copy;
 
-    public Kept(Object original) {
+    /** The sightings are those of the place that the value has come to. */
+    public Kept(Object original, Sightings sightings) {
       this.original = original;
-      this.copy = made.whole(original);
+      try {
+        made = new DeepCopy(_ -> true, _ -> true);
+        made.sightings = sightings;
+        copy = made.whole(original);
+      } catch (ConcurrentModificationException | UnsupportedOperationException _) {
+        // A table that another thread changes, or that can't be walked, is no record's own.
+        made = new DeepCopy(_ -> true, _ -> true);
+        copy = made.whole(original);
+      }
     }
 
     public Object original() {
       return original;
     }
 
-    /** The value itself if nothing in it has changed, so that its objects keep their identity. */
+    /** The value as it was. Those of its objects that have not changed keep their identity. */
     public Object asItCame() {
-      return made.unchanged.stream().allMatch(BooleanSupplier::getAsBoolean) ? original : copy;
+      Set<Object> changed = made.changes.changed();
+      if (changed.isEmpty()) {
+        return original;
+      }
+      var again = new DeepCopy(_ -> true, _ -> false);
+      again.restoring = true;
+      made.shared.forEach(it -> again.copies.put(it, it));
+      int shared = again.copies.size();
+      made.copies.forEach((part, itsCopy) -> {
+        if (!changed.contains(part)) {
+          again.copies.put(itsCopy, part);
+        }
+      });
+      return again.copies.size() == shared ? copy : again.whole(copy);
     }
   }
 
   private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
 
-  /** Each says whether one of the objects that were copied is still as it was. */
-  private final List<BooleanSupplier> unchanged = new ArrayList<>();
+  /** The objects that could change, and that the copy holds as they are. */
+  private final List<Object> shared = new ArrayList<>();
+
+  private final Changes changes = new Changes();
 
   /** Which objects are copied even if nothing in them is. */
   private final Predicate<Object> needed;
@@ -110,6 +132,18 @@ public final class DeepCopy {
 
   /** Fills the tables that would have had to hash or compare such a copy. */
   private final List<Runnable> fillings = new ArrayList<>();
+
+  /** Without these, large objects and those in transient fields are all shared. */
+  private @Nullable Sightings sightings;
+
+  /** Within a large object or a transient field, those objects that may be the record's own. */
+  private @Nullable Set<Object> own;
+
+  /** The object whose parts are being copied. */
+  private @Nullable Object holder;
+
+  /** Whether the value is itself a copy, of which all that is shared is known. */
+  private boolean restoring;
 
   private boolean stored;
   private Object root = "";
@@ -176,37 +210,54 @@ public final class DeepCopy {
 
   @SuppressWarnings("ReferenceEquality")
   private @Nullable Object copy(@Nullable Object value) throws ReflectiveOperationException {
-    if (value == null || isFixed(value) || open.size() >= MOST_DEPTH) {
+    if (value == null || isFixed(value)) {
       return value;
     }
     cyclic |= open.contains(value);
-    Object known = copies.get(value);
-    if (known != null) {
-      return known;
+    Object made = copies.get(value);
+    if (made == null) {
+      boolean beyond = open.size() >= MOST_DEPTH || (own != null && !own.contains(value));
+      made = beyond ? value : copyFirst(value);
     }
-    boolean wasSmall = small;
+    if (made == value) {
+      shared.add(value);
+    } else if (holder != null) {
+      changes.link(holder, value);
+    }
+    return made;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Object copyFirst(Object value) throws ReflectiveOperationException {
     boolean inner = !open.isEmpty() && (!isContainer(value) || ObjectParts.extended(value) != null);
-    boolean measured = inner && !small && mayBeShared.test(value);
-    if ((!stored
+    boolean measured = inner && !small && own == null && mayBeShared.test(value);
+    boolean constant =
+        !stored
             && (ObjectParts.isConstant(value, value.getClass())
-                || ObjectParts.isConstant(value, root.getClass())))
-        || (measured
-            && ObjectParts.exceed(MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))
-        || !leadsToNeeded(value)
-        || mayBeWrapped(value)) {
+                || ObjectParts.isConstant(value, root.getClass()));
+    boolean large = !constant && measured && ObjectParts.exceed(LARGE, value, this::isSettled);
+    if (large && sightings != null) {
+      return copyOwn(value, sightings);
+    }
+    if (constant || large || !leadsToNeeded(value) || mayBeWrapped(value)) {
       copies.put(value, value);
       return value;
     }
+    boolean wasSmall = small;
+    Object outer = holder;
     small |= measured;
+    holder = value;
     open.add(value);
     Object whole = make(value);
     Object made = whole != value && isNeedless(value) ? value : whole;
     open.remove(value);
+    holder = outer;
     small = wasSmall;
     copies.put(value, made);
     if (made != value) {
       List<@Nullable Object> before = ObjectParts.of(value);
-      unchanged.add(
+      changes.watch(
+          value,
           before == null
               ? () -> areEqual(value, made)
               : () -> areSame(before, ObjectParts.of(value)));
@@ -214,12 +265,42 @@ public final class DeepCopy {
     return made;
   }
 
+  private boolean isSettled(Object value) {
+    return isFixed(value) || copies.containsKey(value);
+  }
+
+  /** Copies as much of what may be reference data as no earlier record has brought. */
+  private Object copyOwn(Object value, Sightings known) throws ReflectiveOperationException {
+    own = known.firstMet(value, ObjectParts::weight, it -> ObjectParts.ofData(it, this::isSettled));
+    Object made = own.contains(value) ? copyFirst(value) : value;
+    own = null;
+    return made;
+  }
+
+  /** A transient field may hold a record's own index, or a cache or service that all share. */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object copyTransient(Field field, Object owner, @Nullable Object held)
+      throws ReflectiveOperationException {
+    if (sightings == null) {
+      return restoring ? copy(held) : held;
+    }
+    // To fill an inner object's cache is no change, or a catalogue's entry would lose its identity.
+    if (owner == root || !ObjectParts.isUnset(field, held)) {
+      changes.watch(owner, () -> isSame(held, ClosedFields.get(field, owner)));
+    }
+    if (held != null && own == null && !isSettled(held)) {
+      copies.put(held, copyOwn(held, sightings));
+      sightings.remember(held);
+    }
+    return copy(held);
+  }
+
   /** A stream that can't be copied, such as a {@code PrintWriter}, would write to the original. */
   private boolean mayBeWrapped(Object value) {
     return ((value instanceof Closeable && value instanceof Flushable)
             || value instanceof InputStream
             || value instanceof Checksum)
-        && ObjectParts.leadTo(DeepCopy::mayWrap, root, MOST_VALUES, DeepCopy::isFixed);
+        && ObjectParts.leadTo(DeepCopy::mayWrap, root, LARGE, DeepCopy::isFixed);
   }
 
   @SuppressWarnings({"ReferenceEquality", "SystemOut"})
@@ -234,7 +315,7 @@ public final class DeepCopy {
     Predicate<Object> changeable =
         it -> needed.test(it) && !(it instanceof Collection<?> all && EmptyLike.isFrozen(all));
     return changeable.test(value)
-        || ObjectParts.leadTo(changeable, value, MOST_VALUES, DeepCopy::isFixed);
+        || ObjectParts.leadTo(changeable, value, LARGE, DeepCopy::isFixed);
   }
 
   /** Whether the copy that was just made of an object has nothing that needs it. */
@@ -258,15 +339,16 @@ public final class DeepCopy {
         || value.getClass().isArray();
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private static boolean areSame(
       List<@Nullable Object> before, @Nullable List<@Nullable Object> now) {
     return now != null
         && now.size() == before.size()
-        && IntStream.range(0, now.size())
-            .allMatch(i ->
-                now.get(i) == before.get(i)
-                    || (isFixed(now.get(i)) && Objects.equals(now.get(i), before.get(i))));
+        && IntStream.range(0, now.size()).allMatch(i -> isSame(before.get(i), now.get(i)));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSame(@Nullable Object before, @Nullable Object now) {
+    return now == before || (isFixed(now) && Objects.equals(now, before));
   }
 
   private static boolean areEqual(Object value, Object copy) {
@@ -354,13 +436,14 @@ public final class DeepCopy {
     boolean same = true;
     for (Field field : ObjectParts.fields(value.getClass())) {
       Object held = ClosedFields.get(field, value);
-      boolean shared =
-          field.getType().isPrimitive()
-              || field.isSynthetic()
-              || ObjectParts.isPassedOver(field, value);
-      Object own = shared ? held : copy(held);
-      ClosedFields.set(field, made, own);
-      same &= own == held && Modifier.isFinal(field.getModifiers());
+      Object its = held;
+      if (ObjectParts.isPassedOver(field, value)) {
+        its = copyTransient(field, value, held);
+      } else if (!field.getType().isPrimitive() && !field.isSynthetic()) {
+        its = copy(held);
+      }
+      ClosedFields.set(field, made, its);
+      same &= its == held && Modifier.isFinal(field.getModifiers());
     }
     return !same;
   }

@@ -5,8 +5,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.StringWriter;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.AbstractCollection;
 import java.util.AbstractList;
 import java.util.AbstractMap;
@@ -25,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -37,9 +40,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import java.util.zip.Adler32;
 import java.util.zip.CRC32;
@@ -75,7 +82,10 @@ final class ObjectParts {
           AbstractMap.SimpleEntry.class,
           AbstractMap.SimpleImmutableEntry.class,
           Map.entry(0, 0).getClass(),
-          AtomicReferenceArray.class);
+          AtomicReferenceArray.class,
+          Matcher.class,
+          Objects.requireNonNullElse(
+              Class.forName(Matcher.class.getModule(), "java.util.regex.IntHashSet"), Void.class));
 
   /** The collections whose contents can move to another instance. */
   private static final Set<Class<?>> EXTENSIBLE =
@@ -170,9 +180,13 @@ final class ObjectParts {
     return LAYOUTS.get(value.getClass()).collection;
   }
 
-  /** A transient field is no part of an object, but a collection's may be an index of it. */
+  /** A transient field is no stored part of an object, but a collection's may be its index. */
   static boolean isPassedOver(Field field, Object value) {
     return Modifier.isTransient(field.getModifiers()) && extended(value) == null;
+  }
+
+  static boolean isUnset(Field field, @Nullable Object held) {
+    return Objects.equals(Array.get(Array.newInstance(field.getType(), 1), 0), held);
   }
 
   /** Whether a class, or the outermost one around that, has it in a static final field. */
@@ -210,6 +224,49 @@ final class ObjectParts {
       }
     }
     return held;
+  }
+
+  /**
+   * What it holds directly, even in transient fields, but for the closed. Null for a service, such
+   * as a pool or a logger, which a copy would split in two.
+   */
+  static @Nullable List<Object> ofData(Object value, Predicate<Object> closed) {
+    List<@Nullable Object> held = new ArrayList<>();
+    if (isLive(value)) {
+      return null;
+    }
+    for (Field field : fields(value.getClass())) {
+      Object it = ClosedFields.get(field, value);
+      if (it != null && isLive(it)) {
+        return null;
+      }
+      if (isPassedOver(field, value)) {
+        held.add(it);
+      }
+    }
+    held.addAll(sample(value, Integer.MAX_VALUE));
+    return held.stream().filter(Objects::nonNull).filter(closed.negate()).toList();
+  }
+
+  private static boolean isLive(Object value) {
+    return value instanceof Thread
+        || value instanceof Executor
+        || value instanceof Lock
+        || value instanceof ReadWriteLock
+        || (value instanceof AutoCloseable && !PLAIN.contains(value.getClass()));
+  }
+
+  /** About how many values it holds directly. Eight numbers in an array count as one. */
+  static int weight(Object value) {
+    long count =
+        switch (value) {
+          case Object[] it -> it.length;
+          case Object _ when value.getClass().isArray() -> Array.getLength(value) / 8;
+          case ByteBuffer it -> it.capacity() / 8;
+          case Map<?, ?> it -> 2L * it.size();
+          default -> sizeOf(value);
+        };
+    return Math.clamp(count + fields(value.getClass()).size(), 1, Integer.MAX_VALUE);
   }
 
   /** Whether it refers to more than so many values, not counting what lies within the closed. */
