@@ -189,8 +189,9 @@ final class CompressedFileReader implements Source.Reader {
   private int cut(Framing records, int limit, Source.Receiver into) throws IOException {
     ByteWriter lines = source.framedLines;
     int used = 0;
-    if (source.blocks.next(this, limit, lines)) {
-      taken += limit;
+    long kept = source.blocks.next(this, lines, taken, limit);
+    if (kept > 0) {
+      taken = kept;
     } else {
       lines.clear();
       used = records.cut(waiting(), offset, last, limit, lines);

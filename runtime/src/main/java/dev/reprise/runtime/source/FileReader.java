@@ -73,8 +73,10 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
   }
 
   final Status readLines(int maxLines, Source.Receiver into) throws IOException {
-    if (framed != null && source.blocks.next(framed, maxLines, source.framedLines)) {
-      read = read.havingTaken(read.taken() + maxLines);
+    long kept =
+        framed == null ? 0 : source.blocks.next(framed, source.framedLines, read.taken(), maxLines);
+    if (framed != null && kept > 0) {
+      read = read.havingTaken(kept);
       framed.passTo(into);
       return Status.MORE;
     }
@@ -123,7 +125,12 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
     if (framed != null) {
       long length = last ? read.offset() + got : Long.MAX_VALUE;
       end = framed.cut(new Bytes(buffer, START, START + got), read.offset(), length, maxLines);
-      long taken = end == 0 ? 0 : framed.keep(source.blocks, read.taken(), maxLines);
+      long taken;
+      try {
+        taken = end == 0 ? 0 : framed.keep(source.blocks, read.taken(), maxLines);
+      } catch (BlockShare.Edited _) {
+        throw changed();
+      }
       if (taken > 0) {
         read = read.havingTaken(taken);
         framed.passTo(into);

@@ -52,12 +52,8 @@ final class FramedFile {
   }
 
   /** As {@link BlockShare#keep}, of what was last cut. */
-  long keep(BlockShare share, long taken, int limit) throws IOException {
-    try {
-      return framing.hasBlocks() ? share.keep(this, lines, taken, limit) : 0;
-    } catch (IOException e) {
-      throw new IOException(name + ": " + e.getMessage(), e);
-    }
+  long keep(BlockShare share, long taken, int limit) throws BlockShare.Edited {
+    return framing.hasBlocks() ? share.keep(this, lines, taken, limit) : 0;
   }
 
   /** Passes on what was last cut. */

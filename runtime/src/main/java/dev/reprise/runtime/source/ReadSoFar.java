@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
  *     what follows them, which shows at once a file that has been replaced
  * @param version a hash of the version that a bounded file had before any of it was read
  * @param all whether a followed file had no more when it was last looked at
- * @param taken how many records of the block at {@code offset} have been read
+ * @param taken what has been read of the block at {@code offset}, as {@link BlockShare} notes it
  */
 record ReadSoFar(
     long offset,
@@ -74,9 +74,9 @@ record ReadSoFar(
         offset, from, crc32c, tailBytes, tailCrc32c, version, all, taken, newTraits);
   }
 
-  ReadSoFar havingTaken(long records) {
+  ReadSoFar havingTaken(long newTaken) {
     return new ReadSoFar(
-        offset, from, crc32c, tailBytes, tailCrc32c, version, false, records, traits);
+        offset, from, crc32c, tailBytes, tailCrc32c, version, false, newTaken, traits);
   }
 
   /** Moves on over bytes that follow this place's tail in the array. */

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteReader;
@@ -134,6 +135,31 @@ class AvroBlocksTest {
         assertThat(run.commit().committed.size() - before).isLessThanOrEqualTo(7);
       }
       assertThat(run.committed).hasSameSizeAs(ALL).doesNotHaveDuplicates();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditOfWhatWasTakenOfABlockStopsTheReading(boolean restarted) throws IOException {
+    write("a.avro");
+    try (var source = new Connectors("p", null).source("in", in.toString(), AVRO);
+        var next = new Connectors("p", null).source("in", in.toString(), AVRO)) {
+      Source.Partition file = source.plan().getFirst();
+      Source.Reader first = source.open(file, Source.Cursor.START);
+      for (int i = 0; i < 3; i++) {
+        first.read(7, new Chunk());
+      }
+      byte[] bytes = Files.readAllBytes(in.resolve("a.avro"));
+      // The block's count and length take a byte each, and so does each record.
+      bytes[(int) first.cursor().offset() + 2 + 9] = 0;
+      Files.write(in.resolve("a.avro"), bytes);
+
+      Source.Reader reader = restarted ? next.open(file, first.cursor()) : first;
+      assertThatThrownBy(
+              () -> {
+                while (reader.read(7, new Chunk()) != Source.Status.ENDED) {}
+              })
+          .hasMessageContainingAll("a.avro", "has changed", "lost=");
     }
   }
 }
