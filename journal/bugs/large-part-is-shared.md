@@ -23,3 +23,6 @@ the pipeline's fields, which takes a walk of it to prove that a part is not.
 A result of `process` still shares with state a large wrapper of another class, and what `transient` fields hold: state comes again just as a catalogue does.
 
 **Cost.** A record's own large part is copied at each fork, and what changed is copied twice. That was not measured. A catalogue that a branch does change, as by counting hits, is a copy for the later branches of the first record that brings it.
+
+Copies at forks were already dear: before this fix, `order-ledger` took 60 s of CPU for 3 million events with them, and 23 to 26 s without. That was not measured again.
+To keep and check one small order with a list took 8 to 13 µs before this fix, and 7 to 14 µs after it, on a machine too busy to tell the two apart.

@@ -28,7 +28,13 @@ Set aside untried: refusing every such set, which would stop pipelines that sort
 | `decoded-map-cannot-be-serialized-back.sh`, from a third tester | Java's serialization looks for `KeyOrder` and `MapInKeyOrder` in the pipeline's loader, which hid them. | `RedirectingLoader` shares them. | `ClassNotFound dev.reprise.types.MapInKeyOrder` |
 | `decoded-entry-set-removal-is-quadratic.sh`, from the same | The set of entries inherited a `remove` that searches them all. | It removes by key. | `3 to be less than: 2` |
 
-**What is left.** A cast of such a field to `HashMap` or `HashSet` worked in 0.3.0, and now throws (the third tester's script with `HOW=cast`). The field must be declared as that class.
+A tester of clients, a model, then found that a record's decoded list could not be read back either, as in 0.3.0 (`decoded-list-cannot-be-deserialized.sh`). The loader now shares its class too.
+`aPipelinesCodeCanReadBackADecodedTableThatItSerialized` failed with `ClassNotFound dev.reprise.data.codec.DecodedList`.
+
+A cast of such a field to `HashMap` or `HashSet` worked in 0.3.0, and then threw (the third tester's script with `HOW=cast`). Now a field comes back linked if its class's nest casts it, or its getter's result.
+`aFieldThatItsClassCastsToAHashTableComesBackAsOne` failed with a `ClassCastException`.
+
+**What is left.** A cast in another class, by way of a variable, or of an inner table still throws. The manual of 0.3.0 promised no class, and the upgrade step is to declare the field as the one that it is cast to.
 Subclasses of the two that keep their keys sorted were set aside untried: they would have to override every method, and one that a later JDK added would see an empty table.
 
 **Cost.** Decoding such a table takes n log n steps rather than n. It was not measured. A key that is added to a decoded hash table is now met in its sorted place, and not last.

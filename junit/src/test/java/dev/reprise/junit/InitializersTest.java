@@ -452,10 +452,14 @@ class InitializersTest {
 
   @Test
   void aPipelinesCodeCanReadBackADecodedTableThatItSerialized() throws Exception {
+    record Tagged(List<String> tags) {}
     Due due = decodedDue();
+    Tagged tagged =
+        Formats.decoder(Format.json(), Tagged.class)
+            .decode(Bytes.of("{\"tags\":[\"a\"]}".getBytes(UTF_8)));
     var bytes = new ByteArrayOutputStream();
     try (var out = new ObjectOutputStream(bytes)) {
-      out.writeObject(List.of(due.parcels, due.seen));
+      out.writeObject(List.of(due.parcels, due.seen, tagged.tags));
     }
     try (var code = new RedirectingLoader(false);
         var in =
@@ -465,7 +469,7 @@ class InitializersTest {
                 return Class.forName(it.getName(), false, code);
               }
             }) {
-      assertThat(in.readObject()).isEqualTo(List.of(due.parcels, due.seen));
+      assertThat(in.readObject()).isEqualTo(List.of(due.parcels, due.seen, tagged.tags));
     }
   }
 
@@ -491,5 +495,27 @@ class InitializersTest {
     assertThat(parcels.entrySet().remove(last)).isTrue();
     assertThat(parcels).containsOnlyKeys(1L, 2L);
     assertThat(asked).hasValueLessThan(2);
+  }
+
+  static final class Cloned {
+    Map<Long, Long> parcels = new HashMap<>();
+    Set<Long> seen = new HashSet<>();
+
+    Set<Long> seen() {
+      return seen;
+    }
+
+    String snapshot() {
+      return ((HashMap<Long, Long>) parcels).clone() + "" + ((HashSet<Long>) seen()).clone();
+    }
+  }
+
+  @Test
+  void aFieldThatItsClassCastsToAHashTableComesBackAsOne() {
+    assertThat(
+            Formats.decoder(Format.json(), Cloned.class)
+                .decode(Bytes.of("{\"parcels\":{\"1\":2},\"seen\":[3]}".getBytes(UTF_8)))
+                .snapshot())
+        .isEqualTo("{1=2}[3]");
   }
 }

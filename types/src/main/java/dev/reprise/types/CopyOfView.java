@@ -16,6 +16,11 @@ final class CopyOfView extends LinkedHashMap<@Nullable Object, @Nullable Object>
     this.copyOf = copyOf;
   }
 
+  /** The pipeline's code could not read this class back. */
+  private Object writeReplace() {
+    return new LinkedHashMap<>(this);
+  }
+
   /** Not one that the view has been given since, or that the copy has lost. */
   private boolean isAlias(@Nullable Object key) {
     return key != null

@@ -23,6 +23,11 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +51,9 @@ final class EmptyLike {
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
+          if (type == ConcurrentHashMap.KeySetView.class) {
+            return true;
+          }
           return (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
               && (type.getPackageName().equals("java.util")
                   || type.getNestHost() == MapInKeyOrder.class)
@@ -104,6 +112,10 @@ final class EmptyLike {
       clone.clear();
       return clone;
     }
+    Collection concurrent = concurrent(value);
+    if (concurrent != null && concurrent.getClass() == value.getClass()) {
+      return concurrent;
+    }
     Collection plain =
         switch (value) {
           case PriorityQueue<?> it -> new PriorityQueue<>(it.comparator());
@@ -115,6 +127,21 @@ final class EmptyLike {
           default -> new ArrayList<>();
         };
     return standsFor(plain, value) ? plain : (Collection) constructed(value);
+  }
+
+  /** Those that no constructor without parameters would make alike. */
+  private static @Nullable Collection<?> concurrent(Collection<?> value) {
+    return switch (value) {
+      case ConcurrentHashMap.KeySetView<?, ?> _ -> ConcurrentHashMap.newKeySet();
+      case ArrayBlockingQueue<?> it -> new ArrayBlockingQueue<>(capacity(it));
+      case LinkedBlockingQueue<?> it -> new LinkedBlockingQueue<>(capacity(it));
+      case LinkedBlockingDeque<?> it -> new LinkedBlockingDeque<>(capacity(it));
+      default -> null;
+    };
+  }
+
+  private static int capacity(BlockingQueue<?> queue) {
+    return Math.clamp((long) queue.size() + queue.remainingCapacity(), 1, Integer.MAX_VALUE);
   }
 
   private static Set<?> setLike(Object set) {
@@ -170,7 +197,9 @@ final class EmptyLike {
   private static boolean standsFor(@Nullable Object plain, Object value) {
     Class<?> type = value.getClass();
     return plain != null
-        && (type == plain.getClass() || (type.getConstructors().length == 0 && isStock(type)));
+        && (type == plain.getClass()
+            || isOpenView(value)
+            || (type.getConstructors().length == 0 && isStock(type)));
   }
 
   private static @Nullable Object constructed(Object value) {

@@ -74,7 +74,10 @@ final class Holders {
       return node;
     }
     Class<?> kind = MadeCollections.kindOf(field);
-    if (kind == null && isSetOrMap(it) && MadeCollections.linked(field) != null) {
+    if (isSetOrMap(it)
+        && (kind == null
+            ? MadeCollections.linked(field) != null || MadeCollections.isCastToHashTable(field)
+            : kind == HashSet.class && MadeCollections.isCastToHashTable(field))) {
       kind = it.storedAs() == Set.class ? LinkedHashSet.class : LinkedHashMap.class;
     }
     return kind != null && it.type().raw().isAssignableFrom(kind)

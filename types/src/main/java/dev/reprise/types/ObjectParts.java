@@ -9,6 +9,12 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.DoubleBuffer;
+import java.nio.FloatBuffer;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
+import java.nio.ShortBuffer;
 import java.util.AbstractCollection;
 import java.util.AbstractList;
 import java.util.AbstractMap;
@@ -83,6 +89,14 @@ final class ObjectParts {
           AbstractMap.SimpleImmutableEntry.class,
           Map.entry(0, 0).getClass(),
           AtomicReferenceArray.class,
+          Collections.asLifoQueue(new ArrayDeque<>()).getClass(),
+          CharBuffer.wrap("").getClass(),
+          CharBuffer.allocate(0).getClass(),
+          ShortBuffer.allocate(0).getClass(),
+          IntBuffer.allocate(0).getClass(),
+          LongBuffer.allocate(0).getClass(),
+          FloatBuffer.allocate(0).getClass(),
+          DoubleBuffer.allocate(0).getClass(),
           Matcher.class,
           Objects.requireNonNullElse(
               Class.forName(Matcher.class.getModule(), "java.util.regex.IntHashSet"), Void.class));

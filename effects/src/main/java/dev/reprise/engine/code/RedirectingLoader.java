@@ -30,9 +30,10 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   private static final byte[] OWN_POLL = ownPoll();
 
-  /** Decoded sets and maps consist of these, so Java's serialization must find them by name. */
-  private static final Set<String> DECODED_TABLES =
+  /** Decoded collections consist of these, so Java's serialization must find them by name. */
+  private static final Set<String> DECODED_COLLECTIONS =
       Set.of(
+          "dev.reprise.data.codec.DecodedList",
           "dev.reprise.types.KeyOrder",
           "dev.reprise.types.MapInKeyOrder",
           "dev.reprise.types.MapInKeyOrder$Mapping");
@@ -76,7 +77,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
     return name.startsWith("dev.reprise.api.")
         || name.startsWith("org.jspecify.annotations.")
         || name.startsWith(Redirected.class.getPackageName() + ".")
-        || DECODED_TABLES.contains(name);
+        || DECODED_COLLECTIONS.contains(name);
   }
 
   /** The JDK's loaders share one open copy of a jar, which the first to be closed closes. */

@@ -77,7 +77,10 @@ class ForkedPartsTest {
     }
 
     String label() {
-      return label == null ? label = "pen" : label;
+      if (label == null) {
+        label = "pen";
+      }
+      return label;
     }
   }
 

@@ -15,6 +15,8 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.IntBuffer;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
@@ -37,6 +39,9 @@ import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -926,5 +931,50 @@ class SharedObjectsTest {
                 () -> new Logged(System.err, new StringWriter()),
                 it -> it.text.append('a').toString().length()))
         .containsExactly(1L, 1L);
+  }
+
+  @Test
+  void noLaterStepReachesStateThroughASublist() {
+    record Top(List<String> routes) {}
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .process(
+                    "op",
+                    Listing.class,
+                    Top.class,
+                    (_, state, out) -> {
+                      List<String> routes = state.set(state.orElse(new Listing())).routes;
+                      routes.add("");
+                      out.emit(new Top(routes.subList(0, 1)));
+                    })
+                .map(Seen.class, it -> new Seen(it.routes.set(0, "A").length()));
+    assertThat(run(steps, 1, 2)).containsExactly(0L, 0L);
+  }
+
+  @Test
+  @SuppressWarnings("JdkObsolete")
+  void eachBranchHasItsOwnViewQueueAndBufferOfAnyKind() {
+    List<Supplier<Collection<Long>>> kinds =
+        List.of(
+            () -> new ArrayList<>(List.of(1L)).subList(0, 0),
+            () -> new LinkedList<>(List.of(1L)).subList(0, 0),
+            ConcurrentHashMap::newKeySet,
+            () -> new ArrayBlockingQueue<>(1),
+            () -> Collections.asLifoQueue(new LinkedList<>()));
+    for (var kind : kinds) {
+      assertThat(twice(kind, it -> it.add(7L) ? it.size() : 0))
+          .as(kind.get().getClass().getName())
+          .containsExactly(1L, 1L);
+    }
+    assertThat(
+            twice(
+                () -> new LinkedBlockingQueue<Long>(3),
+                it -> it.add(7L) ? it.remainingCapacity() : 0))
+        .containsExactly(2L, 2L);
+    assertThat(twice(() -> IntBuffer.wrap(new int[] {1, 2}), IntBuffer::get))
+        .containsExactly(1L, 1L);
+    assertThat(twice(() -> CharBuffer.wrap("ab"), CharBuffer::get)).containsExactly(97L, 97L);
   }
 }

@@ -1,9 +1,13 @@
 package dev.reprise.types.compiled;
 
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -43,15 +47,56 @@ public final class MadeCollections {
         @Override
         protected Map<String, List<InvokeInstruction>> computeValue(Class<?> host) {
           Map<String, List<InvokeInstruction>> calls = new HashMap<>();
-          Stream.of(host.getNestMembers())
-              .flatMap(it -> CompiledClasses.of(it).stream())
-              .flatMap(file -> file.methods().stream())
+          methodsOfNest(host)
               .forEach(method -> addCalls(CompiledClasses.instructions(method), calls));
           return calls;
         }
       };
 
+  /**
+   * For a nest's host, the names of the fields and methods whose values it casts to hash tables.
+   */
+  private static final ClassValue<Set<String>> CAST =
+      new ClassValue<>() {
+        @Override
+        protected Set<String> computeValue(Class<?> host) {
+          Set<String> names = new HashSet<>();
+          methodsOfNest(host).flatMap(it -> it.code().stream()).forEach(it -> addCast(it, names));
+          return names;
+        }
+      };
+
   private MadeCollections() {}
+
+  private static Stream<MethodModel> methodsOfNest(Class<?> host) {
+    return Stream.of(host.getNestMembers())
+        .flatMap(it -> CompiledClasses.of(it).stream())
+        .flatMap(file -> file.methods().stream());
+  }
+
+  private static void addCast(CodeModel code, Set<String> names) {
+    String last = "";
+    for (CodeElement element : code) {
+      switch (element) {
+        case FieldInstruction it -> last = it.owner().asSymbol().descriptorString() + it.name();
+        case InvokeInstruction it -> last = it.owner().asSymbol().descriptorString() + it.name();
+        case TypeCheckInstruction it
+            when it.opcode() == Opcode.CHECKCAST
+                && it.type().asInternalName().matches("java/util/Hash(Map|Set)") ->
+            names.add(last);
+        case Instruction _ -> last = "";
+        default -> {}
+      }
+    }
+  }
+
+  /** Whether its class, or one nested with it, casts the field or its getter's result so. */
+  public static boolean isCastToHashTable(Field field) {
+    Class<?> owner = field.getDeclaringClass();
+    String name = field.getName();
+    return Stream.of(name, "get" + Character.toUpperCase(name.charAt(0)) + name.substring(1))
+        .anyMatch(it -> CAST.get(owner.getNestHost()).contains(owner.descriptorString() + it));
+  }
 
   private static void addCalls(List<Instruction> code, Map<String, List<InvokeInstruction>> calls) {
     for (int i = 1; i < code.size(); i++) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -41,7 +40,7 @@ public final class Changes {
     if (waiting.isEmpty()) {
       return Set.of();
     }
-    Map<Object, List<Object>> holders = new IdentityHashMap<>();
+    var holders = new IdentityHashMap<Object, List<Object>>();
     links.forEach(it -> holders.computeIfAbsent(it.part, _ -> new ArrayList<>(1)).add(it.holder));
     Set<Object> changed = Collections.newSetFromMap(new IdentityHashMap<>());
     while (!waiting.isEmpty()) {
