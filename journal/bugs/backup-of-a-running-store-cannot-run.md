@@ -13,7 +13,7 @@ In the second, going back would repeat output that nobody agreed to. An order of
 
 The manual now gives the commands for a backup and a restore, and `BackupIT` takes them on two real nodes under 5,000 records a second, with the nodes stopped and with them frozen. It passed at once, since it tests steps and no fix. It covers only a directory.
 Our first commands nested a second backup inside the first if its name was used again, so a restore gave the first (`second-backup-restores-the-first`, found by a tester of the fixes, a model). They now refuse a name that is taken.
-A tester of the clients, a model, saw in the code that the search left out the objects that hold the order of mixed formats. It now has them, with no test of its own.
+A tester of the clients, a model, saw in the code that the search left out the objects that hold the order of mixed formats. It now has them, and `MissingObjectsTest` fails without them.
 
 Nothing is said while nodes still have the missing runs in their caches, since nothing fails then. Our first test overlooked that.
 

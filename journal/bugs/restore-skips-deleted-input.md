@@ -18,7 +18,7 @@ The leader now keeps the same note there, in the background, and the command ask
 `RestoredStoreTest.theNodesRememberSuchAFileWhereNoFolderDoes` first failed with "Expecting code to raise a throwable".
 
 A tester of the fixes, a model, found two gaps in that. Notes were kept by the outputs' URLs, so a change of an option since the backup hid them (`changed-option-hides-the-nodes-note`); they are now kept by the pipeline alone, and that test's second shape failed first.
-And epochs with no output made a lost history's note pass for an expired one of this history (`quiet-restore-drops-the-nodes-note`); only epochs that an output has taken count now. That one has only its script.
+And epochs with no output made a lost history's note pass for an expired one of this history (`quiet-restore-drops-the-nodes-note`); only epochs that an output has taken count now. `ReadNoteTest.anExpiredEpochThatNoOutputTookDoesNotMakeANoteTheHistorysOwn` fails with that fix undone.
 
 **The marks showed the input's names** (`marks-show-the-inputs-files`). A tester of the clients, a model, found that the first fix let an output's readers see the names and lengths of all followed files. The note is now compressed, and encrypted
 with a key that comes from the cluster's secret (`ReadNote`). Hashing the names would not do, since the command must name a file that has gone. `anOutputFolderDoesNotShowTheNamesOfFollowedFiles` first failed on a mark that had the name.
@@ -31,6 +31,26 @@ with a key that comes from the cluster's secret (`ReadNote`). Hashing the names 
 The command warns in both. A refusal would tell the operator no more than that, and would bar the second. `faults/known/restores/restore-without-any-note-skips-deleted-input.sh` shows the first.
 A Kafka marker's metadata is limited to 4 KB by default, which would not hold the names. Writing the note into the input folder would need rights that Reprise has never asked for, and a cleaner would delete it.
 
-**Also left.** A pipeline that published nothing since the backup is not stopped, so no command asks. A leader could ask the nodes as it starts, but we did not try that.
+To check this, list what that script leaves when it starts the restored cluster, and where each thing came from.
 
-**Cost.** A mark grows with each followed file, and with each of up to 500 deleted ones. For each epoch, a leader compresses and encrypts that note, and writes it to its disk. A redirect waits up to 10 s for a folder or a node that hangs. Not measured.
+| What is left | Could it name the file? |
+|---|---|
+| The store, `c/store` | It is a copy that was made before the file existed. |
+| The nodes' memory and folders | The processes have ended, and the script deletes `c/node-*`. |
+| The input folder | The script has deleted the file, and Reprise only reads there. |
+| The sink's folder | The script's own sink wrote it, from the records, the epoch's number and its time. A `Sink` has no call by which Reprise could read any of it back, but for the number and the time that it passes to `check`. |
+
+Now give the file any other name, or another record. Nothing that Reprise can read differs, so neither can what it does. But the script asks for that very name or that very record. Any system fails it for all but a few names and records, unless it keeps data in a place that the user never gave it.
+
+**When nothing was published since the backup.** No output stopped then, so no command asked, and the files were skipped in silence. In landing 3, a node compares its notes with the store before it joins (`RestoredInputs`). A note that is later than the last commit, by number and by time, is a lost history's.
+The node writes its files into the store as seen since the last commit, so the next attempt must find them, as after any rollback. `lost=` and the collector needed no change, and the first commit ends it. The stop names all of a task's missing files at once.
+It also comes before any record is read, so a file that is put back is not late, as it could be once a redirect asked for it.
+`RestoredInputsTest` first failed with no problem in `status`. Having the leader ask the nodes would have slowed every change of leader, and stopping the output would have come after windows had closed.
+A node that starts only after the restored pipeline has committed is too late. To wait for it would be to wait for any node that has gone for good.
+
+**An old restore refused later commands** (`old-restore-refuses-later-forks`). A tester of the clients, a model, found this, which keeping notes by the pipeline alone had caused. The lost history's note stayed for 30 days, and named its files again once the input had forgotten them, or `lost=` had been dropped.
+A node's note no longer counts once the outputs have taken an epoch that was committed after it. The end of `RestoredInputsTest` first failed with that refusal.
+
+**A sweep left a stale note.** The daily sweep forgot which note a node had written last, so one whose epoch had expired stayed. `KeptReadNotesTest` fails with that fix undone. Such a note can't hide the warning, which goes by output folders alone.
+
+**Cost.** A mark grows with each followed file, and with each of up to 500 deleted ones. For each epoch, a leader compresses and encrypts that note, and writes it to its disk. A node that has notes reads each pipeline's manifest as it starts. A redirect waits up to 10 s for a folder or a node that hangs. Not measured.

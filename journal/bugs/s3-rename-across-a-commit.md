@@ -32,7 +32,7 @@ because the helper that reads also does a barrier's listing. `aBarrierWaitsOnlyF
 **What this fix broke** (`equal-objects-stop-the-reading`). The task slept through the wait, so a stream of equal objects halved its throughput, as a tester of the fixes, a model, found. Now only the barrier waits, and what is open is read on.
 `SlowListingTest.aBacklogIsReadWhileABarrierWaitsForEqualObjects` first failed with 16 records in the epoch.
 
-That in turn left an object that came during the wait unopened, so it held no watermark while the others were read on, and its records could be late. Its fixer, a model, had named this as a lead. Now it is opened as soon as it is listed, and is read only after the barrier.
+That in turn left an object that came during the wait unopened, so it held no watermark while the others were read on, and its records could be late. Its fixer, a model, had named this as a lead, and a tester of the clients, a model, showed it (`s3-wait-lets-the-watermark-jump`). Now it is opened as soon as it is listed, and is read only after the barrier.
 `anObjectThatComesWhileABarrierWaitsHoldsTheWatermarkAndIsReadAfterIt` first failed with one partition for three.
 
 **Cost.** An epoch in which an equal object arrives commits up to 5 s later, and objects that come meanwhile are read after it. A cleaner that deletes the original within those 5 s stops the pipeline as a rename would, which it did before only within one epoch. Not measured.

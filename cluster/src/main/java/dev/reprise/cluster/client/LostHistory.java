@@ -13,6 +13,7 @@ import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
@@ -74,6 +75,7 @@ final class LostHistory {
     // Only a history that is read after the marks has all of its own among its epochs.
     History history = new Manifest(store, pipeline).read();
     marks.removeIf(it -> ReadNote.isOwn(it.output(), it.epoch(), it.committedMillis(), history));
+    marks.removeIf(it -> it.output().equals(ReadNote.NO_OUTPUT) && isSettled(it, history));
     List<ReadNote> notes = open(marks, Secret.read(store));
     if ((notes.isEmpty() || marks.stream().allMatch(it -> it.output().equals(ReadNote.NO_OUTPUT)))
         && history.deliveries().outputs().values().stream().anyMatch(it -> it.owedEpoch() > 0)) {
@@ -91,6 +93,23 @@ final class LostHistory {
         checkAllThere(job, input.getKey(), others, input.getValue());
       }
     }
+  }
+
+  /**
+   * A node's note outlasts the redirect that settles it, as a folder's mark does not. It is settled
+   * once the outputs have taken an epoch that was committed after it.
+   */
+  private static boolean isSettled(OutputFolder.Progress note, History history) {
+    long taken =
+        history.deliveries().outputs().values().stream()
+            .filter(it -> it.owedEpoch() > 0)
+            .mapToLong(Deliveries.Delivery::epoch)
+            .min()
+            .orElse(history.deliveries().lastFor(ReadNote.NO_OUTPUT, Set.of()));
+    return history
+        .epoch(taken)
+        .filter(it -> it.commitMillis() > note.committedMillis())
+        .isPresent();
   }
 
   private static void checkAllThere(

@@ -45,7 +45,7 @@ public record ReadNote(Map<String, List<FileRead>> inputs) {
   }
 
   /** Throws if it is damaged, or the cluster's secret has changed. */
-  static ReadNote open(String sealed, Secret secret) throws IOException {
+  public static ReadNote open(String sealed, Secret secret) throws IOException {
     byte[] packed = secret.unseal(Base64.getMimeDecoder().decode(sealed));
     try (var json = new InflaterInputStream(new ByteArrayInputStream(packed))) {
       return Json.parse(json.readAllBytes(), ReadNote.class);

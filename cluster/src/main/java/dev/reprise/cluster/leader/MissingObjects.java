@@ -2,6 +2,7 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.protocol.BlockingJob;
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -45,14 +46,16 @@ final class MissingObjects {
       problem = null;
     } else if (job.idle() && context.now() >= lookAt) {
       lookAt = context.now() + AGAIN_MILLIS;
-      job.run(() -> look(history), found -> problem = found.orElse(null));
+      job.run(
+          () -> look(context.env.store(), manifest, history),
+          found -> problem = found.orElse(null));
     }
   }
 
-  private Optional<String> look(History history) throws IOException {
+  static Optional<String> look(Store store, Manifest manifest, History history) throws IOException {
     String name = history.version().submission().name();
     Set<String> present = new HashSet<>();
-    context.env.store().list(Layout.data(name), "").forEach(it -> present.add(it.name()));
+    store.list(Layout.data(name), "").forEach(it -> present.add(it.name()));
     List<StoredObject> needed = new ArrayList<>(TaskSnapshot.runs(history.snapshots()));
     for (Epoch epoch : history.epochs()) {
       if (epoch.number() > history.published()) {
@@ -68,7 +71,7 @@ final class MissingObjects {
     if (needed.isEmpty()) {
       return Optional.empty();
     }
-    long whole = lastWholeStart(history, present);
+    long whole = lastWholeStart(manifest, history, present);
     return Optional.of(
         "the store lacks %d of the objects that its commits need, such as %s. They were deleted, or this store was copied while nodes ran, which is not a backup. Put them back, or restore a copy of one instant%s"
             .formatted(
@@ -81,7 +84,8 @@ final class MissingObjects {
   }
 
   /** It skips no output that has yet to be published. Returns 0 if there is none. */
-  private long lastWholeStart(History history, Set<String> present) throws IOException {
+  private static long lastWholeStart(Manifest manifest, History history, Set<String> present)
+      throws IOException {
     for (Epoch epoch : history.epochs().reversed().stream().limit(EPOCHS_SEARCHED).toList()) {
       if (epoch.number() <= history.published() + 1
           && (epoch.status() == Epoch.Status.LISTED || epoch.status() == Epoch.Status.PENDING)

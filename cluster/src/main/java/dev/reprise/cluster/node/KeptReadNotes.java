@@ -40,6 +40,7 @@ final class KeptReadNotes implements AutoCloseable {
 
   private record Due(Progress note, History history) {}
 
+  private final Duration betweenSweeps;
   private final Store disk;
   private final Secret secret;
   private final Map<UUID, Due> due = new ConcurrentHashMap<>();
@@ -53,6 +54,11 @@ final class KeptReadNotes implements AutoCloseable {
   private boolean failing;
 
   KeptReadNotes(Store disk, Secret secret) {
+    this(disk, secret, BETWEEN_SWEEPS);
+  }
+
+  KeptReadNotes(Store disk, Secret secret, Duration betweenSweeps) {
+    this.betweenSweeps = betweenSweeps;
     this.disk = disk;
     this.secret = secret;
   }
@@ -95,12 +101,12 @@ final class KeptReadNotes implements AutoCloseable {
   }
 
   private void sweep() throws IOException {
-    if (System.nanoTime() - sweptAt >= BETWEEN_SWEEPS.toNanos()) {
+    if (System.nanoTime() - sweptAt >= betweenSweeps.toNanos()) {
       sweptAt = System.nanoTime();
-      written.clear();
       for (Store.Listed note : disk.list("", "")) {
         if (System.currentTimeMillis() - disk.modifiedMillis(note.name()) > KEPT.toMillis()) {
           disk.delete(note.name());
+          written.values().remove(note.name());
         }
       }
     }
@@ -112,6 +118,15 @@ final class KeptReadNotes implements AutoCloseable {
     if (shelf == null) {
       return false;
     }
+    reply.write(Json.bytes(new ReadNote.OnDisk(on(shelf))));
+    return true;
+  }
+
+  boolean isEmpty() throws IOException {
+    return disk.list("", "").isEmpty();
+  }
+
+  List<Progress> on(UUID shelf) throws IOException {
     List<Progress> notes = new ArrayList<>();
     for (Store.Listed note : disk.list(shelf + "/", "")) {
       try {
@@ -120,8 +135,7 @@ final class KeptReadNotes implements AutoCloseable {
         // Its history has moved on.
       }
     }
-    reply.write(Json.bytes(new ReadNote.OnDisk(notes)));
-    return true;
+    return notes;
   }
 
   @Override

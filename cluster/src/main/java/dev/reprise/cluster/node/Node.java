@@ -136,6 +136,7 @@ public final class Node implements AutoCloseable {
     Worker worker = new Worker(store, folder.state(), limits, logDisk);
     parts.push(() -> stop(worker));
     var readNotes = own(new KeptReadNotes(own(new DirectoryStore(folder.readNotes())), secret));
+    RestoredInputs.remind(store, readNotes, secret);
     environment =
         own(
             new LiveEnvironment(

@@ -28,6 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -212,14 +214,23 @@ public final class FolderSource implements Source {
   }
 
   IOException missing(String name, String how) {
-    return new IOException(
-        "%s in %s %s: put it back. To go on without those records, add %s"
-            .formatted(name, folder.url(), how, lostOption(name)));
+    return missing(List.of(name), how);
   }
 
-  static String lostOption(String name) {
+  /** Speaks of the first, and offers to give up all. */
+  IOException missing(List<String> names, String how) {
+    return new IOException(
+        "%s in %s %s: put it back. To go on without those records, add %s"
+            .formatted(
+                names.getFirst(), folder.url(), how, lostOption(names.toArray(String[]::new))));
+  }
+
+  static String lostOption(String... names) {
     return "lost=%s to the input's options with `reprise upgrade --in`"
-        .formatted(URLEncoder.encode(name, UTF_8));
+        .formatted(
+            Stream.of(names)
+                .map(it -> URLEncoder.encode(it, UTF_8))
+                .collect(Collectors.joining(",")));
   }
 
   /** A hash of what differs once the file has been written to. */

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.runtime.source.FolderListing.Entry;
 import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,7 @@ final class OwedFiles {
   private final FolderSource source;
   private final FolderListing listing;
   private final Map<String, FollowedFile> open;
+  private final Set<String> missing = new LinkedHashSet<>();
 
   OwedFiles(FolderSource source, FolderListing listing, Map<String, FollowedFile> open) {
     this.source = source;
@@ -32,6 +36,14 @@ final class OwedFiles {
           }
         }
       }
+    }
+    if (!missing.isEmpty()) {
+      throw source.missing(
+          List.copyOf(missing),
+          "was deleted or replaced%s, and what was read of it must be read again%s"
+              .formatted(
+                  missing.size() == 1 ? "" : ", like the others that are named here",
+                  seen.followsRestore() ? ", since the store was restored from a backup" : ""));
     }
   }
 
@@ -61,8 +73,7 @@ final class OwedFiles {
       throw FileFate.renamedAway(source, name, other);
     }
     if (other == null || !reached.isLastIn(source.folder, other)) {
-      throw source.missing(
-          name, "was deleted or replaced, and what was read of it must be read again");
+      missing.add(name);
     }
   }
 

@@ -25,24 +25,30 @@ public final class ReadByAnother {
       throws IOException {
     var lister = new FolderLister(folder, isInput);
     FolderListing listing = lister.list(false, Set.of());
+    Set<String> missing = new TreeSet<>();
+    for (FileRead file : further(others, own)) {
+      if (lister.isInput(file.name()) && !isThere(file, folder, listing)) {
+        missing.add(file.name());
+      }
+    }
+    return missing;
+  }
+
+  /** The files of which the other history read more than this one has. */
+  public static List<FileRead> further(List<FileRead> others, List<FileRead> own) {
     Set<List<Long>> reached = own.stream().map(ReadByAnother::place).collect(Collectors.toSet());
     Map<String, List<FileRead>> byName =
         own.stream().collect(Collectors.groupingBy(FileRead::name));
     long forgotten =
         byName.getOrDefault("", List.of()).stream().mapToLong(FileRead::goneMillis).max().orElse(0);
-    Set<String> missing = new TreeSet<>();
-    for (FileRead file : others) {
-      if (!file.standsForForgotten()
-          && lister.isInput(file.name())
-          && !reached.contains(place(file))
-          && byName.getOrDefault(file.name(), List.of()).stream()
-              .noneMatch(later -> ReadInFolder.continues(file, later))
-          && (file.goneMillis() == 0 || file.goneMillis() > forgotten)
-          && !isThere(file, folder, listing)) {
-        missing.add(file.name());
-      }
-    }
-    return missing;
+    return others.stream()
+        .filter(file ->
+            !file.standsForForgotten()
+                && !reached.contains(place(file))
+                && byName.getOrDefault(file.name(), List.of()).stream()
+                    .noneMatch(later -> ReadInFolder.continues(file, later))
+                && (file.goneMillis() == 0 || file.goneMillis() > forgotten))
+        .toList();
   }
 
   /** What was read, under whichever name. */

@@ -1,5 +1,6 @@
 package dev.reprise.runtime.source;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.Damaged;
@@ -42,9 +43,14 @@ public final class SeenFiles {
    *
    * @param failedAt a file at whose first records the task failed or waits, and which may so be
    *     mended
+   * @param beforeRestore whether a history that a restore has lost saw them
    */
   private record Note(
-      String input, @Nullable String folder, List<Sighting> sightings, @Nullable String failedAt) {
+      String input,
+      @Nullable String folder,
+      List<Sighting> sightings,
+      @Nullable String failedAt,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeRestore) {
     Stream<FileRead> files() {
       return Stream.concat(
           sightings.stream()
@@ -63,6 +69,7 @@ public final class SeenFiles {
   private final Map<String, Integer> noted = new HashMap<>();
 
   private final Set<String> begun = new HashSet<>();
+  private boolean restored;
   private @Nullable String failedAt;
   private final List<Sighting> unwritten = new ArrayList<>();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
@@ -78,12 +85,28 @@ public final class SeenFiles {
 
   /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
-    for (FileRead file : since(store, pipeline, attempt, epoch, input, folder)) {
+    List<Note> notes = notes(store, pipeline, attempt, epoch, input, folder);
+    restored = notes.stream().anyMatch(Note::beforeRestore);
+    for (FileRead file : notes.stream().flatMap(Note::files).toList()) {
       expect(file);
       if (!file.saysMendable()) {
         noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
       }
     }
+  }
+
+  /** A note that has an input find these files, which were read before its store was restored. */
+  public static byte[] noteOfLostHistory(String input, String folder, List<FileRead> files) {
+    List<Sighting> sightings =
+        files.stream()
+            .map(it -> new Sighting(it.name(), new Cursor(it.offset(), it.note())))
+            .toList();
+    return Json.bytes(new Note(input, folder, sightings, null, true));
+  }
+
+  /** Whether it recalled such a note. */
+  boolean followsRestore() {
+    return restored;
   }
 
   /** What those notes say of one input. */
@@ -213,7 +236,7 @@ public final class SeenFiles {
 
   private void write() {
     if (!unwritten.isEmpty() || failedAt != null) {
-      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt)));
+      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt, false)));
       failedAt = null;
       unwritten.clear();
       written =
