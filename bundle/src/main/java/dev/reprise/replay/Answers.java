@@ -60,7 +60,7 @@ public final class Answers {
       Map<String, String> parameters = new HashMap<>(answers.defaults);
       parameters.putAll(opening.header().parameters());
       parameters.putAll(answers.parameters);
-      Dataflow dataflow = Dataflow.of(Code.definition(code, opening), parameters, opening.plan());
+      Dataflow dataflow = Code.define(code, opening, parameters);
       dataflow.parameterUse().refuseMisspelt(answers.parameters.keySet());
       dataflow.rename(Renames.between(opening.plan(), dataflow.plan(1, Map.of())));
       watcher.accept(dataflow);

@@ -64,14 +64,19 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
   public static Dataflow define(Supplier<PipelineDefinition> code, Frame.Opening opening) {
     return code instanceof Answers.Supplied supplied
         ? supplied.define(opening)
-        : Dataflow.of(definition(code, opening), opening.header().parameters(), opening.plan());
+        : define(code, opening, opening.header().parameters());
   }
 
-  static PipelineDefinition definition(Supplier<PipelineDefinition> code, Frame.Opening opening) {
+  static Dataflow define(
+      Supplier<PipelineDefinition> code, Frame.Opening opening, Map<String, String> parameters) {
     StoredObject ran = opening.header().code();
-    return code instanceof Code it && it.hasOlder()
-        ? it.older.getOrDefault(List.<Number>of(ran.length(), ran.crc32c()), it.newest).get()
-        : code.get();
+    Supplier<PipelineDefinition> version =
+        code instanceof Code it
+            ? it.older.getOrDefault(List.<Number>of(ran.length(), ran.crc32c()), it.newest)
+            : code;
+    PipelineDefinition definition =
+        version instanceof PipelineCode jar ? jar.definedWith(parameters).get() : version.get();
+    return Dataflow.of(definition, parameters, opening.plan());
   }
 
   public boolean hasOlder() {

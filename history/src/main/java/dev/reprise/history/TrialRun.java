@@ -7,6 +7,7 @@ import dev.reprise.history.flow.RunFindings;
 import dev.reprise.history.flow.Wishes;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Plurals;
@@ -56,13 +57,15 @@ final class TrialRun implements Closeable {
     this.history = archive.history();
     this.corrections = corrections;
     this.progress = progress;
-    this.code = subject.jar() == null ? null : PipelineCode.load(subject.jar());
+    if (subject.jar() != null) {
+      PipelineCode.load(subject.jar()).close(); // So that a refusal names the user's file.
+    }
+    // Each attempt loads it anew, and meanwhile the user may build another.
+    byte[] bytes = subject.jar() == null ? null : Files.readAllBytes(subject.jar());
     this.scratch = new Scratch(archive.store());
+    this.code = bytes == null ? null : Code.of(bytes, scratch);
     this.lines = new LineChanges(scratch, corrections);
-    StoredObject jar =
-        subject.jar() == null
-            ? null
-            : Checked.describe("code", ByteBuffer.wrap(Files.readAllBytes(subject.jar())));
+    StoredObject jar = bytes == null ? null : Checked.describe("code", ByteBuffer.wrap(bytes));
     this.candidate = new PipelineRun.Candidate(code, jar, subject.answers());
     this.flow = new PipelineRun(candidate, scratch, lines, wishes, progress);
   }

@@ -124,6 +124,26 @@ public final class Recording implements AutoCloseable {
     return this;
   }
 
+  /** Has the next attempt load the same stored jar anew, and run it with these parameters. */
+  public Recording restartWith(Map<String, String> values) throws IOException {
+    if (deployment != null) {
+      deployment.close();
+    }
+    PipelineCode next = code.again();
+    code.close();
+    code = next;
+    submission =
+        new Submission(
+            NAME,
+            submission.code(),
+            values,
+            submission.inputs(),
+            submission.outputs(),
+            1,
+            List.copyOf(ALL));
+    return this;
+  }
+
   /** A jar of a sample pipeline, and those that it extends. */
   public static Path jar(Path dir, Class<? extends PipelineDefinition> definition)
       throws IOException {

@@ -13,6 +13,7 @@ import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.engine.effects.RecordedDefaults;
 import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.graph.CarriedType;
 import dev.reprise.engine.graph.Dataflow;
@@ -101,11 +102,13 @@ public final class DryRun {
   static DryRun of(
       String version, StateMeaningCheck.Code code, List<Sample> samples, boolean withKeys)
       throws InterruptedIOException, Untried {
-    String operator = samples.getFirst().header.operator();
+    LogHeader header = samples.getFirst().header;
+    String operator = header.operator();
     var run =
         new FutureTask<>(() -> new DryRun(code.confined(), code.parameters(), samples, withKeys));
-    Thread.ofPlatform().daemon().name("dry run").start(run);
-    try {
+    // This thread takes the turn, since the other may never end. The test kit's logs have no zone.
+    try (var _ = header.environment().isEmpty() ? null : new RecordedDefaults(header).enter()) {
+      Thread.ofPlatform().daemon().name("dry run").start(run);
       DryRun done = run.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
       // Code that caught a refusal has gone on in a way that it would not in production.
       if (code.confined() instanceof PipelineCode confined && confined.refused() != null) {

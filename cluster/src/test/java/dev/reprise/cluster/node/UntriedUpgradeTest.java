@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,20 @@ class UntriedUpgradeTest {
         .isThrownBy(() -> upgrade(rewritten))
         .withMessageContaining("java.io.File");
     upgrade(rewritten, "one", "two");
+  }
+
+  @Test
+  void keysAreComparedInTheNodesZoneAndNotTheCallers() throws Exception {
+    run(cluster.jar(Measuring.Zoned.class), Job.EVERY_OPERATOR);
+    TimeZone nodes = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("GMT+13:37"));
+    try {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> upgrade(cluster.jar(Measuring.InOneZone.class)))
+          .withMessageContainingAll("now has", "+1337");
+    } finally {
+      TimeZone.setDefault(nodes);
+    }
   }
 
   @Test

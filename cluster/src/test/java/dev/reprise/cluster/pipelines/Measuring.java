@@ -22,6 +22,21 @@ public class Measuring implements PipelineDefinition {
     }
   }
 
+  /** Its keys have the default zone, as the JDK's own code finds it. */
+  public static final class Zoned extends Measuring {
+    @Override
+    String key(Word word) {
+      return word.word() + String.format("%tz", 0L);
+    }
+  }
+
+  public static final class InOneZone extends Measuring {
+    @Override
+    String key(Word word) {
+      return word.word() + "+1337";
+    }
+  }
+
   public static final class Throwing extends Measuring {
     @Override
     String key(Word word) {

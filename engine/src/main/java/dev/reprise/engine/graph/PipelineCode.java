@@ -6,9 +6,11 @@ import dev.reprise.engine.effects.Confined;
 import dev.reprise.engine.effects.ContextLoader;
 import dev.reprise.engine.effects.OwnThreads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,10 +24,21 @@ import org.jspecify.annotations.Nullable;
  * instance of its definition.
  */
 public final class PipelineCode implements Supplier<PipelineDefinition>, AutoCloseable {
+  private final Path jar;
+  private final boolean confined;
   private final RedirectingLoader loader;
   private final Supplier<PipelineDefinition> definition;
 
-  private PipelineCode(RedirectingLoader loader, Supplier<PipelineDefinition> definition) {
+  /** The first is this one itself. */
+  private final Map<Map<String, String>, PipelineCode> byParameters = new HashMap<>();
+
+  private PipelineCode(
+      Path jar,
+      boolean confined,
+      RedirectingLoader loader,
+      Supplier<PipelineDefinition> definition) {
+    this.jar = jar;
+    this.confined = confined;
     this.loader = loader;
     this.definition = definition;
   }
@@ -68,6 +81,8 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
       Map<Class<?>, Supplier<PipelineDefinition>> all = new LinkedHashMap<>();
       found.forEach(each -> all.put(each.type(), () -> create(each, loader)));
       return new PipelineCode(
+          jar,
+          confined,
           loader,
           all.size() > 1 ? () -> new PipelineChoice(all) : () -> create(found.getFirst(), loader));
     } catch (IllegalArgumentException e) {
@@ -82,6 +97,27 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
   @Override
   public PipelineDefinition get() {
     return definition.get();
+  }
+
+  /** Loads the jar anew, as a node does for each attempt. The caller closes that copy. */
+  public PipelineCode again() throws IOException {
+    return load(jar, confined);
+  }
+
+  /**
+   * The copy to define with these parameters, which is closed with this one. A definition may keep
+   * them in static fields and defaults, where one with other parameters must not find them.
+   */
+  public synchronized PipelineCode definedWith(Map<String, String> parameters) {
+    return byParameters.computeIfAbsent(
+        Map.copyOf(parameters),
+        _ -> {
+          try {
+            return byParameters.isEmpty() ? this : again();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   private static PipelineDefinition create(
@@ -111,7 +147,13 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
   }
 
   @Override
-  public void close() throws IOException {
-    loader.close();
+  public synchronized void close() throws IOException {
+    try (loader) {
+      for (PipelineCode copy : byParameters.values()) {
+        if (!copy.equals(this)) {
+          copy.close();
+        }
+      }
+    }
   }
 }

@@ -122,6 +122,7 @@ public final class PipelineRun implements Closeable {
   private final List<Epoch> done = new ArrayList<>();
   private @Nullable Wiring wiring;
   private @Nullable Capture last;
+  private @Nullable PipelineCode attemptsCode;
 
   /** Whether any epoch so far has run with another jar or other parameters than in production. */
   private boolean isOtherCode;
@@ -187,7 +188,7 @@ public final class PipelineRun implements Closeable {
     if (own == null) {
       drift.forgetPositions();
     }
-    PipelineCode code = candidate.code == null ? jars.of(capture) : candidate.code;
+    PipelineCode code = codeFor(capture);
     Map<String, String> parameters = new TreeMap<>(capture.version().submission().parameters());
     parameters.putAll(candidate.answers.parameters());
     LogHeader log = TaskRun.anyHeader(capture);
@@ -228,6 +229,23 @@ public final class PipelineRun implements Closeable {
     }
   }
 
+  /** Each attempt has classes of its own, as on a node. */
+  private PipelineCode codeFor(Capture capture) throws IOException {
+    if (attemptsCode == null
+        || requireNonNull(last).epoch().attempt() != capture.epoch().attempt()) {
+      closeCode();
+      attemptsCode = (candidate.code == null ? jars.of(capture) : candidate.code).again();
+    }
+    return attemptsCode;
+  }
+
+  private void closeCode() throws IOException {
+    if (attemptsCode != null) {
+      attemptsCode.close();
+      attemptsCode = null;
+    }
+  }
+
   private void noteRewired(Wiring wires, Dataflow production, Dataflow dataflow) {
     for (Plan.Operator is : wires.is.operators()) {
       Plan.Operator was = wires.recorded(is);
@@ -245,7 +263,7 @@ public final class PipelineRun implements Closeable {
     var outside = new RecordedOutside(log);
     outside.enter();
     try (var _ = new RecordedDefaults(log).enter()) {
-      return Dataflow.of(code.get(), parameters);
+      return Dataflow.of(code.definedWith(parameters).get(), parameters);
     } finally {
       outside.leave();
     }
@@ -451,6 +469,8 @@ public final class PipelineRun implements Closeable {
     halt();
     threads.close();
     closeTasks();
-    jars.close();
+    try (jars) {
+      closeCode();
+    }
   }
 }
