@@ -11,6 +11,7 @@ import dev.reprise.types.JacksonNaming;
 import dev.reprise.types.NamedType;
 import dev.reprise.types.TypeGraph;
 import dev.reprise.types.compiled.Annotations;
+import dev.reprise.types.compiled.Property;
 import java.lang.classfile.Annotation;
 import java.lang.classfile.AnnotationValue;
 import java.util.Collections;
@@ -38,6 +39,10 @@ public final class ForeignAnnotations {
   private static final Set<String> IGNORING =
       names("JsonIgnore JsonIgnoreType JsonBackReference JsonbTransient AvroIgnore CsvIgnore");
 
+  /** These do both. Others of their name are for databases, and hide nothing. */
+  private static final Set<String> TRANSIENT =
+      names("Lkotlinx/serialization/Transient; Ljava/beans/Transient;");
+
   /** These put a value's parts among those of the object around it. */
   private static final Set<String> FLATTENING = names("JsonUnwrapped JsonAnyGetter");
 
@@ -45,13 +50,13 @@ public final class ForeignAnnotations {
   private static final Set<String> REDIRECTING =
       names(
           "JsonAlias JsonUnwrapped JsonAnySetter JsonDeserialize JsonAdapter JsonbTypeDeserializer"
-              + " JsonbTypeAdapter AvroAlias");
+              + " JsonbTypeAdapter AvroAlias JsonNames");
 
   /** These may give a name, and some can hide too. */
   private static final Set<String> NAMING =
       names(
           "JsonProperty JsonGetter JsonSetter SerializedName JsonbProperty Json JSONField Expose"
-              + " AvroName CsvBindByName");
+              + " AvroName CsvBindByName SerialName");
 
   private final boolean output;
   private final String where;
@@ -109,13 +114,17 @@ public final class ForeignAnnotations {
         String usual = type.type().isEnum() ? member.name() : Schemas.snakeCase(member.name());
         String jsonName = Objects.requireNonNullElse(member.jsonName(), usual);
         String place = name + "." + member.name();
+        Property property = annotations.property(member.name());
         List<Annotation> own =
             withBundled(
                 annotations,
                 Stream.concat(
-                    annotations.on(member.name()).stream(),
+                    property.annotations().stream(),
                     onParameters.getOrDefault(member.name(), List.of()).stream()));
         own.forEach(it -> check(it, place, member, jsonName));
+        if (output ? !type.type().isEnum() : isSetByMembers(type, member)) {
+          checkDetected(onClass, own, property, place);
+        }
         if (!output && !member.hasJsonName()) {
           checkSettable(
               onClass,
@@ -142,6 +151,33 @@ public final class ForeignAnnotations {
     return own.stream().anyMatch(it -> NAMING.contains(nameOf(it)) && has(it, "value"));
   }
 
+  private static boolean isSetByMembers(NamedType type, NamedType.Member member) {
+    return !type.type().isEnum() && !type.type().isRecord() && !member.hasJsonName();
+  }
+
+  private void checkDetected(
+      List<Annotation> onClass, List<Annotation> own, Property property, String place) {
+    boolean shown = own.stream().anyMatch(Property::shows) || (!output && isMarked(own));
+    if (!shown
+        && onClass.stream()
+            .filter(it -> nameOf(it).equals("JsonAutoDetect"))
+            .limit(1)
+            .anyMatch(it -> new AutoDetection(it).hides(property, output))) {
+      throw output ? published("JsonAutoDetect", place) : set("JsonAutoDetect", place);
+    }
+  }
+
+  private IllegalArgumentException published(String annotation, String place) {
+    return refusal(annotation, place, "would publish it all the same. Map to a record without it");
+  }
+
+  private IllegalArgumentException set(String annotation, String place) {
+    return refusal(
+        annotation,
+        place,
+        "would set it all the same. Read a record without it, or give it @JsonName if it may");
+  }
+
   /** Refuses a field that the other library would not let the input set. */
   private void checkSettable(
       List<Annotation> onClass,
@@ -158,11 +194,7 @@ public final class ForeignAnnotations {
             onClass.stream().filter(it -> ignores(it) || leavesOut(it, names)))
         .findFirst()
         .ifPresent(it -> {
-          throw refusal(
-              nameOf(it),
-              place,
-              "would set it all the same. Read a record without it, or give it @JsonName if it"
-                  + " may");
+          throw set(nameOf(it), place);
         });
   }
 
@@ -171,7 +203,8 @@ public final class ForeignAnnotations {
   }
 
   private static boolean ignores(Annotation annotation) {
-    return IGNORING.contains(nameOf(annotation))
+    return (IGNORING.contains(nameOf(annotation))
+            || TRANSIENT.contains(annotation.className().stringValue()))
         && !"false".equals(Annotations.valueOf(annotation, "value"));
   }
 
@@ -221,8 +254,8 @@ public final class ForeignAnnotations {
     }
     var annotations = new Annotations(option.type());
     for (Annotation it : withBundled(annotations, annotations.onClass().stream())) {
-      if (nameOf(it).equals("JsonTypeName") && differs(it, "value", ours)) {
-        throw otherName("JsonTypeName", place, ours);
+      if (nameOf(it).matches("JsonTypeName|SerialName") && differs(it, "value", ours)) {
+        throw otherName(nameOf(it), place, ours);
       }
     }
     for (Annotation it : onSealed) {
@@ -256,7 +289,7 @@ public final class ForeignAnnotations {
       Annotation annotation, String place, NamedType.@Nullable Member member, String jsonName) {
     String name = nameOf(annotation);
     if (output && hides(annotation)) {
-      throw refusal(name, place, "would publish it all the same. Map to a record without it");
+      throw published(name, place);
     }
     if (onlyHiding || member == null || member.hasJsonName()) {
       return;
@@ -299,10 +332,14 @@ public final class ForeignAnnotations {
           || "false".equals(Annotations.valueOf(annotation, "serialize"))
           || "true".equals(Annotations.valueOf(annotation, "ignore"));
     }
+    if (name.equals("JsonIdentityReference")) {
+      return "true".equals(Annotations.valueOf(annotation, "alwaysAsId"));
+    }
     return name.equals("JsonIgnoreProperties")
         ? has(annotation, "value")
             && !"true".equals(Annotations.valueOf(annotation, "allowGetters"))
-        : HIDING.contains(name) && !"false".equals(Annotations.valueOf(annotation, "value"));
+        : ignores(annotation)
+            || (HIDING.contains(name) && !"false".equals(Annotations.valueOf(annotation, "value")));
   }
 
   private IllegalArgumentException refusal(String annotation, String place, String rest) {

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonIdentityReference;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -452,5 +455,114 @@ class ForeignFieldsTest {
     record Named(@JsonProperty("n") long locker) {}
     assertThat(leakOf(Hired.class)).contains("Hired.combination has @JsonIgnore", "output out");
     assertThat(leakOf(Named.class)).isNull();
+  }
+
+  static final class Citizen {
+    @Nullable String ssn;
+
+    @JsonIgnore
+    String getSSN() {
+      return String.valueOf(ssn);
+    }
+  }
+
+  static final class Staff {
+    boolean mAdmin;
+
+    @JsonIgnore
+    boolean isAdmin() {
+      return mAdmin;
+    }
+  }
+
+  static final class Login {
+    @Nullable String username;
+
+    @Nullable String getUsername() {
+      return username;
+    }
+
+    @JsonIgnore
+    @Nullable String getPrincipal() {
+      return username;
+    }
+  }
+
+  @Test
+  void anIgnoredGetterCountsHoweverItIsSpeltUnlessItIsASecondOne() {
+    refusedAsOutput(Citizen.class, "Citizen.ssn has @JsonIgnore");
+    refusedAsOutput(Staff.class, "Staff.mAdmin has @JsonIgnore");
+    try (var test = writing(Login.class)) {
+      assertThat(test.run().lines("out")).isEmpty();
+    }
+  }
+
+  @interface SerialName {
+    String value();
+  }
+
+  /** Kotlin puts a property's annotations on a method of their own. */
+  static final class Account {
+    long pin;
+
+    @kotlinx.serialization.Transient
+    static void getPin$main$annotations() {}
+  }
+
+  static final class Aka {
+    long id;
+
+    @SerialName("key")
+    static void getId$annotations() {}
+  }
+
+  @Test
+  void theAnnotationsOfKotlinsSerializationAreRefusedLikeJacksons() {
+    refusedAsOutput(Account.class, "Account.pin has @Transient");
+    refusedAsOutput(Aka.class, "Aka.id has @SerialName");
+    assertThatThrownBy(() -> reading(Account.class).run()).hasMessageContaining("would set it");
+  }
+
+  @interface Transient {}
+
+  @Test
+  void onlyATransientThatIsMeantForSerializersHides() {
+    record Bean(@java.beans.Transient long pin) {}
+    record Entity(@Transient long total) {}
+    record ById(@JsonIdentityReference(alwaysAsId = true) Customer customer) {}
+    refusedAsOutput(Bean.class, "@Transient");
+    refusedAsOutput(ById.class, "@JsonIdentityReference");
+    writing(Entity.class).run().close();
+  }
+
+  @JsonAutoDetect(fieldVisibility = Visibility.NONE, getterVisibility = Visibility.NONE)
+  static final class Allowed {
+    @JsonProperty public long id;
+    public long ssn;
+  }
+
+  @JsonAutoDetect(fieldVisibility = Visibility.ANY, getterVisibility = Visibility.NONE)
+  static final class ByFields {
+    long id;
+  }
+
+  @JsonAutoDetect(fieldVisibility = Visibility.NONE)
+  static final class ByGetters {
+    @JsonProperty long id;
+    long age;
+
+    public long getAge() {
+      return age;
+    }
+  }
+
+  @Test
+  void aFieldThatJacksonIsToldNotToDetectIsNeitherPublishedNorSet() {
+    refusedAsOutput(Allowed.class, "Allowed.ssn has @JsonAutoDetect");
+    assertThatThrownBy(() -> reading(Allowed.class).run()).hasMessageContaining("Allowed.ssn");
+    assertThat(leakOf(Allowed.class)).contains("Allowed.ssn");
+    for (Class<?> type : List.of(ByFields.class, ByGetters.class)) {
+      copying(type, Format.json(), Format.json()).run().close();
+    }
   }
 }

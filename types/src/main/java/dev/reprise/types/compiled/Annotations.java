@@ -58,11 +58,22 @@ public final class Annotations {
         .toList();
   }
 
-  /** Those on a field or a constant, and on its getters and setters. */
-  public List<Annotation> on(String field) {
+  public Property property(String field) {
+    return Property.of(field, files);
+  }
+
+  static List<String> usualMethods(String field) {
     String bare = field.replaceFirst("^is(?=\\p{Lu})", "");
     String capital = Character.toUpperCase(bare.charAt(0)) + bare.substring(1);
-    var methods = List.of(field, "get" + capital, "is" + capital, "set" + capital);
+    return List.of(field, "get" + capital, "is" + capital, "set" + capital);
+  }
+
+  /**
+   * Those on a field or a constant, and on its getters and setters that have the usual names.
+   * Stored schemas follow from these, so it must find no more. {@link #property} finds all.
+   */
+  public List<Annotation> on(String field) {
+    List<String> methods = usualMethods(field);
     return files.stream()
         .flatMap(file ->
             Stream.concat(
