@@ -1,4 +1,10 @@
 package kotlin;
 
 /** Kotlin's compiler puts one of this name on each class. */
-public @interface Metadata {}
+public @interface Metadata {
+  int k() default 1;
+
+  String[] d1() default {};
+
+  String[] d2() default {};
+}

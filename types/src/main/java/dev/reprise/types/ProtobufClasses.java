@@ -44,12 +44,7 @@ public final class ProtobufClasses {
   public static Stream<String> unsignedIn(Class<?> type) {
     return StandIn.unsigned(type) == null
         ? Stream.empty()
-        : new TypeGraph(type, UnsignedField.Way.WIDENED)
-            .namedTypes().stream()
-                .flatMap(it ->
-                    it.structure instanceof ProtobufStructure message
-                        ? message.unsignedPlaces.stream().map(at -> it.standInName() + "." + at)
-                        : Stream.empty());
+        : new TypeGraph(type, UnsignedField.Way.WIDENED).unsignedPlaces();
   }
 
   /** Gives a message's bytes, as its own library writes them. */

@@ -30,12 +30,7 @@ public final class StandIn {
         @Override
         protected Optional<StandIn> computeValue(Class<?> type) {
           var graph = new TypeGraph(type, UnsignedField.Way.WIDENED);
-          boolean differs =
-              graph.namedTypes().stream()
-                  .anyMatch(it ->
-                      it.structure instanceof ProtobufStructure message
-                          && !message.widened.isEmpty());
-          return differs ? Optional.of(made(type, graph)) : Optional.empty();
+          return graph.widens() ? Optional.of(made(type, graph)) : Optional.empty();
         }
       };
 
@@ -98,8 +93,8 @@ public final class StandIn {
   }
 
   /**
-   * One for text, in which Protobuf's unsigned numbers are never negative. They are stored as Java
-   * has them. Null for a type that has none.
+   * One for text, in which unsigned numbers are never negative. They are stored as Java has them.
+   * Null for a type that has none.
    */
   public static @Nullable StandIn unsigned(Class<?> type) {
     return of(type) == null ? null : UNSIGNED.get(type).orElse(null);

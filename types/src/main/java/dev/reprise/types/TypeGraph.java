@@ -4,9 +4,11 @@ import dev.reprise.api.JacksonNames;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.StoredAs;
 import dev.reprise.types.compiled.CompiledClasses;
+import dev.reprise.types.compiled.KotlinUnsigned;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -37,6 +39,8 @@ public final class TypeGraph {
   private final Map<TypeUse, NamedType> found = new LinkedHashMap<>();
   private final List<NamedType> all = new ArrayList<>();
   private final UnsignedField.Way unsigned;
+  private boolean widensKotlins;
+  private final List<String> kotlinsPlaces = new ArrayList<>();
   final TypeNode root;
 
   /** Throws {@link IllegalArgumentException} for some types that can't be stored, but not all. */
@@ -146,7 +150,7 @@ public final class TypeGraph {
             part.declaration() == null ? null : part.declaration().getAnnotation(StoredAs.class);
         String name = raw.getSimpleName() + "." + part.name();
         var place = new Place(name, converter, named.structure.isMutable(), remade, false);
-        named.fields.add(Holders.asMade(node(part.type(), place), part.declaration()));
+        named.fields.add(field(named, part, place));
         if (converter != null
             && !named.fields.getLast().has(it -> Conversion.takes(converter, it.type()))) {
           throw refusal(name, converter.value().getSimpleName() + " converts another type");
@@ -156,6 +160,43 @@ public final class TypeGraph {
       addCases(named, use, where);
     }
     return named;
+  }
+
+  private TypeNode field(NamedType owner, Structure.Part part, Place place) {
+    if (unsigned != UnsignedField.Way.SIGNED
+        && place.converter == null
+        && part.declaration() instanceof Field field
+        && KotlinUnsigned.isIn(field)) {
+      var wide =
+          UnsignedField.of(
+              field.getType(), unsigned == UnsignedField.Way.CHECKED ? place.name : null);
+      widensKotlins = true;
+      if (field.getType() == int.class || field.getType() == long.class) {
+        kotlinsPlaces.add(owner.standInName() + "." + part.name());
+      }
+      return new TypeNode.Converted(
+          part.type(), new TypeNode.Known(wide.type()), wide.widen(), wide.narrow(), false);
+    }
+    return Holders.asMade(node(part.type(), place), part.declaration());
+  }
+
+  /** Where it has unsigned numbers that fill an int or a long. */
+  Stream<String> unsignedPlaces() {
+    return Stream.concat(
+        all.stream()
+            .flatMap(it ->
+                it.structure instanceof ProtobufStructure message
+                    ? message.unsignedPlaces.stream().map(at -> it.standInName() + "." + at)
+                    : Stream.empty()),
+        kotlinsPlaces.stream());
+  }
+
+  /** Whether it has unsigned numbers in wider types than those that they are stored as. */
+  boolean widens() {
+    return widensKotlins
+        || all.stream()
+            .anyMatch(it ->
+                it.structure instanceof ProtobufStructure message && !message.widened.isEmpty());
   }
 
   private @Nullable Structure structure(TypeUse use, String where) {

@@ -8,8 +8,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A field of Protobuf that has unsigned numbers, in a type that is wide enough to show them. On the
- * way back it also takes the negative numbers that Java, and release 0.3.0, show for them.
+ * A field of Protobuf or Kotlin that has unsigned numbers, in a type that is wide enough to show
+ * them. On the way back it also takes the negative numbers that Java, and release 0.3.0, show for
+ * them.
  */
 record UnsignedField(TypeUse type, Transform widen, Transform narrow) {
   /** How a stand-in has such numbers. */
@@ -48,8 +49,17 @@ record UnsignedField(TypeUse type, Transform widen, Transform narrow) {
   }
 
   private static UnsignedField one(Reflected field, TypeUse signed, @Nullable String checked) {
-    UnsignedField wide = one(field, signed);
-    if (checked == null || wide.type.equals(signed)) {
+    return switch (field.text("getType")) {
+      case "UINT32", "FIXED32" -> of(int.class, checked);
+      case "UINT64", "FIXED64" -> of(long.class, checked);
+      default -> new UnsignedField(signed, Transform.NONE, Transform.NONE);
+    };
+  }
+
+  /** For one number, which that primitive holds. */
+  static UnsignedField of(Class<?> signed, @Nullable String checked) {
+    UnsignedField wide = widened(signed);
+    if (checked == null) {
       return wide;
     }
     Transform check =
@@ -64,19 +74,28 @@ record UnsignedField(TypeUse type, Transform widen, Transform narrow) {
     return new UnsignedField(wide.type, check.then(wide.widen), wide.narrow);
   }
 
-  private static UnsignedField one(Reflected field, TypeUse signed) {
-    return switch (field.text("getType")) {
-      case "UINT32", "FIXED32" ->
+  private static UnsignedField widened(Class<?> signed) {
+    return switch (signed.getName()) {
+      case "byte" ->
+          new UnsignedField(
+              TypeUse.of(Long.class),
+              it -> Byte.toUnsignedLong((Byte) it),
+              it -> fitting(BigInteger.valueOf((Long) it), Byte.SIZE).byteValue());
+      case "short" ->
+          new UnsignedField(
+              TypeUse.of(Long.class),
+              it -> Short.toUnsignedLong((Short) it),
+              it -> fitting(BigInteger.valueOf((Long) it), Short.SIZE).shortValue());
+      case "int" ->
           new UnsignedField(
               TypeUse.of(Long.class),
               it -> Integer.toUnsignedLong((Integer) it),
               it -> fitting(BigInteger.valueOf((Long) it), Integer.SIZE).intValue());
-      case "UINT64", "FIXED64" ->
+      default ->
           new UnsignedField(
               TypeUse.of(BigInteger.class),
               it -> new BigInteger(Long.toUnsignedString((Long) it)),
               it -> fitting((BigInteger) it, Long.SIZE).longValue());
-      default -> new UnsignedField(signed, Transform.NONE, Transform.NONE);
     };
   }
 
