@@ -518,4 +518,22 @@ class InitializersTest {
                 .snapshot())
         .isEqualTo("{1=2}[3]");
   }
+
+  /** As Lombok compiles {@code @Builder.Default String currency = "EUR"}. */
+  static final class Built {
+    final String currency;
+
+    Built(String currency) {
+      this.currency = currency;
+    }
+
+    private static String $default$currency() {
+      return "EUR";
+    }
+  }
+
+  @Test
+  void aBuildersDefaultIsTheFieldsDefault() {
+    assertThat(copied(Built.class, Format.json(), "{}")).containsExactly("{'currency':'EUR'}");
+  }
 }

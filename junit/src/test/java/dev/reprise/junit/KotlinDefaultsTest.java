@@ -10,6 +10,7 @@ import dev.reprise.data.format.Decoder;
 import dev.reprise.formats.Formats;
 import kotlin.Metadata;
 import kotlin.jvm.internal.DefaultConstructorMarker;
+import kotlinx.serialization.internal.SerializationConstructorMarker;
 import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
 
@@ -77,5 +78,89 @@ class KotlinDefaultsTest {
   void aDefaultOfNullRunsNoConstructor() {
     assertThat(copied(Sale.class, Format.json(), "{'cents':-1,'currency':'GBP','tax':0}"))
         .containsExactly("{'cents':-1,'currency':'GBP','tax':0,'note':null}");
+  }
+
+  /** {@code class Job(val id: Long) { var retries: Int = 0 }}, which has no code for the zero. */
+  @Metadata
+  static final class Job {
+    final long id;
+    int retries;
+
+    Job(long id) {
+      this.id = id;
+    }
+  }
+
+  @Metadata
+  static final class Flags {
+    boolean urgent;
+  }
+
+  @Test
+  void aPropertyThatNoConstructorSetsHasZeroForItsDefault() {
+    assertThat(copied(Job.class, Format.json(), "{'id':7}"))
+        .containsExactly("{'id':7,'retries':0}");
+    assertThat(copied(Flags.class, Format.json(), "{}")).containsExactly("{'urgent':false}");
+  }
+
+  /** {@code class Chain(val n: Long) { val next = if (n > 0) Chain(0) else null; var k = 5 }}. */
+  @Metadata
+  static final class Chain {
+    final long n;
+    final Chain next;
+    int k;
+
+    Chain(long n) {
+      this.n = n;
+      this.next = n > 0 ? new Chain(0) : null;
+      this.k = 5;
+    }
+  }
+
+  @Test
+  void aConstructorThatMakesAnotherOfItsClassIsStillThePrimaryOne() {
+    assertThat(copied(Chain.class, Format.json(), "{'n':1,'next':null}"))
+        .containsExactly("{'n':1,'next':null,'k':5}");
+  }
+
+  /** {@code class Guest(name: String? = null) { val name = name ?: "anon" }}. */
+  @Metadata
+  static final class Guest {
+    final String name;
+
+    Guest(String name) {
+      this.name = name == null ? "anon" : name;
+    }
+
+    Guest(String name, int mask, DefaultConstructorMarker marker) {
+      this((mask & 1) != 0 ? null : name);
+    }
+  }
+
+  @Test
+  void aDefaultOfNullThatTheConstructorReplacesIsNotTheFields() {
+    assertThat(copied(Guest.class, Format.json(), "{}")).containsExactly("{'name':'anon'}");
+  }
+
+  /** {@code @Serializable class Fare(val id: Long) { var zone = 2 }}, which gets a constructor. */
+  @Metadata
+  static final class Fare {
+    final long id;
+    int zone;
+
+    Fare(long id) {
+      this.id = id;
+      this.zone = 2;
+    }
+
+    Fare(int seen, long id, int zone, SerializationConstructorMarker marker) {
+      this.id = id;
+      this.zone = (seen & 2) == 0 ? 2 : zone;
+    }
+  }
+
+  @Test
+  void theConstructorThatKotlinsSerializationAddsIsNotThePrimaryOne() {
+    assertThat(copied(Fare.class, Format.json(), "{'id':1}")).containsExactly("{'id':1,'zone':2}");
   }
 }

@@ -2,6 +2,7 @@ package dev.reprise.types;
 
 import dev.reprise.types.compiled.Annotations;
 import dev.reprise.types.compiled.CompiledClasses;
+import dev.reprise.types.compiled.KotlinObjects;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AnnotatedElement;
@@ -130,7 +131,15 @@ final class ClassStructure implements Structure {
       field.setAccessible(true);
       setters.add(Handles.LOOKUP.unreflectSetter(field));
     }
-    return Handles.fill(blank(), setters, values);
+    MethodHandle filled = Handles.fill(blank(), setters, values);
+    Field only = KotlinObjects.isConstant(type) ? KotlinObjects.instanceOf(type) : null;
+    return only == null
+        ? filled
+        : MethodHandles.guardWithTest(
+            Handles.of(RulesInForce.class.getMethod("areOld")),
+            filled,
+            MethodHandles.dropArguments(Handles.getter(only), 0, Object.class)
+                .asType(Handles.ON_OBJECT));
   }
 
   private MethodHandle blank() throws ReflectiveOperationException {

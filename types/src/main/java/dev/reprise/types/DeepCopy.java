@@ -2,6 +2,7 @@ package dev.reprise.types;
 
 import static dev.reprise.types.forks.Sightings.LARGE;
 
+import dev.reprise.types.compiled.KotlinObjects;
 import dev.reprise.types.forks.Changes;
 import dev.reprise.types.forks.Sightings;
 import java.io.Closeable;
@@ -46,7 +47,9 @@ public final class DeepCopy {
     @Override
     protected Boolean computeValue(Class<?> type) {
       try {
-        return !Enum.class.isAssignableFrom(type) && new TypeGraph(type).mayChange(decoded);
+        return !Enum.class.isAssignableFrom(type)
+            && !KotlinObjects.isConstant(type)
+            && new TypeGraph(type).mayChange(decoded);
       } catch (RuntimeException | LinkageError _) {
         return true; // It can't be stored, so only its values can tell.
       }

@@ -1,6 +1,7 @@
 package dev.reprise.types;
 
 import dev.reprise.types.compiled.CompiledClasses;
+import dev.reprise.types.compiled.KotlinObjects;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -16,6 +17,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -52,10 +54,20 @@ final class InitialValue {
   static @Nullable MethodHandle of(Class<?> type, Field field) throws ReflectiveOperationException {
     List<List<Instruction>> initializers = initializers(field);
     if (bare(type) != null) {
+      if (isKotlinsZero(field) || KotlinObjects.isConstant(type)) {
+        return Handles.getter(field);
+      }
       // A primitive's zero is a default only if the class says so.
       return initializers.isEmpty() && !maySet(type, field)
-          ? null
+          ? ofBuilder(field)
           : unlessZero(Handles.getter(field), initializers.isEmpty());
+    }
+    if (isKotlinsZero(field)) {
+      return MethodHandles.empty(MethodType.methodType(field.getType(), Object.class));
+    }
+    MethodHandle built = ofBuilder(field);
+    if (built != null) {
+      return built;
     }
     Class<?> owner = field.getDeclaringClass();
     // What only some constructors set is theirs, and no default.
@@ -77,6 +89,23 @@ final class InitialValue {
                         "its default is no constant, and %s has no constructor without parameters"
                             .formatted(type.getSimpleName())));
     return MethodHandles.dropArguments(value, 0, Object.class);
+  }
+
+  /** Lombok moves the initializer of a field with {@code @Builder.Default} to a method. */
+  private static @Nullable MethodHandle ofBuilder(Field field) throws IllegalAccessException {
+    for (Method method : field.getDeclaringClass().getDeclaredMethods()) {
+      if (method.getName().equals("$default$" + field.getName())) {
+        return MethodHandles.dropArguments(Handles.of(method), 0, Object.class);
+      }
+    }
+    return null;
+  }
+
+  /** Kotlin has every primitive initialized, but compiles no code for a zero or a false. */
+  static boolean isKotlinsZero(Field field) {
+    return field.getType().isPrimitive()
+        && CompiledClasses.isKotlins(field.getDeclaringClass())
+        && !isSet(field);
   }
 
   /** Whether some constructor of its class sets it. */

@@ -27,7 +27,9 @@ final class Initials {
       MethodHandle value = null;
       if (kotlin == null || !byKotlin) {
         value = InitialValue.of(named.type(), field);
-      } else if (kotlin.takes(i) ? kotlin.hasDefault(i) : InitialValue.isSet(field)) {
+      } else if (kotlin.takes(i)
+          ? kotlin.hasDefault(i)
+          : InitialValue.isSet(field) || InitialValue.isKotlinsZero(field)) {
         value = Handles.getter(field);
       }
       if (value != null) {

@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.KotlinObjects;
 import dev.reprise.types.compiled.MadeCollections;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -21,9 +22,28 @@ public final class NewTypeCheck {
     }
   }
 
+  /** For a type whose values Reprise decodes. */
+  public static void asDecoded(Class<?> root) {
+    for (NamedType named : new TypeGraph(root).namedTypes()) {
+      if (KotlinObjects.instanceOf(named.type()) != null
+          && !KotlinObjects.isConstant(named.type())) {
+        throw TypeGraph.refusal(
+            named.type().getSimpleName(),
+            "it is an object that inherits a var, so it can't both keep each record's value and be"
+                + " the only instance. Make it a class, or the property a val");
+      }
+    }
+  }
+
+  /** For a type that is encoded, and decoded again. */
+  public static void asStored(Class<?> root) {
+    asEncoded(root);
+    asDecoded(root);
+  }
+
   /** For a type that is kept in state, where code goes on with what it made earlier. */
   public static void asState(Class<?> root) {
-    asEncoded(root);
+    asStored(root);
     for (NamedType named : new TypeGraph(root).namedTypes()) {
       for (int i = 0; named.structure instanceof ClassStructure it && i < it.parts().size(); i++) {
         String made =

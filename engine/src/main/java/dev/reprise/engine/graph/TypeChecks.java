@@ -27,10 +27,20 @@ final class TypeChecks {
     }
     if (stage.logic() instanceof Logic.Source<?> source) {
       ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
+      checkDecoded(source.format(), source.inputType());
     } else if (stage.logic() instanceof Logic.Keyed keyed) {
-      NewTypeCheck.asEncoded(keyed.keyType());
-      keyed.input().classes().forEach(NewTypeCheck::asEncoded);
+      NewTypeCheck.asStored(keyed.keyType());
+      keyed.input().classes().forEach(NewTypeCheck::asStored);
       stateTypes(keyed).forEach(NewTypeCheck::asState);
+    }
+  }
+
+  private static void checkDecoded(Format<?> format, Class<?> type) {
+    switch (format) {
+      case Format.Messages<?, ?> it -> checkDecoded(it.value(), it.valueType());
+      case Format.Json _, Format.Csv _, Format.Avro _, Format.RegistryAvro _ ->
+          NewTypeCheck.asDecoded(type);
+      default -> {}
     }
   }
 

@@ -9,6 +9,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LocalVariable;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodType;
@@ -50,13 +51,20 @@ public final class CompiledClasses {
         .toList();
   }
 
-  /** Whether a constructor calls another of its own class. */
+  /** Whether a constructor calls another of its own class, for the object that it makes. */
   public static boolean delegates(MethodModel constructor, Class<?> owner) {
-    return instructions(constructor).stream()
-        .anyMatch(it ->
-            it instanceof InvokeInstruction call
-                && call.name().equalsString("<init>")
-                && isOf(call, owner));
+    int calls = 0;
+    for (Instruction it : instructions(constructor)) {
+      if (it instanceof InvokeInstruction call
+          && call.name().equalsString("<init>")
+          && isOf(call, owner)) {
+        calls++;
+      } else if (it instanceof NewObjectInstruction made
+          && made.className().asSymbol().descriptorString().equals(owner.descriptorString())) {
+        calls--;
+      }
+    }
+    return calls > 0;
   }
 
   public static boolean isOf(InvokeInstruction call, Class<?> owner) {
@@ -83,7 +91,7 @@ public final class CompiledClasses {
             MethodType.methodType(void.class, constructor.getParameterTypes()).descriptorString());
   }
 
-  static boolean isKotlins(Class<?> type) {
+  public static boolean isKotlins(Class<?> type) {
     return of(type).stream()
         .flatMap(Annotations::of)
         .anyMatch(it -> it.className().equalsString("Lkotlin/Metadata;"));

@@ -4,7 +4,9 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class KotlinConstructor {
   private static final String MARKER = "kotlin.jvm.internal.DefaultConstructorMarker";
 
+  /** It marks a constructor that only Kotlin's serialization calls. */
+  private static final ClassDesc SERIAL_MARKER =
+      ClassDesc.of("kotlinx.serialization.internal.SerializationConstructorMarker");
+
   private final Constructor<?> constructor;
 
   /** For each parameter, the index of the field that has its name and type, or -1. */
@@ -33,6 +39,9 @@ public final class KotlinConstructor {
 
   private final BitSet optional = new BitSet();
   private final BitSet nullByDefault = new BitSet();
+
+  /** The parameters whose fields may get something else than they are. */
+  private final BitSet reworked = new BitSet();
 
   private KotlinConstructor(Class<?> type, MethodModel primary, List<Field> fields)
       throws ReflectiveOperationException {
@@ -53,6 +62,7 @@ public final class KotlinConstructor {
                   at -> fields.get(at).getName().equals(name) && fields.get(at).getType() == taken)
               .findAny()
               .orElse(-1);
+      reworked.set(i, reworks(CompiledClasses.instructions(primary), name, slot));
       slot += taken == long.class || taken == double.class ? 2 : 1;
     }
     constructor =
@@ -78,10 +88,24 @@ public final class KotlinConstructor {
         CompiledClasses.constructors(type).stream()
             .filter(it ->
                 it.methodTypeSymbol().parameterCount() > 0 && !CompiledClasses.delegates(it, type))
+            .filter(it -> !it.methodTypeSymbol().parameterList().contains(SERIAL_MARKER))
             .toList();
     return CompiledClasses.isKotlins(type) && primary.size() == 1
         ? new KotlinConstructor(type, primary.getFirst(), fields)
         : null;
+  }
+
+  private static boolean reworks(List<Instruction> code, String field, int slot) {
+    return IntStream.range(2, code.size())
+        .anyMatch(i ->
+            code.get(i) instanceof FieldInstruction put
+                && put.opcode() == Opcode.PUTFIELD
+                && put.name().equalsString(field)
+                && !(loads(code.get(i - 2), 0) && loads(code.get(i - 1), slot)));
+  }
+
+  private static boolean loads(Instruction instruction, int slot) {
+    return instruction instanceof LoadInstruction load && load.slot() == slot;
   }
 
   private static boolean isTwin(Class<?>[] all, Class<?>[] primary) {
@@ -106,7 +130,8 @@ public final class KotlinConstructor {
         Opcode.Kind after = code.get(i + 5).opcode().kind();
         nullByDefault.set(
             parameter,
-            code.get(i + 4).opcode() == Opcode.ACONST_NULL
+            !reworked.get(parameter)
+                && code.get(i + 4).opcode() == Opcode.ACONST_NULL
                 && (after == Opcode.Kind.STORE || after == Opcode.Kind.BRANCH));
       }
     }
