@@ -358,6 +358,33 @@ class IdlenessTest {
     }
   }
 
+  private static Flow<Tick> hundreds(String name, Flow<Tick> ticks) {
+    return ticks
+        .keyBy(_ -> "key")
+        .window(Windows.tumbling(Duration.ofMillis(100)))
+        .aggregate(name, Tick.class, Aggregate.count(), (_, w, _) -> new Tick(w.start()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  @Timeout(20)
+  void anIdleOperatorIsMovedOnThoughOneOfItsReadersIsSomeWayBehindTheOther(
+      int parallelism, @TempDir Path other) throws Exception {
+    PipelineDefinition code =
+        pipeline -> {
+          var rare =
+              hundreds("rare", pipeline.read("in", Tick.class).eventTime(Tick::ts, Duration.ZERO));
+          var live = pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO);
+          var first = hundreds("first", live.union(rare));
+          countByFifties(hundreds("further", first.operator("between")).union(rare));
+        };
+    try (var run = besideALiveInput(code, other).start(parallelism)) {
+      until(run, () -> lines(run) > 0 && watermark(run.snapshots) == 499);
+      assertThat(run.committed.get("out")).containsExactly("\"100:2\"");
+      assertThat(run.late).isZero();
+    }
+  }
+
   @Test
   @Timeout(20)
   void anIdleOperatorsClockTimerHoldsNoWindowBack(@TempDir Path other) throws Exception {

@@ -4,7 +4,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.store.manifest.Plan;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,14 +36,27 @@ public final class WaitingConsumers {
   }
 
   /**
-   * Whether one consumer takes only another's results and inputs, as a spread window does. It would
-   * go as far as that one, but can't say so while that one is held.
+   * Whether one consumer takes another's results, directly or not, and has no input but that one's,
+   * as a spread window does. It would go as far as that one, but can't say so while that is held.
    */
   private static boolean follows(Plan plan, Plan.Port one, Plan.Port other) {
-    List<Plan.Operator> senders = new ArrayList<>(plan.feeding(one.target()));
-    boolean reads = senders.removeIf(it -> it.name().equals(other.target()));
-    senders.removeIf(it -> it.kind() == Plan.Kind.BROADCAST);
-    return reads && plan.feeding(other.target()).containsAll(senders);
+    Set<Plan.Operator> sameTime = new HashSet<>(plan.feeding(other.target()));
+    Set<Plan.Operator> behind = new HashSet<>();
+    Plan.Operator leader = plan.operator(other.target());
+    sameTime.add(leader);
+    for (Plan.Operator operator : plan.operators()) {
+      List<Plan.Operator> senders =
+          plan.feeding(operator.name()).stream()
+              .filter(it -> it.kind() != Plan.Kind.BROADCAST || it.equals(leader))
+              .toList();
+      if (!senders.isEmpty() && sameTime.containsAll(senders)) {
+        sameTime.add(operator);
+        if (senders.stream().anyMatch(it -> it.equals(leader) || behind.contains(it))) {
+          behind.add(operator);
+        }
+      }
+    }
+    return behind.contains(plan.operator(one.target()));
   }
 
   /**
