@@ -51,7 +51,17 @@ class RealRunTest {
                 "a=quiet 15,lag=7,least=30 > a=quiet 15",
                 "a=quiet 15,least=90 > a=quiet 15",
                 "a=quiet 15,b=quiet 40,least=50 > a=quiet 40,b=quiet 15",
-                "a=quiet 15,b=window 25 > a=quiet 15,b=window 25,lag=300")
+                "a=quiet 15,b=window 25 > a=quiet 15,b=window 25,lag=300",
+                "a=quiet 15 > a=quiet 15,b=last 25",
+                "a=quiet 15,b=last 25,lag=7 > a=quiet 40,b=last 25,lag=7",
+                "a=pairs 20 > a=pairs 20,b=quiet 15",
+                "a=pairs 20,lag=7 > a=pairs 20,b=quiet 15,lag=7",
+                "a=pairs 20,b=quiet 15,least=30,lag=7 > a=pairs 20,b=quiet 40,lag=7",
+                "a=pairs 20 > a=pairs 20,b=last 25",
+                "a=shared 25 > a=shared 25,b=quiet 15",
+                "a=shared 25,b=quiet 40 > a=shared 25,b=quiet 15",
+                "b=quiet 15 > a=shared 25,b=quiet 15",
+                "a=shared 25,b=quiet 15,least=30 > a=shared 25,b=quiet 15")
             .flatMap(it ->
                 Stream.of(1, 2)
                     .filter(width -> width == 1 || !it.contains("b="))

@@ -2,6 +2,7 @@ package dev.reprise.history;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
+import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.Windows;
 import dev.reprise.replay.sample.Bank;
@@ -32,6 +33,10 @@ public class Stages extends Bank {
       flow = stage(flow, name, stage[0], stage.length == 1 ? 0 : Long.parseLong(stage[1]));
     }
     flow.writeTo("running");
+  }
+
+  private static KeyedFlow<String, Payment> side(Flow<Payment> flow, int remainder) {
+    return flow.filter(it -> it.amount() % 2 == remainder).keyBy(Payment::account);
   }
 
   private static Flow<Payment> stage(Flow<Payment> flow, String name, String kind, long number) {
@@ -82,7 +87,22 @@ public class Stages extends Bank {
                   Aggregate.count(),
                   (account, window, count) ->
                       new Payment(window.end(), account, name, 0, count.intValue()));
-
+      case "pairs" ->
+          side(flow, 0)
+              .join(side(flow, 1), Duration.ZERO, Duration.ofMillis(number))
+              .leftOuter(name, Payment.class, (left, right) -> right == null ? left : right);
+      case "shared" ->
+          side(flow, 0)
+              .join(side(flow, 1), Windows.tumbling(Duration.ofMillis(number)))
+              .inner(name, Payment.class, (_, right) -> right);
+      case "last" ->
+          flow.keyBy(_ -> "all")
+              .window(Windows.tumbling(Duration.ofMillis(number)))
+              .aggregate(
+                  name,
+                  Payment.class,
+                  new Aggregate<Payment, Payment>(Payment.class, it -> it, (_, later) -> later),
+                  (_, _, last) -> last);
       default -> throw new IllegalArgumentException(kind);
     };
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
+import dev.reprise.api.JoinedFlow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.Pipeline;
@@ -23,8 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,7 +82,58 @@ class SameResultsTest {
         watch("second", alerts.operator("between").keyBy(it -> "" + it.time() % 3));
         watch("afterExpiry", kept.keyBy(it -> "" + it.time() % 3));
         tick("afterAlerts", alerts.keyBy(it -> "all"));
+        fold("foldedAlerts", watch("folded", events.keyBy(Event::key)));
+        joins(events, alerts);
       }
+    }
+
+    /** Each kind of join, with operators behind it that go by its watermark and its order. */
+    private void joins(Flow<Event> events, Flow<Event> alerts) {
+      var interval = sides(events, (l, r) -> l.join(r, ofMillis(-3), ofMillis(span)));
+      var windows = Windows.sliding(ofMillis(2 * span), ofMillis(span));
+      var windowed = sides(events, (l, r) -> l.join(r, windows));
+      watch("afterInner", interval.inner("inner", Event.class, Code::pair).keyBy(Event::key));
+      Flow<Event> outer = interval.leftOuter("outer", Event.class, Code::pair);
+      Flow<Event> shared = windowed.leftOuter("shared", Event.class, Code::pair);
+      watch("afterOuter", outer.keyBy(Event::key));
+      tick("afterThat", watch("afterShared", shared.keyBy(Event::key)).keyBy(Event::key));
+      fold("foldedOuter", interval.leftOuter("unpaired", Event.class, Code::pair));
+      Flow<Event> paired =
+          sides(alerts, (l, r) -> l.join(r, ofMillis(0), ofMillis(span)))
+              .inner("pairedAlerts", Event.class, Code::pair);
+      watch("afterPairs", paired.keyBy(Event::key));
+    }
+
+    private static JoinedFlow<Event, Event> sides(
+        Flow<Event> all,
+        BiFunction<KeyedFlow<String, Event>, KeyedFlow<String, Event>, JoinedFlow<Event, Event>>
+            join) {
+      return join.apply(
+          all.filter(it -> it.time() % 2 == 0).keyBy(Event::key),
+          all.filter(it -> it.time() % 2 != 0).keyBy(Event::key));
+    }
+
+    private static Event pair(Event left, @Nullable Event right) {
+      return new Event(left.key(), left.time() + (right == null ? 0 : right.time()));
+    }
+
+    /** A window and a session whose results show the order of all keys' records. */
+    private void fold(String name, Flow<Event> results) {
+      var order =
+          new Aggregate<Event, String>(String.class, it -> it.key() + it.time(), String::concat);
+      var all = results.keyBy(_ -> "all");
+      see(
+          name,
+          all.window(Windows.tumbling(ofMillis(4 * span)))
+              .aggregate(name, Event.class, order, (key, _, it) -> new Event(key, it.hashCode())));
+      see(
+          name + "Sessions",
+          all.sessions(ofMillis(span))
+              .aggregate(
+                  name + "Sessions",
+                  Event.class,
+                  order,
+                  (key, _, it) -> new Event(key, it.hashCode())));
     }
 
     private void see(String name, Flow<Event> results) {

@@ -6,6 +6,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.operator.FieldsLogic;
@@ -25,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  * the timers that are then due fire. The pieces are recorded as causes like any other, so a replay
  * knows nothing of this.
  *
- * <p>Windows, sessions and joins need none of it: on ordered input no record is late, and that is
- * all that their results take from the watermark.
+ * <p>Windows, sessions and joins need none of it for themselves: on ordered input no record is
+ * late, and that is all that their results take from the watermark. But a join gives results
+ * between its timers, so it is paced where the next operator would see the difference.
  */
 public final class InputPacer {
   private static final long NEVER = 0;
+
+  /** The delay of records whose times imply nothing. Each comes at the watermark told before it. */
+  private static final long TOLD = Long.MAX_VALUE;
 
   /** How far the watermark of an ordered input is behind its records. */
   private final long delay;
@@ -48,16 +53,16 @@ public final class InputPacer {
   /** Whether the batch is cut at each new time, since more than the key's state could show it. */
   private final boolean everyTime;
 
-  /** Whether its results are the ordered input of another process, which sees all keys' order. */
+  /** Whether its results are the ordered input of another operator, which sees all keys' order. */
   private final boolean keepsOrder;
 
-  /** Whether it has one task, whose results another process takes. */
+  /** Whether it has one task, and the next operator can tell when it gave each result. */
   private final boolean chained;
 
   /** Whether a record can wait in its key's state for that key's timers, unseen by any process. */
   private final boolean storesRecords;
 
-  /** Whether the times of its results don't say which watermark each came at. */
+  /** Whether the next operator is paced, and can't tell a result's watermark from its time. */
   private final boolean mixesTimes;
 
   /** Whether the last batch that was not a table's was cut. */
@@ -75,13 +80,14 @@ public final class InputPacer {
             : null;
     this.hasTimers = process != null && process.hasTimerFunction();
     this.lifetime = process == null ? 0 : process.lifetimeMillis();
-    long implied = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
-    this.chained = operator.parallelism() == 1 && feedsAProcess(plan, operator);
+    this.chained = isChained(dataflow, plan, operator);
+    long implied = process != null || chained ? delayOfInput(dataflow, plan, operator) : NEVER;
     this.keepsOrder = chained && partitions(plan, operator) <= 1;
-    this.storesRecords = process != null && process.outOfOrder() != null && !chained;
+    this.storesRecords = process == null || (process.outOfOrder() != null && !chained);
     this.everyTime = implied != NEVER && (chained || WatermarkUse.possibleIn(dataflow.definedBy()));
     this.delay = everyTime || hasTimers || lifetime > 0 ? implied : NEVER;
-    this.mixesTimes = delay > 1 && timesAreMixed(dataflow, plan, operator);
+    this.mixesTimes =
+        feedsAPacedOne(dataflow, plan, operator) && timesAreMixed(dataflow, plan, operator);
     this.source =
         delay != NEVER && feeder != null && feeder.kind() == Plan.Kind.SOURCE
             ? feeder.name()
@@ -105,17 +111,40 @@ public final class InputPacer {
             .sum();
   }
 
-  private static boolean feedsAProcess(Plan plan, Plan.Operator operator) {
-    return operator.ports().stream()
-        .anyMatch(it -> !it.sink() && plan.operator(it.target()).kind() == Plan.Kind.PROCESS);
+  /** Even a window sees whether a timer's result came before a record's, as it merges in order. */
+  private static boolean isChained(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    return operator.parallelism() == 1
+        && (operator.kind() == Plan.Kind.PROCESS || operator.kind() == Plan.Kind.JOIN)
+        && (feedsAPacedOne(dataflow, plan, operator)
+            || (emitsBetweenRecords(dataflow.stage(operator.name()).logic())
+                && !operator.ports().stream().allMatch(Plan.Port::sink)));
   }
 
-  /** A record's results are the input's lag ahead of the watermark, and a timer's are not. */
+  private static boolean feedsAPacedOne(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    return operator.ports().stream()
+        .filter(it -> !it.sink())
+        .map(it -> plan.operator(it.target()))
+        .anyMatch(it -> it.kind() == Plan.Kind.PROCESS || isChained(dataflow, plan, it));
+  }
+
+  /** Whether some results come of records as they arrive, and others of timers. */
+  private static boolean emitsBetweenRecords(Logic logic) {
+    return logic instanceof Logic.Processed<?, ?, ?, ?> it
+        ? it.hasTimerFunction() && it.outOfOrder() == null
+        : logic instanceof Joined<?, ?, ?, ?> join && join.outer();
+  }
+
+  /**
+   * A record's results are the input's lag ahead of the watermark, and a timer's are not. Nor are
+   * the pairs of a window join, which have their window's last instant.
+   */
   private static boolean timesAreMixed(Dataflow dataflow, Plan plan, Plan.Operator operator) {
     Plan.Operator feeder = onlyFeeder(plan, operator);
-    return dataflow.stage(operator.name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
-        && it.outOfOrder() == null
-        && (it.hasTimerFunction() || (feeder != null && timesAreMixed(dataflow, plan, feeder)));
+    long delay = delayOf(dataflow, plan, operator);
+    return delay == TOLD
+        || (delay > 1
+            && (emitsBetweenRecords(dataflow.stage(operator.name()).logic())
+                || (feeder != null && timesAreMixed(dataflow, plan, feeder))));
   }
 
   /** Results of timers come just as the watermark reaches them. */
@@ -123,13 +152,20 @@ public final class InputPacer {
     return switch (dataflow.stage(producer.name()).logic()) {
       case Logic.Source<?> source ->
           source.eventTime() == null ? NEVER : source.eventTime().watermarkDelay();
-      case Logic.Processed<?, ?, ?, ?> process when process.outOfOrder() == null -> {
-        Plan.Operator feeder = onlyFeeder(plan, producer);
-        yield feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
-      }
+      case Logic.Processed<?, ?, ?, ?> process when process.outOfOrder() == null ->
+          delayOfInput(dataflow, plan, producer);
       case Logic.Processed<?, ?, ?, ?> _, Logic.Windowed<?, ?, ?> _, Sessions<?, ?, ?> _ -> 1;
+      case Joined<?, ?, ?, ?> join when producer.parallelism() == 1 -> {
+        long delay = delayOfInput(dataflow, plan, producer);
+        yield delay != NEVER && join.reach() instanceof Joined.InWindows ? TOLD : delay;
+      }
       default -> NEVER;
     };
+  }
+
+  private static long delayOfInput(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    Plan.Operator feeder = onlyFeeder(plan, operator);
+    return feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
   }
 
   /**
@@ -197,7 +233,7 @@ public final class InputPacer {
   }
 
   private long implied(long time) {
-    return Math.min(time - delay, limit);
+    return delay == TOLD ? Long.MIN_VALUE : Math.min(time - delay, limit);
   }
 
   /**
@@ -218,7 +254,7 @@ public final class InputPacer {
    *
    * @param hurried whether timers have held the input up for too long. Only those of a piece's own
    *     keys then fire before it, so that a barrier can pass among the rest. That is not done if
-   *     another process would see the difference
+   *     another operator would see the difference
    */
   public LogEntry.@Nullable Cause next(KeyedTask task, boolean hurried) {
     LogEntry.Input whole = batch;

@@ -2,13 +2,17 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
+import dev.reprise.api.Windows;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
@@ -29,6 +33,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What must have fired before a record, when the task has had no chance to catch up. */
 class BeforeARecordTest {
@@ -177,19 +183,33 @@ class BeforeARecordTest {
         .containsExactly("1", "31", "61", "91", "100");
   }
 
-  @Test
-  void aRecordWaitsForOtherKeysTimersIfTheNextProcessWouldSeeTheOrder() {
-    start(pipeline ->
-        keyed(pipeline)
-            .process(
-                "op",
-                Long.class,
-                Long.class,
-                (_, state, _) -> state.wakeAt(10),
-                (key, _, out) -> out.emit(key))
-            .keyBy(_ -> "all")
-            .process("next", Long.class, Long.class, (key, _, out) -> out.emit(key))
-            .writeTo("out"));
+  private static Flow<Long> next(String kind, KeyedFlow<String, Long> all) {
+    return switch (kind) {
+      case "process" -> all.process("next", Long.class, Long.class, (it, _, out) -> out.emit(it));
+      case "window" ->
+          all.window(Windows.tumbling(ofMillis(500)))
+              .aggregate("next", Long.class, Aggregate.count(), (_, _, n) -> n);
+      case "session" ->
+          all.sessions(ofMillis(500))
+              .aggregate("next", Long.class, Aggregate.count(), (_, _, n) -> n);
+      default -> all.join(all, ZERO, ofMillis(500)).inner("next", Long.class, Long::sum);
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"process", "window", "session", "join"})
+  void aRecordWaitsForOtherKeysTimersIfTheNextOperatorWouldSeeTheOrder(String kind) {
+    start(pipeline -> {
+      Flow<Long> results =
+          keyed(pipeline)
+              .process(
+                  "op",
+                  Long.class,
+                  Long.class,
+                  (_, state, _) -> state.wakeAt(10),
+                  (key, _, out) -> out.emit(key));
+      next(kind, results.keyBy(_ -> "all")).writeTo("out");
+    });
     task.apply(record(1, 1, 99));
     pacer.take(record(2, 100, 99), task, () -> true);
     assertThat(pacer.next(task, true)).isNull();
