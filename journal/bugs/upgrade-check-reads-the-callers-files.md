@@ -18,3 +18,5 @@
 
 A logger may read files in the check, but `Files.newInputStream` with `DELETE_ON_CLOSE` and a `JarFile` with `OPEN_DELETE` counted as reads. This was a lead, and no logger is known to do it. Both are now refused by their arguments.
 `ConfinedLoggerTest.aReadThatDeletesIsRefused` failed first for each, since the file was gone.
+
+The same class shows that a logger may read and may not write, which `UntriedUpgradeTest` no longer reached.

@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfinedLoggerTest {
@@ -31,6 +32,21 @@ class ConfinedLoggerTest {
   void aLoggerMayReadAFile(String way) throws IOException {
     try (var code = PipelineCode.confinedToReading(jar)) {
       assertThat(call(code.get(), way, file)).isEqualTo("opened");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "output stream, java.io.FileOutputStream.<init>",
+    "channel, java.nio.file.Files.newOutputStream",
+    "delete, java.io.File.delete"
+  })
+  void aLoggerMayNotWrite(String way, String refused) throws IOException {
+    try (var code = PipelineCode.confinedToReading(jar)) {
+      assertThat(catchThrowable(() -> call(code.get(), way, file)))
+          .isInstanceOf(Confined.Refused.class);
+      assertThat(code.refused()).isEqualTo(refused);
+      assertThat(file).hasSameBinaryContentAs(jar);
     }
   }
 

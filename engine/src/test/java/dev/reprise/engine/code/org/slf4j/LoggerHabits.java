@@ -3,6 +3,7 @@ package dev.reprise.engine.code.org.slf4j;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +32,12 @@ public final class LoggerHabits implements PipelineDefinition, BiFunction<String
       case "jar" -> new JarFile(file.toFile());
       case "jar with a mode" ->
           new JarFile(file.toFile(), true, JarFile.OPEN_READ, Runtime.version());
+      case "output stream" -> new FileOutputStream(file.toFile());
+      case "channel" -> Files.newOutputStream(file);
+      case "delete" -> {
+        var _ = file.toFile().delete();
+        yield () -> {};
+      }
       case "deleting stream" -> Files.newInputStream(file, StandardOpenOption.DELETE_ON_CLOSE);
       default -> new JarFile(file.toFile(), true, JarFile.OPEN_READ | JarFile.OPEN_DELETE);
     };
