@@ -25,3 +25,11 @@ script covers the way from there to `status`.
 
 A word in `status` mends no leak, so ed3461db had such a pipeline fail as it opens, until it was upgraded. That worked on real processes, and the upgrade lost nothing. It was undone, because the round's rule is that running pipelines
 carry on, and this one would be down from the upgrade of its nodes until its own. The case stays open.
+
+## Leaving the field out of new epochs
+
+Replay is no obstacle. A `Rule` could have new epochs leave the field out, while old captures replay as recorded. The readers are the obstacle, since the field has been in every line, and a missing field is an error.
+We gave the two lines `{"locker":1,"combination":"a"}` and `{"locker":2}` to a second pipeline on real processes. It failed on the second with `field combination: it is missing`, and restarted again and again.
+
+So leaving it out would stop a running pipeline too, and one that may have another owner. Where the field may be null, that reader would go on with a wrong value, and a published line can't be taken back. A CSV header and an Avro or Parquet schema
+would change in the middle of an output as well. A node can't see who reads an output, so each of the three choices breaks somebody: publishing, leaving out and stopping. It keeps to what the pipeline has always done, and `status` asks the owner. Nothing was built.
