@@ -8,6 +8,7 @@ import dev.reprise.cluster.protocol.Request;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.Anchors;
@@ -117,6 +118,9 @@ public final class ClusterClient implements AutoCloseable {
     FolderCheck.checkPlaces(job, store);
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
     Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of(), true, Set.of());
+    if (!ZoneHistory.zonesOf(plan).isEmpty()) {
+      new ZoneSurvey(storeJar(job, ""), job.parameters()).check(this, plan, Map.of());
+    }
     List<String> captured = captured(job, plan);
     // A name that is taken is the leader's to refuse.
     if (!isTaken(job.name())) {

@@ -156,6 +156,10 @@ final class Upgrader {
       checkState(repaired, submission, plan);
       StartingPoint other = repaired != null ? repaired : rewinds ? start : null;
       other = other == null ? null : other.readingAgain(store, history, job);
+      if (isNew) {
+        new ZoneSurvey(code, parameters)
+            .check(client, plan, keepsOldState ? keptZones(start) : Map.of());
+      }
       if (keepsOldState) {
         checkMeanings(start, jar, submission, plan);
       }
@@ -241,6 +245,14 @@ final class Upgrader {
     }
     names.addAll(change.dropped());
     return List.copyOf(names);
+  }
+
+  private Map<String, String> keptZones(StartingPoint start) throws IOException {
+    Submission ran = start.version().submission();
+    Map<String, String> zones =
+        new ZoneSurvey(ran.code(), ran.parameters()).ask(client, start.version().plan());
+    dropped(start).forEach(zones::remove);
+    return zones;
   }
 
   private void checkMeanings(StartingPoint start, Path jar, Submission submission, Plan plan)

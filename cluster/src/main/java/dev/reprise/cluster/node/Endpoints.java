@@ -3,7 +3,10 @@ package dev.reprise.cluster.node;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.cluster.client.EndpointSurvey;
+import dev.reprise.cluster.client.ZoneSurvey;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
+import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
@@ -18,7 +21,7 @@ import java.util.Objects;
 
 /**
  * Opens sources and sinks outside any task: to publish, to settle, and to answer a client's {@link
- * EndpointSurvey}.
+ * EndpointSurvey} or {@link ZoneSurvey}.
  */
 final class Endpoints {
   private final JarCache jars;
@@ -55,7 +58,21 @@ final class Endpoints {
     if (survey != null) {
       reply.write(Json.bytes(answer(survey)));
     }
-    return survey != null;
+    ZoneSurvey zones = ZoneSurvey.in(query);
+    if (zones != null) {
+      reply.write(Json.bytes(answer(zones)));
+    }
+    return survey != null || zones != null;
+  }
+
+  private ZoneSurvey.Answer answer(ZoneSurvey survey) throws IOException {
+    try (var loan = new LoanedCode(jars, survey.jar())) {
+      Dataflow dataflow = Dataflow.of(loan.code.get(), survey.parameters());
+      return new ZoneSurvey.Answer(ZoneHistory.zonesOf(dataflow.plan(1, Map.of())));
+    } catch (IllegalArgumentException _) {
+      // Code that can't be defined here cuts no windows, and must not stand in the way of its fix.
+      return new ZoneSurvey.Answer(Map.of());
+    }
   }
 
   private EndpointSurvey.Answer answer(EndpointSurvey survey) {

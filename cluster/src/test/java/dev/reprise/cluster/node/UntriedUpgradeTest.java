@@ -8,6 +8,7 @@ import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.pipelines.Cookies;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.cluster.pipelines.Daily;
 import dev.reprise.cluster.pipelines.Measuring;
 import dev.reprise.cluster.pipelines.Spelling;
 import dev.reprise.fixtures.PipelineJar;
@@ -98,6 +99,41 @@ class UntriedUpgradeTest {
     } finally {
       TimeZone.setDefault(nodes);
     }
+  }
+
+  @Test
+  void aCalendarsZoneMustBeTheSameOnTheNodes() throws Exception {
+    Path nodes = Files.writeString(dir.resolve("zone"), "Asia/Tokyo");
+    var parameters = Map.of("shell", Thread.currentThread().getName(), "nodes", nodes.toString());
+    Job plain = cluster.job("words", cluster.jar(Daily.class), 1, 100_000, 500);
+    var job =
+        new Job(
+            "words",
+            plain.jar(),
+            parameters,
+            plain.inputs(),
+            plain.outputs(),
+            1,
+            plain.epoch(),
+            null);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> cluster.client.submit(job))
+        .withMessageContaining(
+            "days has calendar windows in UTC here, but in Asia/Tokyo on a node");
+
+    Files.writeString(nodes, "Etc/UTC");
+    cluster.client.submit(job);
+    eventually(() -> history().snapshots().stream().anyMatch(it -> !it.runs().isEmpty()));
+    cluster.client.stop("words");
+
+    // As if an earlier release had accepted it.
+    Files.writeString(nodes, "Asia/Tokyo");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cluster.jar(Daily.InUtc.class), "days"))
+        .withMessageContaining("the nodes cut its windows in Asia/Tokyo");
+    upgrade(job.jar(), "days");
+    Files.writeString(nodes, "UTC");
+    upgrade(cluster.jar(Daily.InUtc.class), "days");
   }
 
   @Test

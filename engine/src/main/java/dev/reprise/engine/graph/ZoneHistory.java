@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Windows;
+import dev.reprise.store.manifest.Plan;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -13,7 +14,9 @@ import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -49,6 +52,22 @@ public final class ZoneHistory {
   /** The rules that are noted on a state's schema, as text. */
   public static @Nullable String notedOn(Schema state) {
     return state.getProp(PROPERTY);
+  }
+
+  /** The id of the zone of each operator that has one. */
+  public static Map<String, String> zonesOf(Plan plan) {
+    Map<String, String> zones = new TreeMap<>();
+    for (Plan.Operator operator : plan.operators()) {
+      String state = operator.stateSchema();
+      String noted =
+          state == null || !state.contains(PROPERTY)
+              ? null
+              : notedOn(new Schema.Parser().parse(state));
+      if (noted != null) {
+        zones.put(operator.name(), noted.substring(0, noted.indexOf(';')));
+      }
+    }
+    return zones;
   }
 
   /** Those that were noted, unless the code has since chosen another zone. */
