@@ -22,7 +22,7 @@ Now both are shared, as in 0.3.0. `aCopyPartsNoWriterFromItsBuffer` failed with 
 That mend shared too much, as another model found (`closeable-record-is-shared-whole.sh`): any `Closeable` object, and any buffer beside `System.err`. Now it shares only streams, and the console counts as no wrapper.
 `onlyAStreamIsSharedForFearOfAWrapper` and `theConsoleWrapsNoRecordsBuffer` both failed with `[1L, 2L]`.
 
-**What was left,** until [a later fix](large-part-is-shared.md). An inner object that refers to over 1,000 values is shared. Nothing tells it from a catalogue, and [copying those](fork-still-shares-a-list.md) was tried, and stalled pipelines.
+**What is left,** in `large-part-is-shared.sh`. An inner object that refers to over 1,000 values is shared. Nothing tells it from a catalogue, and [copying those](fork-still-shares-a-list.md) was tried, and stalled pipelines.
 Even to notice a change means walking it for each record. A `transient` field's object, a library's collection that has such a field, and the JDK's other objects, such as a `Matcher`, are shared too.
 
 **Cost.** Not measured. A JVM that has not allowed `Unsafe`, such as a test's, warns once when it first copies such an object.

@@ -1,6 +1,6 @@
 # The branches of a fork shared a large inner object
 
-Script: `large-part-is-shared.sh`.
+Script: `large-part-is-shared.sh`. **It is still open.** The attempt below was undone, but for its `Matcher` and its `Changes`.
 
 **Found by** a fixer, a model, as the limit of [an earlier fix](branch-sees-a-change-to-an-uncopied-object.md).
 
@@ -8,21 +8,25 @@ Script: `large-part-is-shared.sh`.
 
 **Cause.** Size was all that told a record's own part from a catalogue, which is too slow to copy for each record.
 
-**Fix.** A catalogue comes again, and an own part does not. So each fork remembers, weakly, the large objects that it has seen (`Sightings`), and copies a large part but for those. A `transient` field's object is treated alike.
-Such a memory had been set aside because a replay starts without it. That no longer shows, since a later branch now gets copies of only the objects that changed, and of their holders (`Changes`).
+**The attempt.** A catalogue comes again, and an own part does not. So each fork remembers, weakly, the large objects that it has seen (`Sightings`), and copies a large part but for those. A `transient` field's object is treated alike.
+Such a memory had been set aside because a replay starts without it. The fixer thought that this no longer showed, since a later branch now gets copies of only the objects that changed, and of their holders (`Changes`).
 A catalogue that is copied at first sight is found unchanged, and the branch gets the original.
 
-**Test.** `ForkedPartsTest`. Five failed before the fix, such as `eachBranchHasItsOwnLargePart` with `[50000L, 0L, 0L, ...]` and `eachBranchHasItsOwnMatcher` with `[1L, 5L, -1L]`. The others guard catalogues, caches and services.
+**Its tests** were in `ForkedPartsTest`. Five failed before the fix, such as `eachBranchHasItsOwnLargePart` with `[50000L, 0L, 0L, ...]` and `eachBranchHasItsOwnMatcher` with `[1L, 5L, -1L]`. The others guard catalogues, caches and services.
 
 **What failed on the way.** The first version remembered only objects with over 1,000 values behind them. Records that entered a network of 200,000 nodes each walked around those: 20,000 records took 15 s in a tree or a grid,
 and over 40 s in a random graph. Now such a network's class is shared, and they take 3 to 5 s with the submission. A table takes 1 to 3 s. These are single runs, on a node of 256 MB.
 Set aside untried: no limit on the first copy, which would need the heap of a second catalogue; one memory for all forks, by which a third branch would take an own part for a known one; and telling a catalogue by its being reachable from
 the pipeline's fields, which takes a walk of it to prove that a part is not.
 
-**What is left,** in `huge-part-is-shared.sh`. No more than 100,000 values of an inner object are copied. An object that holds a lock or an open resource is shared if it is large, and so are the JDK's iterators and the like.
-A result of `process` still shares with state a large wrapper of another class, and what `transient` fields hold: state comes again just as a catalogue does.
+**Why it was undone.** A tester of fixes, a model, broke it with `catalogue-with-a-memo-is-cloned.sh`. A product's price was kept in a memo, in the catalogue or in the product. The memo counted as a change, so at first sight the later branch got a clone of
+the whole catalogue, and did not find the product in a set. Later records were right. A replay has another first record, so captures failed their audit. Release 0.3.0 answers rightly.
+Filling a memo can't be told from changing a basket, so the memory can't be hidden from results. To copy `transient` fields without any memory was set aside too: a small catalogue would be cloned whenever its memo missed, and that is in no snapshot either.
+Now large objects and `transient` fields are shared again, and a fork remembers nothing.
 
-**Cost.** A record's own large part is copied at each fork, and what changed is copied twice. That was not measured. A catalogue that a branch does change, as by counting hits, is a copy for the later branches of the first record that brings it.
+**Tests.** In `ForkedPartsTest`, `aMemoInACatalogueCostsNoRecordsEntryItsIdentity` and `norDoesOneInTheEntry` failed with the attempt in place. The tests of what was undone went with it.
 
-Copies at forks were already dear: before this fix, `order-ledger` took 60 s of CPU for 3 million events with them, and 23 to 26 s without. That was not measured again.
-To keep and check one small order with a list took 8 to 13 µs before this fix, and 7 to 14 µs after it, on a machine too busy to tell the two apart.
+**What stays.** A `Matcher` is copied, and a later branch gets copies of only the objects that changed and of their holders. What changed is copied twice, which was not measured.
+
+Copies at forks were already dear: before the attempt, `order-ledger` took 60 s of CPU for 3 million events with them, and 23 to 26 s without. That was not measured again.
+To keep and check one small order with a list took 8 to 13 µs before the attempt, and 7 to 14 µs with it, on a machine too busy to tell the two apart.

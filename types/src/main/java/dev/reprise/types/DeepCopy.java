@@ -1,10 +1,7 @@
 package dev.reprise.types;
 
-import static dev.reprise.types.forks.Sightings.LARGE;
-
 import dev.reprise.types.compiled.KotlinObjects;
 import dev.reprise.types.forks.Changes;
-import dev.reprise.types.forks.Sightings;
 import java.io.Closeable;
 import java.io.Flushable;
 import java.io.InputStream;
@@ -17,7 +14,6 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies all that code could change in a value, whether or not its type can be stored. A copy
- * behaves as the value does: a collection keeps its kind and order. What can't change is shared,
- * and so keeps its identity. So is a constant.
+ * behaves as the value does: a collection keeps its kind and order, and a transient field its
+ * object. What can't change is shared, and so keeps its identity. So is a constant.
  */
 public final class DeepCopy {
   private static final class MayChange extends ClassValue<Boolean> {
@@ -71,24 +67,22 @@ public final class DeepCopy {
   /** No stored value is deeper. What is, is shared. */
   private static final int MOST_DEPTH = 500;
 
+  /**
+   * An object inside a record that refers to more values than this is taken for reference data, as
+   * a product is that knows its catalogue. To copy it for each record would stall the pipeline.
+   * What earlier records brought must not count, since a replay starts without them.
+   */
+  private static final int MOST_VALUES = 1000;
+
   /** A value that code is about to be given, and a copy in case the code changes it. */
   public static final class Kept {
+    private final DeepCopy made = new DeepCopy(_ -> true, _ -> true);
     private final Object original;
-    private DeepCopy made;
-    private Object copy;
+    private final Object copy;
 
-    /** The sightings are those of the place that the value has come to. */
-    public Kept(Object original, Sightings sightings) {
+    public Kept(Object original) {
       this.original = original;
-      try {
-        made = new DeepCopy(_ -> true, _ -> true);
-        made.sightings = sightings;
-        copy = made.whole(original);
-      } catch (ConcurrentModificationException | UnsupportedOperationException _) {
-        // A table that another thread changes, or that can't be walked, is no record's own.
-        made = new DeepCopy(_ -> true, _ -> true);
-        copy = made.whole(original);
-      }
+      this.copy = made.whole(original);
     }
 
     public Object original() {
@@ -102,7 +96,6 @@ public final class DeepCopy {
         return original;
       }
       var again = new DeepCopy(_ -> true, _ -> false);
-      again.restoring = true;
       made.shared.forEach(it -> again.copies.put(it, it));
       int shared = again.copies.size();
       made.copies.forEach((part, itsCopy) -> {
@@ -136,17 +129,8 @@ public final class DeepCopy {
   /** Fills the tables that would have had to hash or compare such a copy. */
   private final List<Runnable> fillings = new ArrayList<>();
 
-  /** Without these, large objects and those in transient fields are all shared. */
-  private @Nullable Sightings sightings;
-
-  /** Within a large object or a transient field, those objects that may be the record's own. */
-  private @Nullable Set<Object> own;
-
   /** The object whose parts are being copied. */
   private @Nullable Object holder;
-
-  /** Whether the value is itself a copy, of which all that is shared is known. */
-  private boolean restoring;
 
   private boolean stored;
   private Object root = "";
@@ -219,8 +203,7 @@ public final class DeepCopy {
     cyclic |= open.contains(value);
     Object made = copies.get(value);
     if (made == null) {
-      boolean beyond = open.size() >= MOST_DEPTH || (own != null && !own.contains(value));
-      made = beyond ? value : copyFirst(value);
+      made = open.size() >= MOST_DEPTH ? value : copyFirst(value);
     }
     if (made == value) {
       shared.add(value);
@@ -233,15 +216,13 @@ public final class DeepCopy {
   @SuppressWarnings("ReferenceEquality")
   private Object copyFirst(Object value) throws ReflectiveOperationException {
     boolean inner = !open.isEmpty() && (!isContainer(value) || ObjectParts.extended(value) != null);
-    boolean measured = inner && !small && own == null && mayBeShared.test(value);
+    boolean measured = inner && !small && mayBeShared.test(value);
     boolean constant =
         !stored
             && (ObjectParts.isConstant(value, value.getClass())
                 || ObjectParts.isConstant(value, root.getClass()));
-    boolean large = !constant && measured && ObjectParts.exceed(LARGE, value, this::isSettled);
-    if (large && sightings != null) {
-      return copyOwn(value, sightings);
-    }
+    boolean large =
+        !constant && measured && ObjectParts.exceed(MOST_VALUES, value, this::isSettled);
     if (constant || large || !leadsToNeeded(value) || mayBeWrapped(value)) {
       copies.put(value, value);
       return value;
@@ -272,38 +253,12 @@ public final class DeepCopy {
     return isFixed(value) || copies.containsKey(value);
   }
 
-  /** Copies as much of what may be reference data as no earlier record has brought. */
-  private Object copyOwn(Object value, Sightings known) throws ReflectiveOperationException {
-    own = known.firstMet(value, ObjectParts::weight, it -> ObjectParts.ofData(it, this::isSettled));
-    Object made = own.contains(value) ? copyFirst(value) : value;
-    own = null;
-    return made;
-  }
-
-  /** A transient field may hold a record's own index, or a cache or service that all share. */
-  @SuppressWarnings("ReferenceEquality")
-  private @Nullable Object copyTransient(Field field, Object owner, @Nullable Object held)
-      throws ReflectiveOperationException {
-    if (sightings == null) {
-      return restoring ? copy(held) : held;
-    }
-    // To fill an inner object's cache is no change, or a catalogue's entry would lose its identity.
-    if (owner == root || !ObjectParts.isUnset(field, held)) {
-      changes.watch(owner, () -> isSame(held, ClosedFields.get(field, owner)));
-    }
-    if (held != null && own == null && !isSettled(held)) {
-      copies.put(held, copyOwn(held, sightings));
-      sightings.remember(held);
-    }
-    return copy(held);
-  }
-
   /** A stream that can't be copied, such as a {@code PrintWriter}, would write to the original. */
   private boolean mayBeWrapped(Object value) {
     return ((value instanceof Closeable && value instanceof Flushable)
             || value instanceof InputStream
             || value instanceof Checksum)
-        && ObjectParts.leadTo(DeepCopy::mayWrap, root, LARGE, DeepCopy::isFixed);
+        && ObjectParts.leadTo(DeepCopy::mayWrap, root, MOST_VALUES, DeepCopy::isFixed);
   }
 
   @SuppressWarnings({"ReferenceEquality", "SystemOut"})
@@ -318,7 +273,7 @@ public final class DeepCopy {
     Predicate<Object> changeable =
         it -> needed.test(it) && !(it instanceof Collection<?> all && EmptyLike.isFrozen(all));
     return changeable.test(value)
-        || ObjectParts.leadTo(changeable, value, LARGE, DeepCopy::isFixed);
+        || ObjectParts.leadTo(changeable, value, MOST_VALUES, DeepCopy::isFixed);
   }
 
   /** Whether the copy that was just made of an object has nothing that needs it. */
@@ -439,12 +394,11 @@ public final class DeepCopy {
     boolean same = true;
     for (Field field : ObjectParts.fields(value.getClass())) {
       Object held = ClosedFields.get(field, value);
-      Object its = held;
-      if (ObjectParts.isPassedOver(field, value)) {
-        its = copyTransient(field, value, held);
-      } else if (!field.getType().isPrimitive() && !field.isSynthetic()) {
-        its = copy(held);
-      }
+      boolean asItIs =
+          field.getType().isPrimitive()
+              || field.isSynthetic()
+              || ObjectParts.isPassedOver(field, value);
+      Object its = asItIs ? held : copy(held);
       ClosedFields.set(field, made, its);
       same &= its == held && Modifier.isFinal(field.getModifiers());
     }

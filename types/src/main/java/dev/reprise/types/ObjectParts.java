@@ -5,10 +5,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.StringWriter;
-import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.DoubleBuffer;
 import java.nio.FloatBuffer;
@@ -46,11 +44,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
@@ -199,10 +194,6 @@ final class ObjectParts {
     return Modifier.isTransient(field.getModifiers()) && extended(value) == null;
   }
 
-  static boolean isUnset(Field field, @Nullable Object held) {
-    return Objects.equals(Array.get(Array.newInstance(field.getType(), 1), 0), held);
-  }
-
   /** Whether a class, or the outermost one around that, has it in a static final field. */
   @SuppressWarnings("ReferenceEquality")
   static boolean isConstant(Object value, Class<?> of) throws IllegalAccessException {
@@ -238,49 +229,6 @@ final class ObjectParts {
       }
     }
     return held;
-  }
-
-  /**
-   * What it holds directly, even in transient fields, but for the closed. Null for a service, such
-   * as a pool or a logger, which a copy would split in two.
-   */
-  static @Nullable List<Object> ofData(Object value, Predicate<Object> closed) {
-    List<@Nullable Object> held = new ArrayList<>();
-    if (isLive(value)) {
-      return null;
-    }
-    for (Field field : fields(value.getClass())) {
-      Object it = ClosedFields.get(field, value);
-      if (it != null && isLive(it)) {
-        return null;
-      }
-      if (isPassedOver(field, value)) {
-        held.add(it);
-      }
-    }
-    held.addAll(sample(value, Integer.MAX_VALUE));
-    return held.stream().filter(Objects::nonNull).filter(closed.negate()).toList();
-  }
-
-  private static boolean isLive(Object value) {
-    return value instanceof Thread
-        || value instanceof Executor
-        || value instanceof Lock
-        || value instanceof ReadWriteLock
-        || (value instanceof AutoCloseable && !PLAIN.contains(value.getClass()));
-  }
-
-  /** About how many values it holds directly. Eight numbers in an array count as one. */
-  static int weight(Object value) {
-    long count =
-        switch (value) {
-          case Object[] it -> it.length;
-          case Object _ when value.getClass().isArray() -> Array.getLength(value) / 8;
-          case ByteBuffer it -> it.capacity() / 8;
-          case Map<?, ?> it -> 2L * it.size();
-          default -> sizeOf(value);
-        };
-    return Math.clamp(count + fields(value.getClass()).size(), 1, Integer.MAX_VALUE);
   }
 
   /** Whether it refers to more than so many values, not counting what lies within the closed. */

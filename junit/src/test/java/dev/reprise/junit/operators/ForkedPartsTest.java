@@ -4,21 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
 import dev.reprise.junit.TestPipeline;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.ConcurrentModificationException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The branches of a fork each have a record's own parts, and share its reference data. */
@@ -27,16 +22,12 @@ class ForkedPartsTest {
 
   record Box(Object held) {}
 
-  /** The test kit starts the pipeline afresh now and then. */
-  private int starts;
-
   /** What each of three branches makes of each record. */
   @SuppressWarnings("unchecked")
   private <T> List<Long> thrice(int records, IntFunction<T> part, ToLongFunction<T> use) {
     try (var test =
         TestPipeline.of(() ->
             pipeline -> {
-              starts++;
               Flow<Box> boxes =
                   pipeline
                       .read("in", Count.class)
@@ -51,20 +42,6 @@ class ForkedPartsTest {
       test.parallelism(1);
       IntStream.range(0, records).forEach(n -> test.send("in", new Count(n)));
       return test.finish().output("out", Count.class).stream().map(Count::n).toList();
-    }
-  }
-
-  static final class Basket {
-    final List<Object> items;
-
-    Basket(List<?> items) {
-      this.items = new ArrayList<>(items);
-    }
-
-    long empty() {
-      long count = items.size();
-      items.clear();
-      return count;
     }
   }
 
@@ -90,96 +67,6 @@ class ForkedPartsTest {
     return all;
   }
 
-  @Test
-  void eachBranchHasItsOwnLargePart() {
-    assertThat(thrice(3, _ -> new Basket(Collections.nCopies(50_000, "pen")), Basket::empty))
-        .hasSize(9)
-        .containsOnly(50_000L);
-  }
-
-  @Test
-  void aPartThatPointsIntoACatalogueIsKeptApartFromTheFirstRecordOn() {
-    for (int size : new int[] {2000, 60_000, 500_000}) {
-      List<Product> all = catalogue(size);
-      assertThat(
-              thrice(
-                  3,
-                  n -> new Basket(all.subList(n, n + 2)),
-                  it -> (all.contains((Product) it.items.getLast()) ? 10 : 0) + it.empty()))
-          .hasSize(9)
-          .containsOnly(12L);
-    }
-  }
-
-  /** A table that counts how often its rows are looked at. */
-  private static List<Long> table(int size, Runnable onRead) {
-    return Collections.unmodifiableList(
-        new AbstractList<>() {
-          @Override
-          public Long get(int index) {
-            onRead.run();
-            return 7L;
-          }
-
-          @Override
-          public int size() {
-            return size;
-          }
-        });
-  }
-
-  record Prices(List<Long> table, StringBuilder note) {
-    long quote() {
-      return table.getFirst() + note.append('a').length();
-    }
-  }
-
-  @Test
-  void aSharedTableIsWalkedOnlyForTheFirstRecordAndAHugeOneNever() {
-    for (int size : new int[] {20_000, 50_000_000}) {
-      var reads = new AtomicLong();
-      List<Long> table = table(size, reads::incrementAndGet);
-      assertThat(thrice(500, _ -> new Prices(table, new StringBuilder()), Prices::quote))
-          .hasSize(1500)
-          .containsOnly(8L);
-      assertThat(reads).hasValueLessThan(starts * 10L * 20_000);
-    }
-  }
-
-  static final class Junction {
-    final List<Junction> roads = new ArrayList<>();
-    final List<Long> tolls;
-
-    Junction(List<Long> tolls) {
-      this.tolls = tolls;
-    }
-  }
-
-  @Test
-  void aNetworkThatEachRecordEntersElsewhereIsNotWalkedForEach() {
-    var reads = new AtomicLong();
-    List<Junction> all =
-        Stream.generate(() -> new Junction(table(1, reads::incrementAndGet))).limit(5000).toList();
-    var random = new Random(1);
-    all.forEach(it -> random.ints(3, 0, all.size()).mapToObj(all::get).forEach(it.roads::add));
-    assertThat(thrice(300, all::get, it -> it.roads.size())).containsOnly(3L);
-    // To find that a junction is large takes up to 200 reads, at each of two forks.
-    assertThat(reads).hasValueLessThan(starts * 20L * all.size() + 300 * 2 * 200);
-  }
-
-  @Test
-  void aTableThatAnotherThreadChangesFailsNoRecord() {
-    List<Long> table =
-        table(
-            2000,
-            () -> {
-              throw new ConcurrentModificationException();
-            });
-    assertThat(thrice(2, _ -> new Prices(table, new StringBuilder()), it -> it.table.size()))
-        .hasSize(6)
-        .containsOnly(2000L);
-  }
-
   static final class Pool {
     final ReentrantLock lock = new ReentrantLock();
     final List<String> idle = new ArrayList<>(Collections.nCopies(2000, "connection"));
@@ -192,15 +79,65 @@ class ForkedPartsTest {
     assertThat(pool.idle).hasSize(1997);
   }
 
-  static final class Tags {
-    final transient Set<String> seen = new HashSet<>();
-    transient int tries = 1;
+  static final class Shop {
+    final List<Article> articles = new ArrayList<>();
+    final transient Map<Article, Long> prices = new HashMap<>();
+
+    Shop(int size) {
+      IntStream.range(0, size).forEach(_ -> articles.add(new Article(this)));
+    }
+  }
+
+  static final class Article {
+    final Shop shop;
+    Long weight;
+
+    Article(Shop shop) {
+      this.shop = shop;
+    }
+
+    long weight() {
+      if (weight == null) {
+        weight = 3L;
+      }
+      return weight;
+    }
   }
 
   @Test
-  void eachBranchHasItsOwnTransientFields() {
-    assertThat(thrice(2, _ -> new Tags(), it -> it.seen.add("a") ? 1 : 0)).containsOnly(1L);
-    assertThat(thrice(2, _ -> new Tags(), it -> ++it.tries)).containsOnly(2L);
+  void aMemoInACatalogueCostsNoRecordsEntryItsIdentity() {
+    for (int size : new int[] {3, 2000}) {
+      var shop = new Shop(size);
+      assertThat(
+              thrice(
+                  3,
+                  shop.articles::get,
+                  it -> shop.articles.contains(it) ? shop.prices.computeIfAbsent(it, _ -> 3L) : 0))
+          .hasSize(9)
+          .containsOnly(3L);
+    }
+  }
+
+  @Test
+  void norDoesOneInTheEntry() {
+    var shop = new Shop(2000);
+    assertThat(thrice(3, shop.articles::get, it -> shop.articles.contains(it) ? it.weight() : 0))
+        .hasSize(9)
+        .containsOnly(3L);
+  }
+
+  record Pick(Product product, StringBuilder note) {}
+
+  @Test
+  void whatNoBranchChangedKeepsItsIdentity() {
+    List<Product> all = catalogue(3);
+    assertThat(
+            thrice(
+                2,
+                n -> new Pick(all.get(n), new StringBuilder()),
+                it -> (all.contains(it.product) ? 10 : 0) + it.note.append('a').length()))
+        .hasSize(6)
+        .containsOnly(11L);
   }
 
   @Test

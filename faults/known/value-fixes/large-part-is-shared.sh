@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A record holds a basket of its own with 200,000 items. One branch of a fork empties the basket, and the other counts its items.
-# No more than 100,000 values of an inner object are copied, in case it is a catalogue, so the second branch counts none. Right: it counts 200,000.
+# A record holds a basket of its own with 2,000 items. One branch of a fork empties the basket, and the other counts its items.
+# An inner object of over 1,000 values is taken for a catalogue and not copied, so the second branch counts none. Right: it counts 2,000.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 cat > Baskets.java <<'EOF'
 package com.example;
@@ -22,9 +22,9 @@ public final class Baskets implements PipelineDefinition {
 }
 EOF
 build app Baskets; up 1 --memory 256m; mkdir in
-printf '{"items":%s}\n' 3 200000 > in/a.jsonl
+printf '{"items":%s}\n' 3 2000 > in/a.jsonl
 "$R" submit app.jar --name p --epoch 1s --parallelism 1 --in in=in --out out=out --out emptied=emptied >/dev/null || broken "submit"
 within 60 has_lines 2 || broken "no output"
 grep -q '"items":3' out/* || broken "even a small basket was shared"
-grep -q '"items":200000' out/* && right "each branch had its own basket"
-wrong "expected 200000 items; got $(cat out/* | tail -1)"
+grep -q '"items":2000' out/* && right "each branch had its own basket"
+wrong "expected 2000 items; got $(cat out/* | tail -1)"
