@@ -10,6 +10,6 @@
 
 **Test.** `SameResultsTest` has inner, outer and window joins, and a join behind timers. All six of its chained runs failed before. `RealRunTest` compares repairs of such pipelines with real runs.
 
-**What failed.** Nothing.
+**What failed.** The first version left repairs wrong where the fix changed what a paced join was sent: a trial told only a `process` the watermarks that its records' times imply. Sixty random fixes with joins showed it. A join is now told too, and `RealRunTest` has two such cases.
 
 **Cost.** Such a join handles and records a piece for each new time. A window join, or an outer join with a lag, also sends a batch for each. Not measured.

@@ -58,6 +58,8 @@ class RealRunTest {
                 "a=pairs 20,lag=7 > a=pairs 20,b=quiet 15,lag=7",
                 "a=pairs 20,b=quiet 15,least=30,lag=7 > a=pairs 20,b=quiet 40,lag=7",
                 "a=pairs 20 > a=pairs 20,b=last 25",
+                "b=pairs 9,c=quiet 15 > a=thin 3,b=pairs 9,c=quiet 15",
+                "b=pairs 9,c=quiet 15 > a=pairs 20,b=pairs 9,c=quiet 15",
                 "a=shared 25 > a=shared 25,b=quiet 15",
                 "a=shared 25,b=quiet 40 > a=shared 25,b=quiet 15",
                 "b=quiet 15 > a=shared 25,b=quiet 15",

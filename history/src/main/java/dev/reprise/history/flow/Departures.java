@@ -108,7 +108,8 @@ final class Departures implements Closeable {
           way.channel = traffic.channel(is, number);
           way.followsTimes =
               is.operator().kind() == Plan.Kind.SOURCE
-                  || route.consumer().operator().kind() == Plan.Kind.PROCESS;
+                  || route.consumer().operator().kind() == Plan.Kind.PROCESS
+                  || route.consumer().operator().kind() == Plan.Kind.JOIN;
         }
       }
     }
