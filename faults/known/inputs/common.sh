@@ -16,3 +16,7 @@ follow_bucket() {
 s3_delete() { s3_put "$1" -X DELETE </dev/null; }
 count() { cat out/* | grep -cx "$1"; }
 s3_put() { curl -fsS -o /dev/null --aws-sigv4 aws:amz:us-east-1:s3 -u "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' -X PUT --data-binary @- "${@:2}" "$S3/$1" || broken "no upload"; }
+follow_folder() {
+  build_numbers; mkdir in; up 1 --memory 128m
+  "$R" submit copy.jar --name p --parallelism 1 --epoch 1s --in "in=in?follow=true" --out out=out >said 2>&1 || broken "$(<said)"
+}

@@ -1,6 +1,9 @@
 package dev.reprise.runtime.forgotten;
 
+import static java.util.Comparator.comparingInt;
+
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -10,19 +13,23 @@ import java.util.stream.Stream;
  * A sorted list of digests that never changes, held as it is stored. Numbers are big-endian.
  *
  * <pre>
- * 0          4          8                    16
- * | name     | check    | length             | ...
+ * 0          4                    12         16            20           24
+ * | name     | length             | whole    | firstRecord | firstBlock | ...
  * </pre>
  */
 final class Digests {
-  private static final int BYTES = 16;
+  private static final int BYTES = 24;
+  private static final Comparator<Digest> ORDER =
+      comparingInt(Digest::name).thenComparingLong(Digest::length).thenComparingInt(Digest::whole);
 
   /**
+   * Each checksum is mixed with a second hash of the name.
+   *
    * @param name the {@code hashCode} of the file's name, which decides its task
-   * @param check of the name and the bytes that were read
-   * @param length how many those were
+   * @param length how many bytes were read
+   * @param whole the checksum of those
    */
-  record Digest(int name, int check, long length) {}
+  record Digest(int name, long length, int whole, int firstRecord, int firstBlock) {}
 
   private final ByteBuffer bytes;
 
@@ -30,10 +37,13 @@ final class Digests {
     bytes = ByteBuffer.wrap(stored);
   }
 
-  /** They must be in the order of their {@code name}. */
+  /** They must be in the order of their first three fields. */
   static Digests of(List<Digest> sorted) {
     var bytes = ByteBuffer.allocate(sorted.size() * BYTES);
-    sorted.forEach(it -> bytes.putInt(it.name).putInt(it.check).putLong(it.length));
+    for (Digest it : sorted) {
+      bytes.putInt(it.name).putLong(it.length).putInt(it.whole);
+      bytes.putInt(it.firstRecord).putInt(it.firstBlock);
+    }
     return new Digests(bytes.array());
   }
 
@@ -45,26 +55,36 @@ final class Digests {
     return bytes.duplicate();
   }
 
-  private int name(int index) {
-    return bytes.getInt(index * BYTES);
-  }
-
   private Digest get(int index) {
+    int at = index * BYTES;
     return new Digest(
-        name(index), bytes.getInt(index * BYTES + 4), bytes.getLong(index * BYTES + 8));
+        bytes.getInt(at),
+        bytes.getLong(at + 4),
+        bytes.getInt(at + 12),
+        bytes.getInt(at + 16),
+        bytes.getInt(at + 20));
   }
 
-  Stream<Digest> named(int name) {
+  /** Those that do not come before this one. */
+  private Stream<Digest> from(Digest first) {
     int low = 0;
     for (int high = size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (name(middle) < name) {
+      if (ORDER.compare(get(middle), first) < 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return IntStream.range(low, size()).takeWhile(at -> name(at) == name).mapToObj(this::get);
+    return IntStream.range(low, size()).mapToObj(this::get);
+  }
+
+  Stream<Digest> named(int name) {
+    return from(new Digest(name, -1, 0, 0, 0)).takeWhile(it -> it.name == name);
+  }
+
+  boolean has(Digest digest) {
+    return from(digest).limit(1).anyMatch(it -> ORDER.compare(it, digest) == 0);
   }
 
   Digests only(Predicate<Digest> wanted) {
@@ -74,7 +94,7 @@ final class Digests {
   Digests plus(Digests other) {
     var both = ByteBuffer.allocate((size() + other.size()) * BYTES);
     for (int own = 0, its = 0; both.hasRemaining(); ) {
-      if (its == other.size() || (own < size() && name(own) <= other.name(its))) {
+      if (its == other.size() || (own < size() && ORDER.compare(get(own), other.get(its)) <= 0)) {
         both.put(bytes.array(), own++ * BYTES, BYTES);
       } else {
         both.put(other.bytes.array(), its++ * BYTES, BYTES);

@@ -13,6 +13,7 @@ import java.util.List;
  *     RenamedFiles}
  * @param end how it ended when it was first seen to have bytes, which an unread file is known by
  * @param starts checksums of the file up to the ends of its first lines
+ * @param firstBlock the checksum of its first block, or 0 until that has been read
  */
 record FileTraits(
     FileId id,
@@ -21,9 +22,10 @@ record FileTraits(
     long length,
     long alike,
     FileEnd end,
-    List<Start> starts) {
+    List<Start> starts,
+    int firstBlock) {
   static final FileTraits NONE =
-      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of());
+      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), 0);
 
   /** A header, and a row that other files are not likely to share. */
   static final int STARTS = 2;
@@ -35,13 +37,21 @@ record FileTraits(
       return NONE;
     }
     List<Start> starts = new ArrayList<>();
-    for (int at = from + 8; at < note.length; at += 2) {
+    for (int at = from + 8; at + 1 < note.length; at += 2) {
       starts.add(new Start((int) note[at], (int) note[at + 1]));
     }
     var id = new FileId(note[from], (int) note[from + 1]);
     var end = new FileEnd(note[from + 6], (int) note[from + 7]);
+    int firstBlock = (note.length - from) % 2 == 0 ? 0 : (int) note[note.length - 1];
     return new FileTraits(
-        id, note[from + 2], note[from + 3], note[from + 4], note[from + 5], end, starts);
+        id,
+        note[from + 2],
+        note[from + 3],
+        note[from + 4],
+        note[from + 5],
+        end,
+        starts,
+        firstBlock);
   }
 
   void appendTo(StringBuilder note) {
@@ -60,6 +70,9 @@ record FileTraits(
           .append(' ')
           .append(end.crc32c());
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
+      if (firstBlock != 0) {
+        note.append(' ').append(firstBlock);
+      }
     }
   }
 
@@ -71,14 +84,18 @@ record FileTraits(
   FileTraits plus(Start start) {
     List<Start> more = new ArrayList<>(starts);
     more.add(start);
-    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more, firstBlock);
+  }
+
+  FileTraits withFirstBlock(int crc32c) {
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, starts, crc32c);
   }
 
   FileTraits withAlike(long names) {
-    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts);
+    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts, firstBlock);
   }
 
   FileTraits with(FileEnd newEnd) {
-    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, firstBlock);
   }
 }

@@ -355,7 +355,8 @@ final class FolderLedger {
             entry.length(),
             was.alike(),
             was.end(),
-            was.starts()));
+            was.starts(),
+            was.firstBlock()));
   }
 
   /** Notes how the unread files end, since they may be replaced before their turn comes. */

@@ -522,6 +522,88 @@ class FollowedFolderTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aFileThatIsPutBackAfterAnotherHadItsNameIsNotReadAgain(boolean onS3, boolean forgotten)
+      throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    put("a", "n\n1\n2\n", onS3);
+    run.start(2).readAll().commit();
+    delete("a");
+    if (forgotten) {
+      letManyComeAndGo(onS3);
+    }
+    for (String other : List.of("n\n", "n\n3\n")) {
+      for (String text : List.of(other, "n\n1\n2\n")) {
+        put("a", text, onS3);
+        run.start(3).readAll().commit();
+        assertThat(run.committed).containsOnlyOnce("1", "2");
+        delete("a");
+      }
+    }
+    put("a", "n\n1\n2\n", onS3);
+    assertThat(run.readAll().commit().problem()).contains("was read and deleted");
+    put("a", "n\n4\n", onS3);
+    assertThat(run.readAll().commit().committed).containsOnlyOnce("1", "2", "3", "4");
+    assertThat(run.problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowCopyOfAFileThatHasOnlyADigestIsNotReadAgain(boolean nameWasUsed) throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    String text = "n\n" + String.join("\n", lines(100_000, 2000)) + "\n";
+    put("a", text, false);
+    run.start(2).readAll().commit();
+    delete("a");
+    if (nameWasUsed) {
+      put("a", "n\n7\n", false);
+      run.readAll().commit();
+      delete("a");
+    } else {
+      letManyComeAndGo(false);
+    }
+    int before = run.committed.size();
+    for (int length : List.of(0, 1, 2, 5, 12, 4095, 4096, 2 + 7 * 1000, text.length())) {
+      put("a", text.substring(0, length), false);
+      assertThat(run.start(1 + length % 3).readAll().commit().committed).hasSize(before);
+      assertThat(run.problem()).matches(length > 2 ? "a in .*read and deleted.*" : ".*");
+    }
+  }
+
+  /** The files get shorter, and every other one has the same first row. */
+  @ParameterizedTest
+  @CsvSource({"false,10", "false,2000", "true,10", "true,2000"})
+  void aDailyFileOfOneNameAndHeaderNeverWaits(boolean onS3, int rows) throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    for (int day = 1; day < 7; day++) {
+      List<String> own = lines(100_000 * day, rows - day);
+      put("a", "n\n" + day % 2 + "\n" + String.join("\n", own) + "\n", onS3);
+      assertThat((day == 1 ? run.start(2) : run).readAll().commit().committed).containsAll(own);
+      assertThat(run.problem()).isEmpty();
+      delete("a");
+    }
+  }
+
+  private void delete(String... names) throws IOException {
+    for (String name : names) {
+      bucket.delete(name);
+      Files.deleteIfExists(in.resolve(name));
+    }
+    run.commit();
+  }
+
+  private void letManyComeAndGo(boolean onS3) throws IOException {
+    for (int first : List.of(1000, 2000)) {
+      List<String> names = lines(first, DeletedFiles.KEPT_BY_AN_INPUT + 20);
+      for (String name : names) {
+        put(name, "n\n" + name + "\n", onS3);
+      }
+      run.readAll().commit();
+      delete(names.toArray(String[]::new));
+    }
+  }
+
   @Test
   void equalObjectsAreBothRead() throws IOException {
     put("a", "0\n");

@@ -1,0 +1,16 @@
+# A followed file was read again if another had used its name meanwhile
+
+**Found by** a tester of the fixes, a model, in landing 3. Release 0.3.0 has it too.
+
+**How it showed.** Monday's `export.jsonl` was read and deleted, and so was Tuesday's. Monday's was put back, and its records were output again.
+
+**Cause.** A file was compared only with the last of its name, if that was remembered. And a remembered file that gave way to a new one left no [digest](forgotten-object-is-read-again.md).
+
+**Fix.** It now leaves one, and a file that is unlike the remembered one is compared with the digests too. So is one that shares only a header with it.
+
+One name can now have very many digests, which showed three costs. A restore compared each with all the others, so pages are now sorted by length and checksum too. Each digest cost a read, so the file is now read by the megabyte.
+And a large daily file would have been read twice, so a digest whose first 4 KB differ is passed over.
+
+**Tests.** `FollowedFolderTest.aFileThatIsPutBackAfterAnotherHadItsNameIsNotReadAgain` first failed with the records twice, in all four shapes. `aDailyFileOfOneNameAndHeaderNeverWaits` holds the other side.
+
+**Cost.** Each use of a name leaves a digest. A producer that sends a file's very bytes again under its name, with others between, now has that file wait. Not measured.

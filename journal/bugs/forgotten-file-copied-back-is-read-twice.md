@@ -1,0 +1,19 @@
+# A forgotten file that was slowly copied back was read again
+
+**Found by** a tester of the fixes, a model, in landing 3. Release 0.3.0 has it too.
+
+**How it showed.** A file that had only a [digest](forgotten-object-is-read-again.md) was copied back into a directory, and was listed when 8 KB of it were there. All of it was output again.
+
+**Cause.** A digest had one checksum, of all that was read, so a part of the file was like nothing.
+
+**Fix.** It now has checksums of the first 4 KB and of the first record too. A shorter file waits if its first 4 KB are the same. One of under 4 KB waits if it has no record yet, or if it has the same first record and ends in the middle of a line (`Namesakes`).
+
+**Set aside, on paper.** A remembered file is known by its first two lines. With that rule for every earlier file of a name, a daily CSV file would wait whenever its first row had ever come before.
+Waiting only until the file is quiet would let a stalled copy through, and would make a new file's records late.
+
+**Test.** `FollowedFolderTest.aSlowCopyOfAFileThatHasOnlyADigestIsNotReadAgain` first failed in both shapes, as the copy was opened.
+
+**What is left.** A copy that is listed with under 4 KB passes for a new file if it ends at the end of a line, or has no lines. To tell it from a small new file with the same first row would take a checksum of every line.
+`faults/known/inputs/first-lines-of-a-copy-are-read-again.sh` shows it.
+
+**Cost.** A digest takes 24 bytes, where it took 16. A new file waits if it has the name and the first 4 KB of a longer, earlier one. Not measured.
