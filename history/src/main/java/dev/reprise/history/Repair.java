@@ -64,6 +64,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
           "%s is running, and a repair must reach its last epoch. Add --stop, which stops it once the repair has caught up"
               .formatted(pipeline));
     }
+    refuseToGuessJar(archive, subject);
     long first = range.first(archive.history());
     try (var run =
         new TrialRun(archive, subject, folder.resolve(RepairedState.CORRECTIONS), progress)) {
@@ -82,6 +83,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
         behind = left;
         archive = Archive.open(store, pipeline);
       }
+      refuseToGuessJar(archive, subject);
       History history = archive.history();
       if (!add(run, archive, next, history.lastEpoch())) {
         return new Repair(run.result(true), null, false);
@@ -91,6 +93,20 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
         save(run, archive, first, subject, Stores.open(folder.toAbsolutePath().toString()));
       }
       return new Repair(trial, folder.toString(), history.ended());
+    }
+  }
+
+  /** The last epoch's jar would undo the upgrade, and the new one has made none of the state. */
+  private static void refuseToGuessJar(Archive archive, Trial.Subject subject) throws CannotVerify {
+    History history = archive.history();
+    StoredObject ran = history.committed().submission().code();
+    StoredObject next = history.version().submission().code();
+    if (subject.jar() == null
+        && !history.ended()
+        && (ran.length() != next.length() || ran.crc32c() != next.crc32c())) {
+      throw new CannotVerify(
+          "can't repair: %s has been upgraded to another jar since its last epoch. Say which jar to repair and carry on with, with --code"
+              .formatted(archive.pipeline()));
     }
   }
 

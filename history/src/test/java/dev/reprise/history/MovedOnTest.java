@@ -49,7 +49,11 @@ class MovedOnTest {
       String shape = pipeline.parameter("shape");
       Flow<Long> live = read(pipeline, "live");
       OUTPUTS.forEach(live.filter(_ -> false)::writeTo);
-      var keyed = read(pipeline, "in").filter(it -> it >= least).keyBy(_ -> "key");
+      Flow<Long> in = read(pipeline, "in");
+      var keyed =
+          (shape.contains("behind") ? in.operator("before") : in)
+              .filter(it -> it >= least)
+              .keyBy(_ -> "key");
       var windowed = keyed.window(seconds).lateTo("large");
       Flow<Long> first =
           shape.contains("timer")
@@ -106,6 +110,8 @@ class MovedOnTest {
             "shape=between > shape=between,liveLag=8500",
             "shape=spread,least=700 > shape=spread",
             "shape=spread > shape=spread,least=700",
+            "least=0 > shape=spread",
+            "shape=spread,liveLag=8500 > shape=spread",
             "least=0 > inLag=8500,liveLag=8500",
             "shape=published > shape=renamed",
             "least=0 > shape=between")
@@ -123,6 +129,12 @@ class MovedOnTest {
   @Test
   void anOperatorThatWasMovedOnDoesNotHoldItsReaderThere() throws Exception {
     compare("liveGrain=5000 > liveGrain=1", 2, "in 600", "live 0", "live 5000", "live 7000");
+  }
+
+  /** An upgrade may not do both at once, but the first epoch starts from nothing. */
+  @Test
+  void aWindowMayGainSpreadingAndASenderFromTheFirstEpoch() throws Exception {
+    compare("least=0 > shape=spread-behind", 2, "in 600", "live 0", "live 9000");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
@@ -20,6 +21,7 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +90,28 @@ class RepairTest {
 
       assertThat(repair.ended()).isTrue();
       assertThat(Path.of(repair.folder()).resolve(RepairedState.CORRECTIONS)).isNotEmptyFile();
+    }
+  }
+
+  @Test
+  void itDoesNotGuessTheJarAfterAnUpgradeThatHasYetToCommit() throws Exception {
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
+      run.feed(List.of(new Payment(1, "a", "b", 1, Fixes.FEE))).commit();
+      run.use(Fixes.Waived.class, Map.of()).start(1, Recording.ALL);
+      run.stop().append(new Entry.Stopped());
+
+      assertThatThrownBy(() ->
+              Repair.run(
+                  run.store,
+                  Recording.NAME,
+                  new Trial.Subject(null, new Answers()),
+                  EpochRange.fromEpoch(1),
+                  Files.createTempDirectory(dir, "repair"),
+                  null,
+                  Progress.NONE))
+          .isInstanceOf(CannotVerify.class)
+          .hasMessageContaining("--code");
+      assertThat(repair(run, Fixes.Waived.class, 1, null).folder()).isNotNull();
     }
   }
 

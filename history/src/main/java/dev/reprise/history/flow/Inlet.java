@@ -47,6 +47,12 @@ final class Inlet {
   /** Whether production's watermark has risen beyond the channel's since it last spoke. */
   boolean passedBy;
 
+  /**
+   * Whether production's log may give a batch's watermark with the first of its pieces. It does if
+   * its paced task was ahead of the channel already, which matters if this task is not.
+   */
+  boolean overstated;
+
   /** Whether the watermark never passes it, even if it owes nothing. */
   boolean leading;
 
@@ -90,15 +96,15 @@ final class Inlet {
     return !recorded || sent.hasAdded();
   }
 
-  /** Gives all that takes the place of one of production's batches. */
-  void take(Step step, LogEntry.Input batch, Feed feed) throws Damaged {
+  /** Gives all that takes the place of one of production's batches, taken at this clock. */
+  void take(Step step, LogEntry.Input batch, long clock, Feed feed) throws Damaged {
     hear(batch);
     ItemCursor production = null;
     int passed = 0;
     int taken = 0;
     for (Passage next; (next = waiting.peek()) != null; ) {
       boolean more = taken < step.events();
-      if (next instanceof Stand it && (more || it.was() <= was)) {
+      if (next instanceof Stand it && (more || (it.was() <= was && !isLaterMove(it, clock)))) {
         pass(it);
       } else if (next instanceof Sent it && it.replaced() == 0 && (more || it.due() <= was)) {
         add(it, feed);
@@ -120,6 +126,11 @@ final class Inlet {
       throw new Damaged("a log has more records from " + channel.producer() + " than that sent");
     }
     settle();
+  }
+
+  /** A move comes at its own time, or it could make late what other channels bring until then. */
+  private static boolean isLaterMove(Stand stand, long clock) {
+    return stand.course() == Course.MOVING && stand.clock() >= clock;
   }
 
   /** Gives production's own batch, since the sender is not run. */
@@ -198,7 +209,7 @@ final class Inlet {
     }
     left -= count;
     open = new Bytes(rest.array(), end, rest.to());
-    boolean implies = sent.delay() > 0 && (sent.replaced() == 0 || hasOwnTime());
+    boolean implies = sent.delay() > 0 && (sent.replaced() == 0 || overstated || hasOwnTime());
     for (var all = new Records().reset(rest.array(), rest.from(), end);
         (implies || sent.told()) && all.next(); ) {
       long watermark = Math.min(all.time() - Math.max(1, sent.delay()), sent.reached());
@@ -234,13 +245,33 @@ final class Inlet {
   }
 
   private void settle() {
-    is = Math.max(is, Math.max(hasOwnTime() ? stand.is() : said, implied));
+    boolean own = hasOwnTime() || (overstated && waiting.peek() instanceof Sent);
+    is = Math.max(is, Math.max(own ? stand.is() : said, implied));
     last = Math.max(last, EndOfInput.last(is));
   }
 
   /** Whether its sender has had no time at all, as a source's task that has no partition. */
   boolean isEmpty() {
     return stand.is() == Long.MIN_VALUE;
+  }
+
+  /**
+   * How far the watermark may go while records are on their way. Production's log may call the
+   * channel idle, but it can't vouch for records that it lacks, nor for more than its own
+   * watermark.
+   */
+  long ceiling(long production, long clock) {
+    if (!idle && !passedBy) {
+      return Long.MAX_VALUE;
+    }
+    if (recorded && isOwn() && !stand.idle() && waiting.peek() != null) {
+      return is; // Its sender has yet to say what it owes.
+    }
+    Sent next = waiting.nextSent();
+    if (next == null || next.clock() > clock) {
+      return Long.MAX_VALUE;
+    }
+    return next.replaced() == 0 ? is : Math.max(is, production);
   }
 
   /** How much of a watermark it allows, where production's passed it by as idle. */

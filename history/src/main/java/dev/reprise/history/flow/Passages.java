@@ -123,6 +123,11 @@ final class Passages {
   /** The stands again, so that the next can be seen past any records. */
   private final Packed stands = new Packed();
 
+  /** Likewise the records that come first after a stand, without their bytes. */
+  private final Packed afterStands = new Packed();
+
+  private boolean addedStand;
+  private boolean removedStand;
   private boolean any;
   private boolean added;
   private boolean active;
@@ -131,7 +136,11 @@ final class Passages {
     all.add(passage, holder);
     if (passage instanceof Stand) {
       stands.add(passage, holder);
+    } else if (addedStand && passage instanceof Sent it) {
+      afterStands.add(
+          new Sent(it.replaced(), it.count(), Bytes.EMPTY, it.clock(), 0, 0, 0, false), holder);
     }
+    addedStand = passage instanceof Stand;
     any = true;
     added |= passage instanceof Sent it && it.replaced() == 0;
     added |= passage instanceof Stand it && it.course() == Course.MOVING;
@@ -142,6 +151,7 @@ final class Passages {
   void finish(Traffic.Holder holder) throws IOException {
     all.flush(holder);
     stands.flush(holder);
+    afterStands.flush(holder);
   }
 
   /** Whether any of its records or moves takes the place of none of production's. */
@@ -162,10 +172,19 @@ final class Passages {
     return (Stand) stands.peek();
   }
 
+  /** The next records, past any stands. Only their counts and their clock can be relied on. */
+  @Nullable Sent nextSent() {
+    return all.peek() instanceof Sent it ? it : (Sent) afterStands.peek();
+  }
+
   void remove() {
-    if (all.peek() instanceof Stand) {
+    boolean isStand = all.peek() instanceof Stand;
+    if (isStand) {
       stands.remove();
+    } else if (removedStand) {
+      afterStands.remove();
     }
+    removedStand = isStand;
     all.remove();
   }
 }

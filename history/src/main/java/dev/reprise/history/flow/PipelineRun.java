@@ -206,7 +206,7 @@ public final class PipelineRun implements Closeable {
     Snapshots from = own == null ? new Snapshots(capture.startingPlan(), capture.starting()) : own;
     Snapshots usable = from.withState();
     // An upgrade that production made stands, whatever this release would say of it.
-    if (isOtherCode && (own == null || candidate.code != null)) {
+    if (isOtherCode && !from.tasks.isEmpty() && (own == null || candidate.code != null)) {
       checkUpgrade(from.plan, usable.plan, wires.is, capture);
     }
 

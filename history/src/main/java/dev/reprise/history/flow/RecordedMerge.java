@@ -157,7 +157,8 @@ final class RecordedMerge {
     if (inlet != null && notRun.contains(inlet)) {
       inlet.takeRecorded(step, batch, feed);
     } else if (inlet != null) {
-      inlet.take(step, batch, feed);
+      inlet.overstated = paces && !rises && is < EndOfInput.plain(was);
+      inlet.take(step, batch, clock, feed);
     } else if (Idleness.is(batch.channelWatermark()) && batch.channelWatermark() != Batch.IDLE) {
       lostLimits.put(batch.channel(), Idleness.limit(batch.channelWatermark()));
     } else {
@@ -250,6 +251,10 @@ final class RecordedMerge {
     if (lowest < wanted) {
       asking.isHeld(timed, wanted, moved, clock);
     }
+    // What is on its way may be the answer to a wish, so it must not change what the task asks.
+    for (Inlet inlet : timed) {
+      lowest = Math.min(lowest, inlet.ceiling(EndOfInput.plain(was), clock));
+    }
     if (!EndOfInput.is(lowest)) {
       is = Math.max(is, lowest);
     } else if (!EndOfInput.is(is)) {
@@ -265,12 +270,14 @@ final class RecordedMerge {
   /**
    * Of production's channels, those count that could have been holding its watermark back. That
    * watermark says nothing of them while it waits for an idle sender's results, or was moved on.
+   * Nor does it show the grace that they have when a new channel wakes.
    */
   private long lowestWatermark() {
     long production = EndOfInput.plain(was);
     boolean held = lostLimits.values().stream().anyMatch(it -> it <= production);
     for (Inlet inlet : timed) {
       held |= inlet.idle && inlet.wasLimit() <= production && production != Long.MAX_VALUE;
+      held |= graceEnd != NO_GRACE && !inlet.recorded && !inlet.idle && inlet.is != Long.MAX_VALUE;
     }
     boolean leftBehind = production == wasMovedTo && is < production && !EndOfInput.is(was);
     boolean guided = !held && !leftBehind;

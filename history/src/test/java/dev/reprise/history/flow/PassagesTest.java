@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.data.bytes.Bytes;
@@ -44,6 +45,8 @@ class PassagesTest {
         assertThat(channel.peek()).isEqualTo(passage(n));
         assertThat(channel.nextStand())
             .isEqualTo(n > 49_995 ? null : passage(Math.ceilDiv(n, 5) * 5));
+        assertThat(requireNonNull(channel.nextSent()).clock())
+            .isEqualTo(passage(n % 5 == 0 ? n + 1 : n).clock());
         channel.remove();
       }
       assertThat(channel.peek()).isNull();
