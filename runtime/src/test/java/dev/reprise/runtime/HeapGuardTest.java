@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Each case has a JVM of its own, with a node's collector and a clock that counts collections. */
@@ -47,6 +48,21 @@ class HeapGuardTest {
   @Test
   void theSameGrowthRaisesTheAlarmIfNeighboursWait() throws Exception {
     assertThat(run("beside")).isEqualTo("alarm");
+  }
+
+  @Test
+  void theRealClockCountsCollectionsAsAPartOfItsTime() {
+    Thrashing.Clock clock = Thrashing.Clock.REAL;
+    var collectors = ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
+    LongSupplier longest = () -> collectors.stream().mapToLong(clock::millisOf).max().orElseThrow();
+    long began = clock.millis();
+    long before = longest.getAsLong();
+    for (int i = 0; i < 1_000 && longest.getAsLong() - before < 20; i++) {
+      System.gc();
+    }
+    long collecting = longest.getAsLong() - before;
+    // Each clock rounds down.
+    assertThat(collecting).isBetween(20L, clock.millis() - began + 2);
   }
 
   private static String run(String set) throws Exception {
