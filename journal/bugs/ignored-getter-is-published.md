@@ -13,3 +13,6 @@
 **Set aside.** Widening `Annotations.on` would have changed stored schemas, which follow from it. Refusing every `@JsonAutoDetect` would have refused the common `fieldVisibility = ANY`, and every `@Transient` JPA's, which hides nothing.
 
 **Cost.** More code is refused when it is new. What already runs goes on, and `status` names what it fails to hide.
+
+**Three more,** which that fixer had noted, are refused too: `@JsonInclude(CUSTOM)`, kotlinx's `@Serializable(with = ...)`, and fastjson's `@JSONType` with `ignores`, `includes` or `serializer`.
+`aFilterOrSerializerOfTheUsersOwnIsRefused` and `soIsAFieldThatFastjsonLeavesOut` failed first. They use imitations of the last two annotations.

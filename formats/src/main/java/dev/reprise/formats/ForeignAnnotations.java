@@ -221,6 +221,10 @@ public final class ForeignAnnotations {
       case "JsonIgnoreProperties" ->
           listed && !"true".equals(Annotations.valueOf(annotation, "allowSetters"));
       case "JsonIncludeProperties" -> !listed && has(annotation, "value");
+      case "JSONType" ->
+          !Collections.disjoint(names, strings(annotation, "ignores"))
+              || (has(annotation, "includes")
+                  && Collections.disjoint(names, strings(annotation, "includes")));
       default -> false;
     };
   }
@@ -308,7 +312,11 @@ public final class ForeignAnnotations {
                         && !it.isEmpty()
                         && !it.equals(jsonName)
                         && (output || !it.equals(member.name())));
-    if (renames || (!output && (REDIRECTING.contains(name) || has(annotation, "alternate")))) {
+    if (renames
+        || (!output
+            && (REDIRECTING.contains(name)
+                || has(annotation, "alternate")
+                || hasOwnSerializer(annotation)))) {
       throw otherName(name, place, jsonName);
     }
   }
@@ -325,6 +333,10 @@ public final class ForeignAnnotations {
                     : ""));
   }
 
+  private static boolean hasOwnSerializer(Annotation annotation) {
+    return nameOf(annotation).equals("Serializable") && has(annotation, "with");
+  }
+
   private static boolean hides(Annotation annotation) {
     String name = nameOf(annotation);
     if (NAMING.contains(name)) {
@@ -335,10 +347,18 @@ public final class ForeignAnnotations {
     if (name.equals("JsonIdentityReference")) {
       return "true".equals(Annotations.valueOf(annotation, "alwaysAsId"));
     }
+    if (name.equals("JsonInclude")) {
+      return Stream.of("value", "content")
+          .anyMatch(it -> "CUSTOM".equals(Annotations.valueOf(annotation, it)));
+    }
+    if (name.equals("JSONType")) {
+      return Stream.of("ignores", "includes", "serializer").anyMatch(it -> has(annotation, it));
+    }
     return name.equals("JsonIgnoreProperties")
         ? has(annotation, "value")
             && !"true".equals(Annotations.valueOf(annotation, "allowGetters"))
         : ignores(annotation)
+            || hasOwnSerializer(annotation)
             || (HIDING.contains(name) && !"false".equals(Annotations.valueOf(annotation, "value")));
   }
 

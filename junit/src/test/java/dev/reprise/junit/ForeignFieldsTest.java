@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonIdentityReference;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -564,5 +565,42 @@ class ForeignFieldsTest {
     for (Class<?> type : List.of(ByFields.class, ByGetters.class)) {
       copying(type, Format.json(), Format.json()).run().close();
     }
+  }
+
+  @interface Serializable {
+    Class<?> with() default Object.class;
+  }
+
+  @interface JSONType {
+    String[] ignores() default {};
+
+    String[] includes() default {};
+  }
+
+  @Test
+  void aFilterOrSerializerOfTheUsersOwnIsRefused() {
+    record Filtered(@JsonInclude(JsonInclude.Include.CUSTOM) long pin) {}
+    record Masked(@Serializable(with = String.class) long pin) {}
+    @Serializable
+    record Usual(@JsonInclude(JsonInclude.Include.NON_NULL) long id) {}
+    refusedAsOutput(Filtered.class, "Filtered.pin has @JsonInclude");
+    refusedAsOutput(Masked.class, "Masked.pin has @Serializable");
+    assertThatThrownBy(() -> reading(Masked.class).run()).hasMessageContaining("@Serializable");
+    copying(Usual.class, Format.json(), Format.json()).run().close();
+  }
+
+  @Test
+  void soIsAFieldThatFastjsonLeavesOut() {
+    @JSONType(ignores = "pin")
+    record Ignoring(long id, long pin) {}
+    @JSONType(includes = "id")
+    record Including(long id, long pin) {}
+    @JSONType
+    record Whole(long id) {}
+    for (Class<?> type : List.of(Ignoring.class, Including.class)) {
+      refusedAsOutput(type, "@JSONType");
+      assertThatThrownBy(() -> reading(type).run()).hasMessageContaining(".pin has @JSONType");
+    }
+    copying(Whole.class, Format.json(), Format.json()).run().close();
   }
 }
