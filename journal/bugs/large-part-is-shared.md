@@ -26,6 +26,8 @@ Now large objects and `transient` fields are shared again, and a fork remembers 
 
 **Tests.** In `ForkedPartsTest`, `aMemoInACatalogueCostsNoRecordsEntryItsIdentity` and `norDoesOneInTheEntry` failed with the attempt in place. The tests of what was undone went with it.
 
+The JDK's iterators are shared too, as `iterator-is-shared.sh` shows. No mend of that was tried.
+
 **What stays.** A `Matcher` is copied, and a later branch gets copies of only the objects that changed and of their holders. What changed is copied twice, which was not measured.
 
 Copies at forks were already dear: before the attempt, `order-ledger` took 60 s of CPU for 3 million events with them, and 23 to 26 s without. That was not measured again.

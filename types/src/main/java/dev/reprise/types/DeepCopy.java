@@ -1,6 +1,7 @@
 package dev.reprise.types;
 
 import dev.reprise.types.compiled.KotlinObjects;
+import dev.reprise.types.forks.CapturedTables;
 import dev.reprise.types.forks.Changes;
 import java.io.Closeable;
 import java.io.Flushable;
@@ -80,7 +81,9 @@ public final class DeepCopy {
     private final Object original;
     private final Object copy;
 
-    public Kept(Object original) {
+    /** The tables are those that {@link #tablesOf} found in the code that made the value. */
+    public Kept(Object original, Set<Object> tables) {
+      made.tables = tables;
       this.original = original;
       this.copy = made.whole(original);
     }
@@ -132,6 +135,7 @@ public final class DeepCopy {
   /** The object whose parts are being copied. */
   private @Nullable Object holder;
 
+  private Set<Object> tables = Set.of();
   private boolean stored;
   private Object root = "";
 
@@ -151,6 +155,11 @@ public final class DeepCopy {
   /** The same for one that code made, whose lists, sets and maps may be any. */
   public static boolean mayChangeAsMade(Class<?> type) {
     return AS_MADE.get(type);
+  }
+
+  /** The large collections that functions have captured by now, which are reference data. */
+  public static Set<Object> tablesOf(List<?> code) {
+    return CapturedTables.in(code, MOST_VALUES);
   }
 
   /** For a value of a type that is stored, and so has no reference data in it. */
@@ -219,7 +228,8 @@ public final class DeepCopy {
     boolean measured = inner && !small && mayBeShared.test(value);
     boolean constant =
         !stored
-            && (ObjectParts.isConstant(value, value.getClass())
+            && ((!tables.isEmpty() && tables.contains(value))
+                || ObjectParts.isConstant(value, value.getClass())
                 || ObjectParts.isConstant(value, root.getClass()));
     boolean large =
         !constant && measured && ObjectParts.exceed(MOST_VALUES, value, this::isSettled);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -231,8 +232,19 @@ final class ObjectParts {
     return held;
   }
 
-  /** Whether it refers to more than so many values, not counting what lies within the closed. */
+  /**
+   * Whether it may refer to more than so many values, not counting what lies within the closed. A
+   * cache may have a queue that can't be walked, or a table that another thread is changing.
+   */
   static boolean exceed(int most, Object value, Predicate<Object> closed) {
+    try {
+      return countsOver(most, value, closed);
+    } catch (UnsupportedOperationException | ConcurrentModificationException _) {
+      return true;
+    }
+  }
+
+  private static boolean countsOver(int most, Object value, Predicate<Object> closed) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     var waiting = new ArrayDeque<>(List.of(value));
     int count = 0;
@@ -272,7 +284,7 @@ final class ObjectParts {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     var waiting = new ArrayDeque<>(List.of(value));
     while (!waiting.isEmpty()) {
-      for (Object it : sample(waiting.remove(), most)) {
+      for (Object it : sampleOrNone(waiting.remove(), most)) {
         if (it != null && !closed.test(it) && seen.add(it)) {
           if (wanted.test(it)) {
             return true;
@@ -282,6 +294,14 @@ final class ObjectParts {
       }
     }
     return false;
+  }
+
+  private static List<?> sampleOrNone(Object value, int most) {
+    try {
+      return sample(value, most);
+    } catch (UnsupportedOperationException | ConcurrentModificationException _) {
+      return List.of();
+    }
   }
 
   private static List<?> sample(Object value, int most) {

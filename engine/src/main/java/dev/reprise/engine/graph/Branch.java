@@ -31,7 +31,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
               new FusedStep.Mapped<>(OwnCopy.ORIGINAL, List.copyOf(steps)),
               new FusedStep.Mapped<>(OwnCopy.AS_IT_CAME, List.of(step)));
       steps.clear();
-      steps.add(new FusedStep.Mapped<>(OwnCopy.KEPT, fork));
+      steps.add(new FusedStep.Mapped<>(OwnCopy.kept(stage), fork));
     }
   }
 

@@ -38,7 +38,7 @@ final class MutableValues {
   <T, R> Function<? super T, ? extends R> onCopy(
       Class<T> type, Function<? super T, ? extends R> function) {
     UnaryOperator<T> copier = copier(type);
-    return copier == null ? function : copier.andThen(function);
+    return copier == null ? function : (T value) -> function.apply(copier.apply(value));
   }
 
   <T, R> BiConsumer<? super T, Emitter<R>> onCopy(

@@ -1,27 +1,30 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.types.DeepCopy;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * The functions of the steps that keep one branch from seeing what another did to a record. With
  * all of them left out, each branch gets the same object.
  */
-public enum OwnCopy implements Function<Object, Object> {
+public record OwnCopy(UnaryOperator<Object> step) implements Function<Object, Object> {
   /** For steps whose record the operator uses again. */
-  OF_RECORD,
-  /** Comes before a fork, whose branches start with the next two. */
-  KEPT,
-  ORIGINAL,
-  AS_IT_CAME;
+  static final OwnCopy OF_RECORD = new OwnCopy(DeepCopy::of);
+
+  static final OwnCopy ORIGINAL = new OwnCopy(it -> ((DeepCopy.Kept) it).original());
+  static final OwnCopy AS_IT_CAME = new OwnCopy(it -> ((DeepCopy.Kept) it).asItCame());
+
+  /** Comes before one fork, whose branches start with the two above. */
+  static OwnCopy kept(Stage stage) {
+    Set<Object> tables = DeepCopy.tablesOf(List.of(stage.logic(), stage.steps()));
+    return new OwnCopy(it -> new DeepCopy.Kept(it, tables));
+  }
 
   @Override
   public Object apply(Object value) {
-    return switch (this) {
-      case OF_RECORD -> DeepCopy.of(value);
-      case KEPT -> new DeepCopy.Kept(value);
-      case ORIGINAL -> ((DeepCopy.Kept) value).original();
-      case AS_IT_CAME -> ((DeepCopy.Kept) value).asItCame();
-    };
+    return step.apply(value);
   }
 }

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
 import dev.reprise.junit.TestPipeline;
+import java.util.AbstractQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
@@ -155,5 +160,94 @@ class ForkedPartsTest {
                 _ -> Pattern.compile("(a|b)*c").matcher("xabc ac"),
                 it -> it.find() ? it.start() : -1))
         .containsExactly(1L, 1L, 1L);
+  }
+
+  /** Like a Caffeine cache, it has a queue without an iterator. */
+  static final class Cache {
+    long hits;
+    final Queue<Long> writes =
+        new AbstractQueue<>() {
+          @Override
+          public Iterator<Long> iterator() {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public int size() {
+            return 0;
+          }
+
+          @Override
+          public boolean offer(Long write) {
+            return true;
+          }
+
+          @Override
+          public Long poll() {
+            return null;
+          }
+
+          @Override
+          public Long peek() {
+            return null;
+          }
+        };
+  }
+
+  @Test
+  void anObjectThatCannotBeWalkedIsShared() {
+    var cache = new Cache();
+    assertThat(thrice(2, _ -> cache, it -> ++it.hits))
+        .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L);
+  }
+
+  @Test
+  void andAProcessMayEmitIt() {
+    var cache = new Cache();
+    try (var test =
+        TestPipeline.of(() ->
+            pipeline ->
+                pipeline
+                    .read("in", Count.class)
+                    .untimed()
+                    .keyBy(Long.class, Count::n)
+                    .process("p", long[].class, Box.class, (_, _, out) -> out.emit(new Box(cache)))
+                    .map(Count.class, it -> new Count(++((Cache) it.held).hits))
+                    .writeTo("out"))) {
+      test.send("in", new Count(1));
+      assertThat(test.finish().output("out", Count.class)).containsExactly(new Count(1));
+    }
+  }
+
+  @Test
+  void aTableThatAFunctionCapturedIsNotWalked() {
+    var walks = new AtomicLong();
+    class Rates extends HashMap<Integer, Long> {
+      private static final long serialVersionUID = 1;
+
+      @Override
+      public Set<Integer> keySet() {
+        walks.incrementAndGet();
+        return super.keySet();
+      }
+    }
+    Map<Integer, Long> rates = new Rates();
+    IntStream.range(0, 2000).forEach(n -> rates.put(n, 7L));
+    Map<Integer, Long> view = Collections.unmodifiableMap(rates);
+    Map<String, Map<Integer, Long>> byCountry = Map.of("de", view);
+    assertThat(thrice(5, _ -> byCountry.get("de"), it -> it.get(1))).hasSize(15).containsOnly(7L);
+    assertThat(walks).hasValue(0);
+  }
+
+  @Test
+  void aCapturedListThatIsFilledForEachRecordIsNoTable() {
+    List<String> reused = new ArrayList<>();
+    IntFunction<List<String>> fill =
+        _ -> {
+          reused.clear();
+          reused.addAll(Collections.nCopies(2000, "pen"));
+          return reused;
+        };
+    assertThat(thrice(1, fill, it -> it.remove("pen") ? it.size() : 0)).containsOnly(1999L);
   }
 }

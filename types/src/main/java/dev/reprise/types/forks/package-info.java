@@ -1,2 +1,2 @@
-/** Tells which objects of a record a branch of a fork changed. */
+/** Tells which tables a fork shares, and which objects of a record a branch changed. */
 package dev.reprise.types.forks;
