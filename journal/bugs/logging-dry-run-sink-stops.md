@@ -1,14 +1,15 @@
 # A sink that only logged its epochs stopped the pipeline's outputs
 
-**Found by** the third landing's tester of clients, a model. Our fix of [probe-poisons-a-dry-run-sink](probe-poisons-a-dry-run-sink.md) caused it. **It is mended in part.**
+**Found by** the third landing's tester of clients, a model. Our fix of [probe-poisons-a-dry-run-sink](probe-poisons-a-dry-run-sink.md) caused it. **It is open.**
 
 **How it showed.** A sink logged "dropping epoch N" and read nothing. Its first output came after a restart, and all outputs stopped as if the store had been restored.
 
 **Cause.** It asks for the number and returns, which is just what a sink does that skips an epoch which it has from a lost history.
 
-**Fix.** Before it refuses a sink, the leader looks through its jar (`SinkCode`). If nothing there names `Sink.Part` or `readInto`, the sink has never read a record in that code and never would, so it is let pass. That holds under any leader, URL or earlier release.
+**A fix that we took out** (`sink-with-a-plugin-skips-after-a-restore`). Before it refused a sink, the leader looked through its jar, and let it pass if nothing there named `Sink.Part` or `readInto`.
+A tester of the fixes, a model, loaded a sink from a nested jar. It was taken for one that can't read, so after a restore its skipped records were lost in silence. Code can come from anywhere, so no scan can show that a sink never reads.
 
-**What is left.** A sink that can read, and logs instead because of an option, still stops if its first output comes under a later leader or URL, or if it has read before. Its case is `faults/known/sinks/sink-with-a-dry-run-option-stops.sh`.
+**What is left.** A sink that logs its epochs and drops them stops if its first output comes under a later leader or URL, or if it has read before. Its case is `faults/known/sinks/logging-dry-run-sink-stops.sh`.
 Take a backup while the nodes are down, before the sink's first output. Starting them again, and starting them after a later history has been rolled back to that backup, show the leader the same store. In both the sink asks for the number and returns.
 Going on would lose a skipping sink's records in the second, and the stop loses nothing.
 
@@ -19,6 +20,4 @@ Going on would lose a skipping sink's records in the second, and the stop loses 
 | Believe it until it reads something | By then the skipped output has been collected. |
 | Tell a restart from a restore by the nodes' folders or the files' times | Another node may have led the lost history, and a snapshot keeps the times. |
 
-**Test.** `DiscardingSinkTest.oneThatHasNoCodeToReadMayLogItsEpochsUnderAnyLeader` first failed with "the condition never came to hold".
-
-**Cost.** The jar is read once each time that a sink is opened and then skips. Not measured.
+**Test.** `DiscardingSinkTest.oneThatSkipsIsNotTakenToDiscardThoughItsCodeIsOutsideTheJar` failed with "the condition never came to hold" while the scan was there. The scan's own test went with it.

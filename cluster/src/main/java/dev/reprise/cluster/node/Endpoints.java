@@ -37,8 +37,7 @@ final class Endpoints {
   LoadedSink sink(Submission submission, String output, String url) throws IOException {
     var loan = new LoanedCode(jars, submission.code());
     try {
-      Connectors connectors = connectors(loan, submission.name());
-      return new LoadedSink(connectors.sink(output, url), loan, () -> connectors.sinkMayRead(url));
+      return new LoadedSink(connectors(loan, submission.name()).sink(output, url), loan);
     } catch (Throwable e) {
       loan.close();
       throw e;

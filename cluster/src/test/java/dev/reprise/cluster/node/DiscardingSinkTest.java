@@ -2,7 +2,9 @@ package dev.reprise.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.dryrun.Logging;
+import dev.reprise.cluster.pipelines.Tabling;
+import dev.reprise.cluster.plugin.Loading;
+import dev.reprise.fixtures.PipelineJar;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -30,16 +32,19 @@ class DiscardingSinkTest {
   }
 
   @Test
-  void oneThatHasNoCodeToReadMayLogItsEpochsUnderAnyLeader() throws Exception {
-    var table = new Table(dir, Logging.class);
+  void oneThatSkipsIsNotTakenToDiscardThoughItsCodeIsOutsideTheJar() throws Exception {
+    var table = new Table(dir, Loading.class);
+    Files.writeString(
+        dir.resolve("plugin"),
+        PipelineJar.of(Files.createDirectory(dir.resolve("other")), Tabling.class)
+            .toUri()
+            .toString());
     try (var cluster = new TestCluster(dir, 1)) {
-      table.submitEmpty(cluster.client, table.url(), "out");
-      TestCluster.eventually(() -> cluster.client.status("p").epoch() > 0);
-    }
-    try (var cluster = new TestCluster(dir, 1)) {
-      table.send();
+      table.submit(cluster.client, table.url());
       table.awaitPublished(cluster.client, "p");
-      assertThat(cluster.client.status("p").problem()).isNull();
+      Files.createFile(table.folder.resolve("ahead"));
+      table.send();
+      Table.awaitProblem(cluster.client, "backup");
     }
   }
 

@@ -7,7 +7,6 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.host.Secrets;
-import dev.reprise.engine.code.RedirectingLoader;
 import dev.reprise.runtime.source.FolderSource;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Encoding;
@@ -81,12 +80,6 @@ public final class Connectors {
     Address address = address(name, OutputUrl.parse(url).url());
     var guard = new ConnectorGuard(connector);
     return guard.around(guard.call(() -> connector.sink(address)));
-  }
-
-  /** False only if the sink of this URL has no way to read a part. */
-  public boolean sinkMayRead(String url) throws IOException {
-    return !(connector(url).getClass().getClassLoader() instanceof RedirectingLoader own)
-        || SinkCode.mayRead(own);
   }
 
   private Connector connector(String url) {

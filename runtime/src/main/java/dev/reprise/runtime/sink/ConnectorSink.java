@@ -23,7 +23,6 @@ public final class ConnectorSink implements PartSink {
   private final LoadedSink loaded;
   private final boolean atOnce;
   private Sink.@Nullable Writer writer;
-  private @Nullable Boolean mayRead;
 
   /** {@code submission} has the sink's code. */
   public ConnectorSink(
@@ -77,14 +76,6 @@ public final class ConnectorSink implements PartSink {
       }
       sink.published(output);
     }
-    if (receipt.skipped() && !receipt.claimed() && !mayRead()) {
-      receipt.discard();
-    }
-  }
-
-  private boolean mayRead() throws IOException {
-    mayRead = mayRead != null ? mayRead : loaded.ability().mayRead();
-    return mayRead;
   }
 
   private Sink.Output unfetched(CommittedParts parts, Receipt receipt) {

@@ -59,11 +59,6 @@ public final class Receipt {
     leftUnread = true;
   }
 
-  /** What it left unread it would never have read, whatever it has. */
-  void discard() {
-    leftUnread = false;
-  }
-
   void identify() {
     identified = true;
   }
