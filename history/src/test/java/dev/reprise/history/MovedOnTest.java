@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trial moves an idle operator on for its consumers wherever a real run of the fix does. */
 @Timeout(60)
@@ -135,6 +136,21 @@ class MovedOnTest {
   @Test
   void aWindowMayGainSpreadingAndASenderFromTheFirstEpoch() throws Exception {
     compare("least=0 > shape=spread-behind", 2, "in 600", "live 0", "live 9000");
+  }
+
+  /** A pass in which the window still owes its first results has it ask for 15000 as well. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSpreadWindowThatOwesNothingMoreIsLeftWhereItIs(int width) throws Exception {
+    compare(
+        "least=0 > shape=spread",
+        width,
+        "in 600",
+        "live 0",
+        "live 9000",
+        "live 15000",
+        "in 12000",
+        "live 20000");
   }
 
   @Test

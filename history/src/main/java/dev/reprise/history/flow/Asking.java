@@ -18,6 +18,7 @@ final class Asking {
   private final Wishes wishes;
   private final Plan.Task self;
   private final Set<Integer> fixed;
+  private final boolean hasAdder;
   private final List<Wish> asked = new ArrayList<>();
   private Wish last = new Wish(Long.MIN_VALUE, Long.MIN_VALUE, true);
 
@@ -25,6 +26,7 @@ final class Asking {
     this.wishes = wishes;
     this.self = self;
     this.fixed = WaitingConsumers.fixedChannels(dataflow, plan, self).boxed().collect(toSet());
+    this.hasAdder = WaitingConsumers.leadingChannels(dataflow, plan, self).findAny().isPresent();
   }
 
   /**
@@ -47,6 +49,9 @@ final class Asking {
    * @param moved whether that is because its own consumers want it there
    */
   void isHeld(List<Inlet> inlets, long wanted, boolean moved, long clock) {
+    if (!moved && isEcho(inlets, wanted)) {
+      return;
+    }
     long watermark = wanted;
     boolean own = moved || wishes.areUnguided();
     for (Inlet inlet : inlets) {
@@ -65,6 +70,8 @@ final class Asking {
     }
     if (held && (watermark > last.watermark() || (own && !last.own()))) {
       long at = Math.max(last.clock(), Math.ceilDiv(clock, SPAN_MILLIS) * SPAN_MILLIS);
+      // An adder must answer after the asking, or the next pass would not repeat it.
+      at = hasAdder ? Math.max(at, clock + 1) : at;
       if (at == last.clock() && !asked.isEmpty()) {
         asked.removeLast();
       }
@@ -73,8 +80,18 @@ final class Asking {
     }
   }
 
+  /**
+   * Whether only an adder's task has got so far. The others have heard the same wish, which must
+   * not keep itself alive.
+   */
+  private static boolean isEcho(List<Inlet> inlets, long wanted) {
+    List<Inlet> there =
+        inlets.stream().filter(it -> it.is >= wanted && it.is != Long.MAX_VALUE).toList();
+    return !there.isEmpty() && there.stream().allMatch(it -> it.leading);
+  }
+
   void endEpoch(long epoch) {
-    wishes.add(epoch, self, asked);
+    wishes.add(epoch, self, asked, hasAdder);
     asked.clear();
   }
 }

@@ -21,6 +21,10 @@ public final class Wishes {
     private boolean covers(Wish other) {
       return clock <= other.clock && watermark >= other.watermark && (own || !other.own);
     }
+
+    private boolean isRepeatedBy(Wish other) {
+      return other.clock <= clock && other.watermark >= watermark;
+    }
   }
 
   private record Asker(long epoch, String operator, int task) {
@@ -31,6 +35,10 @@ public final class Wishes {
 
   private final Map<Asker, List<Wish>> known = new HashMap<>();
   private final Map<Asker, List<Wish>> fresh = new HashMap<>();
+
+  /** All that spread windows have asked in this pass. */
+  private final Map<Asker, List<Wish>> ofAdders = new HashMap<>();
+
   private boolean anyOwn;
 
   /** Whether the run leaves production's moves out, and goes by wishes alone. */
@@ -46,7 +54,11 @@ public final class Wishes {
     return known.getOrDefault(new Asker(epoch, task), List.of());
   }
 
-  synchronized void add(long epoch, Plan.Task task, List<Wish> asked) {
+  /** {@code hasAdder} says whether the task is a spread window's. */
+  synchronized void add(long epoch, Plan.Task task, List<Wish> asked, boolean hasAdder) {
+    if (hasAdder) {
+      ofAdders.put(new Asker(epoch, task), List.copyOf(asked));
+    }
     List<Wish> old = of(epoch, task);
     List<Wish> news =
         asked.stream().filter(wish -> old.stream().noneMatch(it -> it.covers(wish))).toList();
@@ -84,11 +96,30 @@ public final class Wishes {
     } else if (anyOwn && !fresh.isEmpty()) {
       fresh.forEach((asker, news) ->
           known.merge(asker, news, (a, b) -> Stream.concat(a.stream(), b.stream()).toList()));
-    } else {
+    } else if (!withdrawStale()) {
       return false;
     }
+    ofAdders.clear();
     fresh.clear();
     followed = false;
     return true;
+  }
+
+  /**
+   * Forgets what spread windows no longer ask, and says whether there was any. Other operators move
+   * only while they owe results, but an adder would still act on such a wish.
+   */
+  private boolean withdrawStale() {
+    boolean any = false;
+    for (var entry : ofAdders.entrySet()) {
+      List<Wish> old = known.getOrDefault(entry.getKey(), List.of());
+      List<Wish> kept =
+          old.stream()
+              .filter(wish -> !wish.own || entry.getValue().stream().anyMatch(wish::isRepeatedBy))
+              .toList();
+      known.put(entry.getKey(), kept);
+      any |= kept.size() < old.size();
+    }
+    return any;
   }
 }
