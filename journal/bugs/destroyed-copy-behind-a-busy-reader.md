@@ -1,6 +1,6 @@
 # A deleted hidden copy passed for a file that was shown, if a reader was busy
 
-**Found by** the fixer of [destroyed-copy-passes-for-moved](destroyed-copy-passes-for-moved.md), a model, as what that fix left. **It is fixed for directories, and open on S3.**
+**Found by** the fixer of [destroyed-copy-passes-for-moved](destroyed-copy-passes-for-moved.md), a model, as what that fix left. **It is open on S3, and for one instant in a directory.** The receipt that is described here stopped outputs after plain kills, and [became a note before the rename](kill-as-files-appear-stops-the-output.md).
 
 **How it showed.** The leader died between an epoch's mark and its rename. One hidden copy was deleted, and a reader took an earlier file. The next leader went on, and the copy's records were lost.
 
@@ -9,7 +9,7 @@
 **Fix.** In a directory, it is now believed only on proof. The system call after each rename makes an empty receipt, which goes once the mark is spent. A file that is absent and has no receipt is in doubt, so no deletion can
 pass for a rename. The look at the directory's time is gone. A mark of 0.3.0 or before has no receipts, and is judged as those releases did.
 
-**Tests.** `OutputFolderTest.aCopyThatGoesBehindABusyReaderIsNotTakenForShown` and `aRenameThatLacksItsReceiptIsInDoubtOnlyIfItsFileHasGone` failed without the fix, as nothing was thrown.
+**Tests.** `OutputFolderTest.aCopyThatGoesBehindABusyReaderIsNotTakenForShown` and `aRenameThatLacksItsNoteIsInDoubtOnlyIfItsFileHasGone` failed without the fix, as nothing was thrown.
 The simulation takes a rename and its receipt as one step, so only the second test has a death between them.
 
 **Cost.** One empty file is made and deleted for each output file, with no further sync. If a leader dies between the two calls, and the reader takes that file before the next leader looks, the output now stops and asks,

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryStore implements RenamingStore {
   private static final String DRAFT = ".reprise-draft-";
-  private static final String RECEIPT = "-moved";
+  private static final String MOVING = "-moving";
 
   /** A live writer that loses its draft only fails, and by now the kernel has done its step 3. */
   private static final Duration DRAFT_LIFE = Duration.ofMinutes(10);
@@ -265,7 +265,7 @@ public final class DirectoryStore implements RenamingStore {
           to,
           () -> {
             if (statIfPresent(from) != null) {
-              moveWithReceipt(from, to);
+              noteAndMove(from, to);
             } else {
               bounds.checkThere();
               absent.add(name.getKey());
@@ -280,20 +280,30 @@ public final class DirectoryStore implements RenamingStore {
     return absent;
   }
 
-  /** Nothing comes between the two steps, since a death there leaves the move in doubt. */
-  private static void moveWithReceipt(Path from, Path to) throws IOException {
-    Path receipt = from.resolveSibling(from.getFileName() + RECEIPT);
-    Files.move(from, to, ATOMIC_MOVE);
+  /**
+   * The note comes first, so that no death leaves a move without one. Nothing comes between the two
+   * steps, since a death there leaves a note without a move.
+   */
+  private static void noteAndMove(Path from, Path to) throws IOException {
+    Path note = from.resolveSibling(from.getFileName() + MOVING);
     try {
-      Files.createFile(receipt);
+      Files.createFile(note);
     } catch (FileSystemException _) {
-      // A full disk must not stop the moves, since their reader may be what makes room.
+      // It is there already, or the disk is full, and then the reader may be what makes room.
+    }
+    try {
+      Files.move(from, to, ATOMIC_MOVE);
+    } catch (IOException e) {
+      if (Files.exists(from)) { // Or else another caller may have moved it, under the same note.
+        Files.deleteIfExists(note);
+      }
+      throw e;
     }
   }
 
   @Override
-  public boolean lacksReceipt(String name) throws IOException {
-    boolean lacks = statIfPresent(path(name + RECEIPT)) == null;
+  public boolean lacksNoteOfMove(String name) throws IOException {
+    boolean lacks = statIfPresent(path(name + MOVING)) == null;
     bounds.checkThere();
     return lacks;
   }

@@ -15,10 +15,10 @@ public interface RenamingStore extends Store {
   Set<String> rename(Map<String, String> names) throws IOException;
 
   /**
-   * Whether nothing proves that an object which has gone was moved. Just after each move, {@link
+   * Whether nothing suggests that an object which has gone was moved. Just before each move, {@link
    * #rename} leaves an empty object, whose name extends the old one and which the caller deletes.
    */
-  boolean lacksReceipt(String name) throws IOException;
+  boolean lacksNoteOfMove(String name) throws IOException;
 
   /**
    * A view that writes nothing, and calls nothing absent, unless its path leads to a directory that

@@ -33,7 +33,7 @@ final class RemoteFolder {
   }
 
   private static final class Directory extends RemoteStore implements RenamingStore {
-    private static final String RECEIPT = "-moved";
+    private static final String MOVING = "-moving";
 
     private final String anchor;
 
@@ -63,12 +63,12 @@ final class RemoteFolder {
       return absent;
     }
 
-    /** One step here. {@code OutputFolderTest} has the death between a move and its receipt. */
+    /** One step here. {@code OutputFolderTest} has the order of a move and its note. */
     private boolean rename(String from, String to) throws IOException {
       boolean moved = move(reached(), from, to);
       try {
         if (moved) {
-          reached().put(from + RECEIPT, new byte[0]);
+          reached().put(from + MOVING, new byte[0]);
         }
       } catch (StoreFull _) {
         // A real directory goes on too.
@@ -77,8 +77,8 @@ final class RemoteFolder {
     }
 
     @Override
-    public boolean lacksReceipt(String name) throws IOException {
-      return !has(name + RECEIPT);
+    public boolean lacksNoteOfMove(String name) throws IOException {
+      return !has(name + MOVING);
     }
 
     @Override

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * .anchor-ID/        in a directory, what tells it from any other: see {@link FolderClaim}
  * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
  * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
- * OUTPUT/.EPOCH-ID-moved  the receipt of that rename, until the mark is spent
+ * OUTPUT/.EPOCH-ID-moving  made just before that rename, and kept until the mark is spent
  * .fork/.EPOCH       a fork has carried on from the pipeline's end, instead of this epoch
  * </pre>
  *

@@ -27,8 +27,8 @@ import java.util.concurrent.Executor;
  * <p>A copy that is gone, and whose file is absent, may have been shown and moved away. It may also
  * have been deleted, or lost by a server that crashed. Writing it again could double it, and going
  * on could lose it. So it is taken for shown only after a plain change of leader, and in a
- * directory only if its rename has left a receipt. Otherwise the output stops and asks. These notes
- * beside the mark serve later leaders:
+ * directory only if its rename was noted. Otherwise the output stops and asks. These notes beside
+ * the mark serve later leaders:
  *
  * <pre>
  * MARK-FILE.doubt   the file may never have appeared. If the mark is deleted, it is written again
@@ -148,7 +148,7 @@ final class Showing {
       String file = each.getKey();
       boolean suspect =
           each.getValue() == Outcome.GONE
-              && (!trusted || noted.contains(file) || lacksReceipt(marked, file, notes));
+              && (!trusted || noted.contains(file) || lacksNoteOfMove(marked, file, notes));
       if (each.getValue() == Outcome.LOST || (suspect && !folder.has(file))) {
         doubtful.add(file);
       }
@@ -156,15 +156,15 @@ final class Showing {
     return doubtful;
   }
 
-  /** Releases that named no witness left no receipts, and an operator's answer stands for one. */
-  private boolean lacksReceipt(EpochMark marked, String file, List<String> notes)
+  /** Releases that named no witness noted no moves, and an operator's answer stands for a note. */
+  private boolean lacksNoteOfMove(EpochMark marked, String file, List<String> notes)
       throws IOException {
     String ticket = requireNonNull(marked.tickets().get(file));
     return folder instanceof RenamingStore directory
         && marked.witness() != null
         && !asked(mark, notes)
         && !memory.used().contains(ticket)
-        && directory.lacksReceipt(ticket);
+        && directory.lacksNoteOfMove(ticket);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.reprise.store.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -551,10 +552,10 @@ class OutputFolderTest {
     assertThat(taken).hasSize(4).doesNotHaveDuplicates();
   }
 
-  /** Once its file has gone, this leaves the same names and bytes as a deleted copy does. */
+  /** A full disk refuses the note. Once the file has gone, that looks like a deleted copy. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRenameThatLacksItsReceiptIsInDoubtOnlyIfItsFileHasGone(boolean gone, @TempDir Path dir)
+  void aRenameThatLacksItsNoteIsInDoubtOnlyIfItsFileHasGone(boolean gone, @TempDir Path dir)
       throws IOException {
     Store folder = new DirectoryStore(dir);
     Files.move(dir.resolve(dieAfterMarking(folder, 1).get("p-out-1-0")), dir.resolve("p-out-1-0"));
@@ -568,6 +569,37 @@ class OutputFolderTest {
     publish(folder, "out", 1);
     takeFiles(folder);
     assertThat(taken).containsExactly("p-out-1-0", "p-out-1-1");
+  }
+
+  /** A leader may die the moment that its file appears, and a reader take the file. */
+  @Test
+  void aRenameIsNotedBeforeItsFileAppears(@TempDir Path dir) throws Exception {
+    var folder = new DirectoryStore(dir);
+    String copy = dieAfterMarking(folder, 1).get("p-out-1-0");
+    try (var watcher = dir.getFileSystem().newWatchService()) {
+      dir.register(watcher, ENTRY_CREATE);
+      var hidden = dir.resolve(copy).getParent().register(watcher, ENTRY_CREATE);
+      folder.rename(Map.of(copy, "p-out-1-0"));
+      assertThat(watcher.take()).as("the first directory to gain a name").isSameAs(hidden);
+    }
+    takeFiles(folder);
+    publish(folder, "out", 1);
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-out-1-0", "p-out-1-1");
+  }
+
+  @Test
+  void aRenameThatFailsVouchesForNothing(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    String copy = dieAfterMarking(folder, 1).get("p-out-1-0");
+    Path obstacle = Files.createDirectory(dir.resolve("p-out-1-0"));
+    assertThatIOException().isThrownBy(() -> publish(folder, "out", 1));
+    Files.delete(obstacle);
+    folder.delete(copy);
+
+    assertThatIOException()
+        .isThrownBy(() -> publish(folder, "out", 1))
+        .withMessageContaining("can't tell whether p-out-1-0 in");
   }
 
   /** Returns the mark's tickets. */
