@@ -102,6 +102,16 @@ class FutureRecordTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"in/0.jsonl,harmless", "live/a,harmless", "live/a,beside"})
+  void aWatermarkThatNothingGoesByStopsNothing(String file, String future) throws Exception {
+    try (var run = afterAFutureTimeIn(file, future)) {
+      Files.writeString(dir.resolve("in/d"), line(NOW));
+      commitFirstLineOfD(run);
+      assertThat(run.history.crashes()).isEmpty();
+    }
+  }
+
   private Recording afterAFutureTimeIn(String file, String future) throws Exception {
     var run = new Recording(dir, 1).set(Map.of("future", future));
     Files.delete(dir.resolve("in/1.jsonl"));

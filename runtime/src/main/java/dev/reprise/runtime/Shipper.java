@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.capture.log.LogEntry;
@@ -59,6 +60,7 @@ final class Shipper {
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Exit> exits = new ArrayList<>();
   private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
+  private final Map<String, AtomicLong> watermarkOfConsumer = new HashMap<>();
   private final long lingerNanos;
   private long flushedAt = System.nanoTime();
   private long watermarksSentAt = flushedAt;
@@ -105,6 +107,7 @@ final class Shipper {
         var outlet = new Outlet(peer, consumer, route.channel(), count, room, earned(peer, count));
         edges.add(new Edge(number, route.port(), route.target(), outlet));
         exits.add(edges.getLast());
+        watermarkOfConsumer.putIfAbsent(route.target(), new AtomicLong(Long.MIN_VALUE));
       }
     }
     sinks.stream().collect(groupingBy(sink -> sink.port.target())).forEach(this::keepInOrder);
@@ -345,6 +348,11 @@ final class Shipper {
     return edges.isEmpty() ? Long.MAX_VALUE : consumersWatermark.get();
   }
 
+  /** The same of one operator that this one feeds. */
+  long watermarkOf(String consumer) {
+    return requireNonNull(watermarkOfConsumer.get(consumer)).get();
+  }
+
   /** The watermarks that the consumers on these ports have or wait for. */
   LongStream wantedOn(Set<Integer> ports) {
     return edges.stream()
@@ -367,7 +375,10 @@ final class Shipper {
     if (answers) {
       asked = false;
     }
-    Outlet outlet = ((Edge) exits.get(route)).outlet;
+    var edge = (Edge) exits.get(route);
+    requireNonNull(watermarkOfConsumer.get(edge.consumer))
+        .accumulateAndGet(consumerWatermark, Math::max);
+    Outlet outlet = edge.outlet;
     boolean asksToMoveOn = outlet.heard(consumerWatermark) && bytes == 0;
     return outlet.grant(bytes) || answers || asksToMoveOn;
   }

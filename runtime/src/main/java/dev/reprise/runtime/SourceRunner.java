@@ -174,15 +174,21 @@ final class SourceRunner extends TaskRunner {
     leak = self.equals(plan.tasks(last).getLast()) ? dataflow.leak() : null;
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     task.askBeforeRefusing(this::committedWatermark);
-    if (self.operator().rules() > 0) { // What an earlier release let in must not stop it.
-      task.refuseToBeLateFor(inputsWatermark());
+    List<String> timely =
+        self.operator().ports().stream()
+            .filter(it -> !it.sink() && dataflow.goesByWatermark(plan, it.target()))
+            .map(Plan.Port::target)
+            .toList();
+    // What an earlier release let in must not stop it.
+    if (self.operator().rules() > 0 && !timely.isEmpty()) {
+      task.refuseToBeLateFor(inputsWatermark(timely));
     }
     taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
   }
 
   /** Another input may have taken its consumers beyond its own watermark while it was idle. */
-  private LongSupplier inputsWatermark() {
+  private LongSupplier inputsWatermark(List<String> consumers) {
     int planned = self.operator().partitions().size();
     long own =
         restored().stream()
@@ -194,10 +200,13 @@ final class SourceRunner extends TaskRunner {
             .orElse(IdleWatermark.highestIn(restored()));
     long atStart =
         owner.assignment.restore().stream()
-            .filter(it -> self.operator().ports().contains(new Plan.Port(false, it.operator())))
+            .filter(it -> consumers.contains(it.operator()))
             .mapToLong(it -> EndOfInput.last(it.watermark()))
             .reduce(own, Math::max);
-    return () -> Math.max(atStart, EndOfInput.last(shipper.consumersWatermark()));
+    return () ->
+        consumers.stream()
+            .mapToLong(it -> EndOfInput.last(shipper.watermarkOf(it)))
+            .reduce(atStart, Math::max);
   }
 
   /** The highest that this input has committed, on any task. */

@@ -112,6 +112,19 @@ public final class Dataflow {
     return sources(plan, operator).anyMatch(this::isUntimedSource);
   }
 
+  /** Whether an operator, or any behind it, drops, holds, fires or expires by its watermark. */
+  public boolean goesByWatermark(Plan plan, String operator) {
+    boolean itself =
+        switch (stage(operator).logic()) {
+          case Logic.Processed<?, ?, ?, ?> it ->
+              it.hasTimerFunction() || it.lifetimeMillis() != 0 || it.outOfOrder() != null;
+          default -> plan.operator(operator).kind() != Plan.Kind.BROADCAST;
+        };
+    return itself
+        || plan.operator(operator).ports().stream()
+            .anyMatch(it -> !it.sink() && goesByWatermark(plan, it.target()));
+  }
+
   private boolean isUntimedSource(String name) {
     return stage(name).logic() instanceof Logic.Source<?> it && it.eventTime() == null;
   }
