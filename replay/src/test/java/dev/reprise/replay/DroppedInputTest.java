@@ -2,6 +2,7 @@ package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.Pipeline;
 import dev.reprise.replay.keep.Keeper;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Fixes;
@@ -75,6 +76,50 @@ class DroppedInputTest {
     assertThat(focus(wide).toString()).contains("total 1 -> 778");
     Keeper.Kept kept = Keeper.keep(wide, fixed, project, null);
     assertThat(lastOutput(kept)).endsWith("\"total\":778}}");
+  }
+
+  /** Keys by the account and a part that no line has. */
+  public static class Regional extends Bank {
+    public record Key(String account, String region) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      var payments = pipeline.read("in", Payment.class).untimed();
+      List.of("large", "posted", "turnover").forEach(payments.filter(_ -> false)::writeTo);
+      payments
+          .filter(this::accepts)
+          .keyBy(Key.class, it -> new Key(it.account(), "Europe"))
+          .process(
+              "branches",
+              Long.class,
+              Running.class,
+              (it, sum, out) ->
+                  out.emit(
+                      new Running(it.id(), it.branch(), sum.set(sum.orElse(0L) + it.amount()))))
+          .writeTo("running");
+    }
+  }
+
+  public static final class PickyRegional extends Regional {
+    @Override
+    protected boolean accepts(Payment payment) {
+      return payment.amount() != 100;
+    }
+  }
+
+  @Test
+  void aLineNeedNotHaveAPartOfTheKeyThatTheCodeAdds(@TempDir Path own) throws Exception {
+    try (var regional = new Recording(own, 1, PickyRegional.class).start(2, Recording.ALL)) {
+      regional.feed(List.of(new Bank.Payment(1, "alice", "north", 1, 100))).commit();
+      regional.feed(List.of(new Bank.Payment(2, "alice", "north", 2, 5))).commit().stop();
+      String line = regional.find("{\"id\":2,\"branch\"").getLast().id();
+      Path chain = regional.fetch(new Selection.Chain(line, null, Selection.Chain.Width.CHEAP));
+      Path mended = Recording.jar(own, Regional.class);
+
+      assertThat(EventChanges.list(chain, mended, new Answers(), _ -> {}, Progress.NONE).focus())
+          .asString()
+          .contains("total 5 -> 105");
+    }
   }
 
   private static String lastOutput(Keeper.Kept kept) throws IOException {

@@ -369,7 +369,7 @@ final class ChainFetch {
                         .channels(window.task(it.epoch, operator, it.task)));
     for (Seen event : direct) {
       if (event.kind == Event.Kind.RECORD) {
-        follow(channels.apply(event), event, true);
+        follow(operator, channels.apply(event), event, true);
       } else {
         records.reversed().stream()
             .filter(it ->
@@ -377,7 +377,7 @@ final class ChainFetch {
                     && (it.epoch < event.epoch
                         || (it.epoch == event.epoch && it.number < event.number)))
             .limit(RECORDS_BEHIND_A_TIMER)
-            .forEach(it -> follow(channels.apply(it), it, true));
+            .forEach(it -> follow(operator, channels.apply(it), it, true));
       }
     }
     if (selection.width() != Selection.Chain.Width.CHEAP) {
@@ -391,7 +391,7 @@ final class ChainFetch {
       if ((window.isCheap(record.epoch) && followed < MOST_FOLLOWED)
           || (fromSource && followed < RECORDS_FROM_A_SOURCE)) {
         followed++;
-        follow(channels.apply(record), record, false);
+        follow(operator, channels.apply(record), record, false);
       } else if (!direct.contains(record)) {
         limits.add(
             "Where logs are large, not all of %s's records are followed to the events that sent them. To follow one, trace its id."
@@ -400,7 +400,7 @@ final class ChainFetch {
     }
   }
 
-  private void follow(List<Plan.Channel> channels, Seen record, boolean direct) {
+  private void follow(String operator, List<Plan.Channel> channels, Seen record, boolean direct) {
     if (record.channel < 0 || record.channel >= channels.size()) {
       throw new Malformed(
           "a log has a record from channel " + record.channel + ", which its task lacks");
@@ -412,6 +412,7 @@ final class ChainFetch {
           .computeIfAbsent(record.epoch, _ -> new HashMap<>())
           .computeIfAbsent(channel.route(), _ -> new HashMap<>())
           .merge(record.arrival, direct, Boolean::logicalOr);
+      dropped.noteRecord(operator, channel, record);
     } else {
       limits.add(
           "In epochs where the chain lacks %s, what made it send its records is unknown."

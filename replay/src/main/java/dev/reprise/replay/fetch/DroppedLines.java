@@ -1,5 +1,7 @@
 package dev.reprise.replay.fetch;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.bundle.Event;
@@ -7,16 +9,19 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Trees;
+import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.replay.stored.StepReader;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Finds a source's lines that name one of a chain's keys but sent its operator nothing. No record
@@ -27,13 +32,19 @@ final class DroppedLines {
   private static final int MOST_KEYS = 256;
 
   private static final int MOST_LINES = 1000;
+  private static final int SAMPLE_LINES = 32;
   private static final int EPOCHS_AT_ONCE = 8;
 
   private final ChainWindow window;
   private final Plan plan;
 
-  /** By operator, the texts that a line must have to name each key. */
-  private final Map<String, List<List<String>>> keys = new HashMap<>();
+  /** By operator, the texts of each key's parts, by their paths. */
+  private final Map<String, List<Map<String, String>>> keys = new HashMap<>();
+
+  private record Sent(long epoch, Plan.Channel channel, long place) {}
+
+  /** By sender and operator, some of the chain's records. */
+  private final Map<List<String>, Set<Sent>> samples = new HashMap<>();
 
   DroppedLines(ChainWindow window, Plan plan) {
     this.window = window;
@@ -48,18 +59,40 @@ final class DroppedLines {
         .distinct()
         .forEach(key ->
             keys.computeIfAbsent(task.operator().name(), _ -> new ArrayList<>())
-                .add(texts(Trees.of(describer.key(key))).toList()));
+                .add(parts(describer, key)));
   }
 
-  private static Stream<String> texts(JsonNode key) {
-    return key.isContainerNode()
-        ? key.valueStream().flatMap(DroppedLines::texts)
-        : Stream.of(key.asText());
+  /** Notes a record of the chain. */
+  void noteRecord(String operator, Plan.Channel channel, ChainFetch.Seen record) {
+    Set<Sent> sample =
+        samples.computeIfAbsent(
+            List.of(channel.producer().operator().name(), operator), _ -> new HashSet<>());
+    if (sample.size() < SAMPLE_LINES) {
+      sample.add(new Sent(record.epoch(), channel, record.arrival()));
+    }
+  }
+
+  private static Map<String, String> parts(Describer operator, Bytes key) {
+    Map<String, String> parts = new HashMap<>();
+    addParts("", Trees.of(operator.key(key)), parts);
+    return parts;
+  }
+
+  private static void addParts(String path, JsonNode key, Map<String, String> parts) {
+    if (key.isObject()) {
+      key.forEachEntry((name, part) -> addParts(path + "/" + name, part, parts));
+    } else if (key.isArray()) {
+      for (int i = 0; i < key.size(); i++) {
+        addParts(path + "/" + i, key.get(i), parts);
+      }
+    } else {
+      parts.put(path, key.asText());
+    }
   }
 
   /** The newest such lines of a source, in the epochs that are cheap to read through. */
   List<ChainFetch.Seen> find(Plan.Operator source) throws IOException {
-    Map<String, List<List<String>>> fed = new HashMap<>(keys);
+    Map<String, List<Map<String, String>>> fed = new HashMap<>(keys);
     fed.keySet()
         .retainAll(
             source.ports().stream().filter(it -> !it.sink()).map(Plan.Port::target).toList());
@@ -68,6 +101,71 @@ final class DroppedLines {
         window.cheapEpochs().reversed().stream()
             .filter(it -> !fed.isEmpty() && window.has(it, source.name()))
             .toList();
+    Map<String, List<Map<String, String>>> partly = new HashMap<>();
+    for (var operator : fed.entrySet()) {
+      if (operator.getValue().stream().anyMatch(key -> key.size() > 1)) {
+        Set<String> made = madeByCode(source.name(), operator.getKey(), operator.getValue());
+        if (!made.isEmpty()) {
+          partly.put(operator.getKey(), without(made, operator.getValue()));
+        }
+      }
+    }
+    // Lines that name a whole key are sought apart, so that the others can't crowd them out.
+    Set<ChainFetch.Seen> found = new LinkedHashSet<>(find(source, epochs, fed));
+    if (!partly.isEmpty()) {
+      found.addAll(find(source, epochs, partly));
+    }
+    return List.copyOf(found);
+  }
+
+  private static List<Map<String, String>> without(
+      Set<String> paths, List<Map<String, String>> keys) {
+    List<Map<String, String>> rests = new ArrayList<>();
+    for (Map<String, String> key : keys) {
+      Map<String, String> rest = new HashMap<>(key);
+      rest.keySet().removeAll(paths);
+      if (!rest.isEmpty()) {
+        rests.add(rest);
+      }
+    }
+    return rests;
+  }
+
+  /** The paths of the parts that lines have lacked, though they were sent for one of the keys. */
+  private Set<String> madeByCode(String source, String operator, List<Map<String, String>> named)
+      throws IOException {
+    // The lines of a window's hot keys go to its adder.
+    List<Sent> sample =
+        plan.operators().stream()
+            .filter(it -> requireNonNullElse(plan.spreadBy(it), it).name().equals(operator))
+            .flatMap(it -> samples.getOrDefault(List.of(source, it.name()), Set.of()).stream())
+            .toList();
+    Set<String> made = new HashSet<>();
+    for (var each = ReadAhead.of(sample, EPOCHS_AT_ONCE, this::text); each.hasNext(); ) {
+      String text = each.next();
+      named.stream()
+          .map(key ->
+              key.entrySet().stream()
+                  .filter(it -> !text.contains(it.getValue()))
+                  .map(Map.Entry::getKey)
+                  .toList())
+          .min(Comparator.comparingInt(List::size))
+          .ifPresent(made::addAll);
+    }
+    return made;
+  }
+
+  private String text(Sent sent) throws IOException {
+    var capture = window.capture(sent.epoch);
+    Plan.Task source = sent.channel.producer();
+    var segment = new SliceReader(capture, source).ofOutput(sent.channel.route(), sent.place);
+    Event line = segment.placed().getFirst().event();
+    return new Describer(capture.plan(), source).input(line.kind(), line.input());
+  }
+
+  private List<ChainFetch.Seen> find(
+      Plan.Operator source, List<Long> epochs, Map<String, List<Map<String, String>>> fed)
+      throws IOException {
     List<ChainFetch.Seen> found = new ArrayList<>();
     for (var each = ReadAhead.of(epochs, EPOCHS_AT_ONCE, it -> find(source, it, fed));
         each.hasNext() && found.size() < MOST_LINES * source.parallelism(); ) {
@@ -77,7 +175,8 @@ final class DroppedLines {
   }
 
   private List<ChainFetch.Seen> find(
-      Plan.Operator source, long epoch, Map<String, List<List<String>>> fed) throws IOException {
+      Plan.Operator source, long epoch, Map<String, List<Map<String, String>>> fed)
+      throws IOException {
     List<ChainFetch.Seen> found = new ArrayList<>();
     for (Plan.Task task : window.capture(epoch).plan().tasks(source.name())) {
       found.addAll(find(task, epoch, fed));
@@ -86,7 +185,7 @@ final class DroppedLines {
   }
 
   private List<ChainFetch.Seen> find(
-      Plan.Task source, long epoch, Map<String, List<List<String>>> fed) throws IOException {
+      Plan.Task source, long epoch, Map<String, List<Map<String, String>>> fed) throws IOException {
     var task = new Describer(window.capture(epoch).plan(), source);
     var steps = new StepReader(window.capture(epoch), source);
     List<ChainFetch.Seen> found = new ArrayList<>();
@@ -105,12 +204,12 @@ final class DroppedLines {
   }
 
   private static boolean isDropped(
-      Event line, Describer task, String operator, List<List<String>> keys) {
+      Event line, Describer task, String operator, List<Map<String, String>> keys) {
     if (line.outputs().stream()
         .anyMatch(it -> task.routes().get(it.route()).target().equals(operator))) {
       return false;
     }
     String text = task.input(line.kind(), line.input());
-    return keys.stream().anyMatch(key -> key.stream().allMatch(text::contains));
+    return keys.stream().anyMatch(key -> key.values().stream().allMatch(text::contains));
   }
 }
