@@ -48,6 +48,19 @@ It also comes before any record is read, so a file that is put back is not late,
 `RestoredInputsTest` first failed with no problem in `status`. Having the leader ask the nodes would have slowed every change of leader, and stopping the output would have come after windows had closed.
 A node that starts only after the restored pipeline has committed is too late. To wait for it would be to wait for any node that has gone for good.
 
+**Three gaps in that**, which a tester of the fixes, a model, found in landing 3. Each has a test in `RestoredInputsTest`, which first failed with no problem in `status`.
+
+- `restore-forgets-all-but-500-deleted-files`. The comparison dropped the entry that stands for forgotten files, so the operator put back the 500 that were named, and lost the rest. If the lost history forgot a file that went after the last that the backup knows of,
+  the pipeline now stops until `lost=.forgotten-TIME` is given. That covers a name that was used again too. The time keeps an option that is left in the URL from covering a later restore. Naming every file would have made each epoch's note grow without bound.
+  The cost is a stop where the forgotten files had been read in full before the backup, which nothing can show.
+- `second-restore-skips-deleted-input`. A note counted only if its epoch's number was above the store's last. It now counts if the store has no such epoch yet, or has one with another time. If that epoch has expired, it counts if it is later than the last commit.
+  Going by time alone was the first plan, but two leaders' clocks may differ, and a pipeline that was never restored would have been stopped.
+- `restore-note-that-comes-before-the-commit-is-ignored`. Tasks read the notes only as they start, and the next commit voided them. A node now leaves its note under the number of an attempt that has yet to start, and a leader looks for such notes when a node joins (`LateReminders`).
+  So a node that comes after the first commit counts too, and nobody waits for it. Reading the notes again at the first barrier would have left a race with the commit. The node marks on its disk that it has told the store, and it leaves out what any version gave up.
+  A task does the same for a commit that overtook the note (`ReadByAnotherTest`). The cost is one listing for each pipeline with a followed folder when a node joins or a leader starts. Not measured.
+
+One gap stays (`faults/known/restores/late-node-after-forgetting-skips-deleted-input.sh`). Once the restored pipeline has itself forgotten files, a late node can't tell them from those that it never read. Asking anyway would stop pipelines whose restore was settled. The digests of forgotten files might tell, and were not tried.
+
 **An old restore refused later commands** (`old-restore-refuses-later-forks`). A tester of the clients, a model, found this, which keeping notes by the pipeline alone had caused. The lost history's note stayed for 30 days, and named its files again once the input had forgotten them, or `lost=` had been dropped.
 A node's note no longer counts once the outputs have taken an epoch that was committed after it. The end of `RestoredInputsTest` first failed with that refusal.
 

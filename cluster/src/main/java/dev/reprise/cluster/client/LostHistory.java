@@ -117,19 +117,29 @@ final class LostHistory {
     String url = Objects.requireNonNull(job.inputs().get(input));
     try (Store folder = Stores.open(FolderUrl.parse(url).folder())) {
       Set<String> missing = ReadByAnother.missing(others, own, folder, FolderUrl.files(url));
-      if (!FolderUrl.lost(url).containsAll(missing)) {
+      Set<String> lost = FolderUrl.lost(url);
+      if (!missing.stream().allMatch(it -> ReadByAnother.isGivenUp(it, lost))) {
         throw new IllegalArgumentException(
             "the store was restored from a backup. Since that backup, input '%s' had read records from files that are now deleted or replaced%s, and those records would be lost. Put the files back, or give them up by adding this option to the input's URL in --in: lost=%s"
                 .formatted(
                     input,
-                    others.stream().anyMatch(it -> it.standsForForgotten() && !own.contains(it))
-                        ? " (and perhaps from earlier ones, whose names are forgotten)"
-                        : "",
+                    aboutForgotten(missing, others, own),
                     missing.stream()
                         .map(name -> URLEncoder.encode(name, UTF_8))
                         .collect(Collectors.joining(","))));
       }
     }
+  }
+
+  private static String aboutForgotten(
+      Set<String> missing, List<FileRead> others, List<FileRead> own) {
+    if (missing.stream().anyMatch(ReadByAnother::standsForForgotten)) {
+      return " (some of whose names are forgotten, so that .forgotten must be given up even once"
+          + " they are back)";
+    }
+    return others.stream().anyMatch(it -> it.standsForForgotten() && !own.contains(it))
+        ? " (and perhaps from earlier ones, whose names are forgotten)"
+        : "";
   }
 
   /** Those that the pipeline has yet to publish to. */

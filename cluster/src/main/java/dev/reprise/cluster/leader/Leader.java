@@ -63,6 +63,7 @@ public final class Leader {
   private final RestartPolicy restarts;
   private final OverfullEpoch overfull;
   private final MissingObjects missing;
+  private final LateReminders reminders;
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -96,6 +97,7 @@ public final class Leader {
     overfull = new OverfullEpoch(context, pipeline, this::step);
     restarts = new RestartPolicy(context, pipeline, this::step);
     missing = new MissingObjects(context, manifest, this::step);
+    reminders = new LateReminders(context, this::step);
   }
 
   public Fence fence() {
@@ -323,6 +325,7 @@ public final class Leader {
       current.close(Outcome.ended("its output could not be published"));
     }
     overfull.step(current, now);
+    reminders.step(current, now);
     if (context.shuttingDown() && current.commit(now) == null) {
       current.close(Outcome.ended("every node was stopped"));
     }

@@ -19,16 +19,22 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a store that has just been restored which followed files this node saw read since the
- * backup. The pipeline's next attempt must then find them, as it must after a rollback.
+ * Tells a store that has been restored which followed files this node saw read since the backup.
+ * The pipeline's next attempt must then find them, as it must after a rollback. If one is running,
+ * its leader ends it once this node joins.
  */
 final class RestoredInputs {
   private static final Logger LOG = LoggerFactory.getLogger(RestoredInputs.class);
+  private static final long CLOCKS_DIFFER_MILLIS = 600_000;
+  private static final int TRIES = 10;
 
   private RestoredInputs() {}
 
@@ -58,30 +64,74 @@ final class RestoredInputs {
       return;
     }
     var submission = history.version().submission();
+    UUID shelf = ReadNote.shelf(submission);
+    var followed = ReadSince.followedFiles(submission.inputs(), history.snapshots());
     long lastMillis = history.epoch(history.lastEpoch()).map(Epoch::commitMillis).orElse(0L);
-    for (Progress note : kept.on(ReadNote.shelf(submission))) {
-      // A history that has committed since the note was written has had its say on those files.
-      if (note.epoch() <= history.lastEpoch() || note.committedMillis() <= lastMillis) {
+    for (Progress note : kept.on(shelf)) {
+      boolean late = note.committedMillis() <= lastMillis;
+      boolean sure =
+          history
+              .epoch(note.epoch())
+              .map(it -> it.commitMillis() != note.committedMillis())
+              .orElse(note.epoch() > history.lastEpoch());
+      // Only a note's time can show that an epoch which has expired was another history's.
+      boolean lost = sure || (!late && history.epoch(note.epoch()).isEmpty());
+      if (!lost || (late && (kept.wasTold(shelf, note) || !hasVersionsSince(note, history)))) {
         continue;
       }
       Map<String, List<FileRead>> read = ReadNote.open(note.read(), secret).inputs();
-      for (var own : ReadSince.followedFiles(submission.inputs(), history.snapshots()).entrySet()) {
+      for (var own : followed.entrySet()) {
         String input = own.getKey();
-        String url = Objects.requireNonNull(submission.inputs().get(input));
+        // It would be asked for files that it has read too, and forgotten.
+        if (ReadByAnother.forgottenUntil(own.getValue())
+            > note.committedMillis() - (sure ? 0 : CLOCKS_DIFFER_MILLIS)) {
+          continue;
+        }
+        Set<String> givenUp = late ? givenUp(input, history) : Set.of();
         List<FileRead> owed =
-            ReadByAnother.further(read.getOrDefault(input, List.of()), own.getValue());
+            ReadByAnother.further(read.getOrDefault(input, List.of()), own.getValue()).stream()
+                .filter(it -> !ReadByAnother.isGivenUp(it.name(), givenUp))
+                .toList();
         if (!owed.isEmpty()) {
-          store.put(
-              Layout.data(
-                  submission.name(),
-                  history.committedAttempt(),
-                  history.lastEpoch() + 1,
-                  Layout.Kind.SEEN,
-                  UUID.randomUUID().toString()),
-              ByteBuffer.wrap(
-                  SeenFiles.noteOfLostHistory(input, FolderUrl.parse(url).folder(), owed)));
+          String url = Objects.requireNonNull(submission.inputs().get(input));
+          leave(
+              SeenFiles.noteOfLostHistory(input, FolderUrl.parse(url).folder(), owed),
+              store,
+              history);
         }
       }
+      kept.told(shelf, note);
     }
+  }
+
+  /** If not, the operator may have given the files up in a version that has expired. */
+  private static boolean hasVersionsSince(Progress note, History history) {
+    return history.versions().getFirst().firstAttempt() <= 1
+        || history.epochs().getFirst().commitMillis() <= note.committedMillis();
+  }
+
+  private static Set<String> givenUp(String input, History history) {
+    return history.versions().stream()
+        .flatMap(it -> Stream.ofNullable(it.submission().inputs().get(input)))
+        .flatMap(url -> FolderUrl.lost(url).stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Leaves a note with an attempt that has yet to start, so that no earlier commit voids it. */
+  private static void leave(byte[] note, Store store, History history) throws IOException {
+    String pipeline = history.version().submission().name();
+    long started = history.attempt();
+    for (int tries = 0; tries < TRIES; tries++) {
+      long next = started + 1;
+      String unique = UUID.randomUUID().toString();
+      store.put(
+          Layout.data(pipeline, next, history.lastEpoch() + 1, Layout.Kind.SEEN, unique),
+          ByteBuffer.wrap(note));
+      started = new Manifest(store, pipeline).read().attempt();
+      if (started < next) {
+        return;
+      }
+    }
+    throw new IOException("its attempts follow each other too quickly");
   }
 }

@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Upgrade;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +32,7 @@ class RestoredInputsTest {
       table.awaitPublished(cluster.client, "p");
       cluster.client.stop("p");
     }
-    Path backup = copyOfPipelines();
+    Path backup = copyOfPipelines("backup");
     try (var cluster = new TestCluster(dir, 2)) {
       cluster.client.resume("p");
       for (Path file : late) {
@@ -44,16 +46,11 @@ class RestoredInputsTest {
     for (Path file : late) {
       Files.delete(file);
     }
-    Files.move(dir.resolve("store/pipelines"), dir.resolve("lost"));
-    Files.move(backup, dir.resolve("store/pipelines"));
+    restore(backup);
 
     try (var cluster = new TestCluster(dir, 2)) {
       ClusterClient client = cluster.client;
-      long backedUp = client.status("p").epoch();
-      client.resume("p");
-      eventually(
-          () -> client.status("p").problem() != null || client.status("p").epoch() > backedUp);
-      assertThat(client.status("p").problem())
+      assertThat(problemOnResuming(client))
           .contains("restored from a backup", "lost=a.jsonl,b.jsonl");
       if (givenUp) {
         client.upgrade("p", change("&lost=a.jsonl,b.jsonl", Map.of()));
@@ -75,6 +72,147 @@ class RestoredInputsTest {
     }
   }
 
+  @Test
+  void aLostHistoryCountsThoughItsEpochsHadLowerNumbers() throws Exception {
+    Path monday = backUpAfterOneRecord();
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      eventually(() -> cluster.client.status("p").epoch() > 50);
+      cluster.client.stop("p");
+    }
+    Path tuesday = copyOfPipelines("tuesday");
+    restore(monday);
+    Path file = Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      stopAfter(cluster.client, 2);
+    }
+    Files.delete(file);
+    restore(tuesday);
+
+    try (var cluster = new TestCluster(dir, 1)) {
+      assertThat(problemOnResuming(cluster.client)).contains("lost=a.jsonl");
+    }
+  }
+
+  /** The name is used again, so no file that is remembered is missing. */
+  @Test
+  void filesThatTheLostHistoryHadForgottenAreAskedFor() throws Exception {
+    Path backup = backUpAfterOneRecord();
+    Path file = Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      client.resume("p");
+      stopAfter(client, 2);
+      Files.delete(file);
+      client.resume("p");
+      long epoch = client.status("p").epoch();
+      eventually(() -> client.status("p").epoch() > epoch);
+      Files.writeString(file, "{\"n\":-3}\n");
+      stopAfter(client, 3);
+    }
+    restore(backup);
+
+    try (var cluster = new TestCluster(dir, 1)) {
+      String problem = problemOnResuming(cluster.client);
+      assertThat(problem).contains("names are forgotten", "lost=.forgotten");
+      var elsewhere = Map.of("out", "" + dir.resolve("elsewhere"));
+      assertThatThrownBy(() -> cluster.client.upgrade("p", change("", elsewhere)))
+          .hasMessageContainingAll("names are forgotten", "lost=.forgotten");
+      String option = problem.replaceFirst(".* (lost=\\S+) .*", "$1");
+      cluster.client.upgrade("p", change("&" + option, Map.of()));
+      eventually(() -> cluster.client.status("p").sourceRecords() == 2);
+    }
+  }
+
+  @Test
+  void aNodeThatJoinsLateHasItsFilesAskedForOnce() throws Exception {
+    loseFileThatOnlyTheSecondNodeSaw();
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      client.resume("p");
+      awaitCommits(client);
+      cluster.addNode();
+      Table.awaitProblem(client, "lost=a.jsonl to");
+      client.upgrade("p", change("&lost=a.jsonl", Map.of()));
+      awaitCommits(client);
+      client.upgrade("p", change("", Map.of()));
+      awaitCommits(client);
+    }
+    try (var cluster = new TestCluster(dir, 2)) {
+      awaitCommits(cluster.client);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateNodeDoesNotAskForWhatWasReadOrGivenUp(boolean givenUp) throws Exception {
+    Path file = loseFileThatOnlyTheSecondNodeSaw();
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      client.resume("p");
+      if (givenUp) {
+        client.upgrade("p", change("&lost=a.jsonl", Map.of()));
+        awaitCommits(client);
+        client.upgrade("p", change("", Map.of()));
+      } else {
+        Files.writeString(file, "{\"n\":-2}\n");
+        eventually(() -> client.status("p").sourceRecords() == 2);
+        Files.delete(file);
+      }
+      awaitCommits(client);
+    }
+    try (var cluster = new TestCluster(dir, 2)) {
+      awaitCommits(cluster.client);
+    }
+  }
+
+  private Path loseFileThatOnlyTheSecondNodeSaw() throws Exception {
+    Path backup = backUpAfterOneRecord();
+    Path file = Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      stopAfter(cluster.client, 2);
+    }
+    Files.delete(file);
+    restore(backup);
+    Files.move(dir.resolve("node-0"), dir.resolve("node-1"));
+    return file;
+  }
+
+  private static void awaitCommits(ClusterClient client) throws Exception {
+    long epoch = client.status("p").epoch();
+    eventually(() -> client.status("p").epoch() > epoch + 1);
+  }
+
+  private Path backUpAfterOneRecord() throws Exception {
+    var table = new Table(dir);
+    Files.createFile(table.folder.resolve("discards"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.url());
+      stopAfter(cluster.client, 1);
+    }
+    return copyOfPipelines("backup");
+  }
+
+  private static void stopAfter(ClusterClient client, int records) throws Exception {
+    eventually(() -> client.status("p").sourceRecords() == records);
+    client.stop("p");
+    eventually(() -> client.status("p").published() == client.status("p").epoch());
+  }
+
+  private static String problemOnResuming(ClusterClient client) throws Exception {
+    long backedUp = client.status("p").epoch();
+    client.resume("p");
+    eventually(() -> client.status("p").problem() != null || client.status("p").epoch() > backedUp);
+    return client.status("p").problem();
+  }
+
+  private void restore(Path backup) throws IOException {
+    Files.move(dir.resolve("store/pipelines"), dir.resolve("lost-to-" + backup.getFileName()));
+    Files.move(backup, dir.resolve("store/pipelines"));
+  }
+
   private Upgrade change(String options, Map<String, String> outputs) {
     var inputs = Map.of("rows", dir.resolve("in") + "?follow=true" + options);
     return new Upgrade(
@@ -82,9 +220,9 @@ class RestoredInputsTest {
         List.of());
   }
 
-  private Path copyOfPipelines() throws IOException {
+  private Path copyOfPipelines(String name) throws IOException {
     Path pipelines = dir.resolve("store/pipelines");
-    Path backup = dir.resolve("backup");
+    Path backup = dir.resolve(name);
     for (Path file : TestCluster.filesUnder(pipelines)) {
       Path copy = backup.resolve(pipelines.relativize(file));
       Files.createDirectories(copy.getParent());

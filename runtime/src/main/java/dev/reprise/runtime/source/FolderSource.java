@@ -57,6 +57,9 @@ public final class FolderSource implements Source {
    */
   final Set<String> lost;
 
+  /** The same, lapsed or not. */
+  private final Set<String> everLost;
+
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
@@ -82,6 +85,7 @@ public final class FolderSource implements Source {
       @Nullable Encoding encoding) {
     this.lister = new FolderLister(folder, isInput);
     this.lost = new HashSet<>(lost);
+    this.everLost = Set.copyOf(lost);
     this.encoding = encoding;
     this.folder = folder;
     this.follow = follow;
@@ -110,7 +114,9 @@ public final class FolderSource implements Source {
 
   /** Starts to keep account of a followed folder. See {@link FolderLedger#FolderLedger}. */
   FolderLedger follow(Predicate<String> owns, List<FileRead> positions, List<FileRead> deleted) {
-    var made = new FolderLedger(this, requireNonNull(seenFiles), owns, positions, deleted);
+    requireNonNull(seenFiles)
+        .startFrom(Stream.concat(positions.stream(), deleted.stream()).toList(), everLost);
+    var made = new FolderLedger(this, seenFiles, owns, positions, deleted);
     ledger = made;
     return made;
   }

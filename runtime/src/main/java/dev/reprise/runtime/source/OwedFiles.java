@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.runtime.source.FolderListing.Entry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a folder still has what was read of it before a rollback or a step back. */
@@ -25,9 +27,14 @@ final class OwedFiles {
   }
 
   void check(SeenFiles seen, Predicate<String> owns) throws IOException {
+    List<String> forgotten = new ArrayList<>();
     for (var each : seen.claim(owns).entrySet()) {
       String name = each.getKey();
-      if (source.lister.isInput(name)
+      if (ReadByAnother.standsForForgotten(name)) {
+        if (!ReadByAnother.isGivenUp(name, source.lost)) {
+          forgotten.add(name);
+        }
+      } else if (source.lister.isInput(name)
           && !source.lost.contains(name)
           && !listing.aliases.contains(name)) {
         for (ReadSoFar reached : each.getValue()) {
@@ -36,6 +43,15 @@ final class OwedFiles {
           }
         }
       }
+    }
+    if (!forgotten.isEmpty()) {
+      throw new IOException(
+          "the store was restored from a backup. Since that backup, files in %s were read and deleted whose names are forgotten%s. Put back all the files that came or grew since the backup. Then, or to go on without those records, add %s"
+              .formatted(
+                  source.folder.url(),
+                  missing.isEmpty() ? "" : ", as were those that are named here",
+                  FolderSource.lostOption(
+                      Stream.concat(forgotten.stream(), missing.stream()).toArray(String[]::new))));
     }
     if (!missing.isEmpty()) {
       throw source.missing(

@@ -3,6 +3,7 @@ package dev.reprise.runtime.source;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +11,42 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Compares what two histories of one pipeline have read of a followed folder. */
 public final class ReadByAnother {
+  /**
+   * Starts the name that stands for all the files that the other history read and forgot. It ends
+   * with the time at which the last of them went. No input has it, as it is a hidden one.
+   */
+  private static final String FORGOTTEN = ".forgotten-";
+
   private ReadByAnother() {}
+
+  public static boolean standsForForgotten(String name) {
+    return name.startsWith(FORGOTTEN) && name.substring(FORGOTTEN.length()).matches("\\d{1,18}");
+  }
+
+  /** Whether {@code lost} has the name, or stands for as many forgotten files as it does. */
+  public static boolean isGivenUp(String name, Set<String> lost) {
+    return lost.contains(name)
+        || (standsForForgotten(name)
+            && lost.stream()
+                .anyMatch(it -> standsForForgotten(it) && goneMillis(it) > goneMillis(name)));
+  }
+
+  private static long goneMillis(String forgotten) {
+    return Long.parseLong(forgotten.substring(FORGOTTEN.length()));
+  }
+
+  /** When the last of the files that a history has forgotten went, or 0. */
+  public static long forgottenUntil(List<FileRead> files) {
+    return lastGone(files.stream().filter(FileRead::standsForForgotten));
+  }
+
+  private static long lastGone(Stream<FileRead> files) {
+    return files.mapToLong(FileRead::goneMillis).max().orElse(0);
+  }
 
   /**
    * The files of which the other history read more than this one has, or still can.
@@ -27,20 +60,34 @@ public final class ReadByAnother {
     FolderListing listing = lister.list(false, Set.of());
     Set<String> missing = new TreeSet<>();
     for (FileRead file : further(others, own)) {
-      if (lister.isInput(file.name()) && !isThere(file, folder, listing)) {
+      if (standsForForgotten(file.name())
+          || (lister.isInput(file.name()) && !isThere(file, folder, listing))) {
         missing.add(file.name());
       }
     }
     return missing;
   }
 
-  /** The files of which the other history read more than this one has. */
+  /**
+   * The files of which the other history read more than this one has. One stands for those that it
+   * has forgotten, if any went after the two histories parted.
+   */
   public static List<FileRead> further(List<FileRead> others, List<FileRead> own) {
+    List<FileRead> files = new ArrayList<>(remembered(others, own));
+    long end = lastGone(others.stream());
+    long known =
+        lastGone(own.stream().filter(it -> it.standsForForgotten() || it.goneMillis() <= end));
+    if (forgottenUntil(others) > known) {
+      files.add(new FileRead(FORGOTTEN + forgottenUntil(others), 0, "", 0, 0));
+    }
+    return files;
+  }
+
+  private static List<FileRead> remembered(List<FileRead> others, List<FileRead> own) {
     Set<List<Long>> reached = own.stream().map(ReadByAnother::place).collect(Collectors.toSet());
     Map<String, List<FileRead>> byName =
         own.stream().collect(Collectors.groupingBy(FileRead::name));
-    long forgotten =
-        byName.getOrDefault("", List.of()).stream().mapToLong(FileRead::goneMillis).max().orElse(0);
+    long forgotten = forgottenUntil(own);
     return others.stream()
         .filter(file ->
             !file.standsForForgotten()

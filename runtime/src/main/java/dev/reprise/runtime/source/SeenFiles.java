@@ -59,6 +59,12 @@ public final class SeenFiles {
     }
   }
 
+  private record Stored(Note note, long epoch) {
+    boolean isOvertakenAt(long openEpoch) {
+      return note.beforeRestore && epoch < openEpoch;
+    }
+  }
+
   private final String input;
   private final String folder;
   private final Uploads uploads;
@@ -70,6 +76,10 @@ public final class SeenFiles {
 
   private final Set<String> begun = new HashSet<>();
   private boolean restored;
+
+  /** What a lost history had read, by notes that a commit has overtaken. */
+  private final List<FileRead> overtaken = new ArrayList<>();
+
   private @Nullable String failedAt;
   private final List<Sighting> unwritten = new ArrayList<>();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
@@ -85,14 +95,26 @@ public final class SeenFiles {
 
   /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
-    List<Note> notes = notes(store, pipeline, attempt, epoch, input, folder);
-    restored = notes.stream().anyMatch(Note::beforeRestore);
-    for (FileRead file : notes.stream().flatMap(Note::files).toList()) {
-      expect(file);
-      if (!file.saysMendable()) {
-        noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
-      }
+    for (Stored stored : notes(store, pipeline, attempt, epoch, input, folder)) {
+      restored |= stored.note.beforeRestore;
+      stored.note.files().forEach(stored.isOvertakenAt(epoch) ? overtaken::add : this::recall);
     }
+  }
+
+  private void recall(FileRead file) {
+    expect(file);
+    if (!file.saysMendable()) {
+      noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
+    }
+  }
+
+  /** Takes what the last commit had read and given up, which a node's note may not have known. */
+  void startFrom(List<FileRead> committed, Set<String> lost) {
+    ReadByAnother.further(overtaken, committed.stream().filter(it -> it.offset() > 0).toList())
+        .stream()
+        .filter(it -> !ReadByAnother.isGivenUp(it.name(), lost))
+        .forEach(this::recall);
+    overtaken.clear();
   }
 
   /** A note that has an input find these files, which were read before its store was restored. */
@@ -114,17 +136,18 @@ public final class SeenFiles {
       Store store, String pipeline, long attempt, long epoch, String input, String folder)
       throws IOException {
     return notes(store, pipeline, attempt, epoch, input, folder).stream()
-        .flatMap(Note::files)
+        .flatMap(it -> it.note.files())
         .toList();
   }
 
-  private static List<Note> notes(
+  private static List<Stored> notes(
       Store store, String pipeline, long attempt, long epoch, String input, String folder)
       throws IOException {
-    List<Note> notes = new ArrayList<>();
+    List<Stored> notes = new ArrayList<>();
     for (Store.Listed object :
         store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
-      if (Layout.parseData(object.name()).filter(it -> it.kind() == Layout.Kind.SEEN).isEmpty()) {
+      Layout.Data data = Layout.parseData(object.name()).orElse(null);
+      if (data == null || data.kind() != Layout.Kind.SEEN) {
         continue;
       }
       Note note;
@@ -141,7 +164,7 @@ public final class SeenFiles {
       }
       // Until an input has been committed, an upgrade may give it another folder.
       if (note.input.equals(input) && (note.folder == null || note.folder.equals(folder))) {
-        notes.add(note);
+        notes.add(new Stored(note, data.epoch()));
       }
     }
     return notes;
