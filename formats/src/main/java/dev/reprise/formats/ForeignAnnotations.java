@@ -11,6 +11,7 @@ import dev.reprise.types.JacksonNaming;
 import dev.reprise.types.NamedType;
 import dev.reprise.types.TypeGraph;
 import dev.reprise.types.compiled.Annotations;
+import dev.reprise.types.compiled.AutoDetection;
 import dev.reprise.types.compiled.Property;
 import java.lang.classfile.Annotation;
 import java.lang.classfile.AnnotationValue;
@@ -159,10 +160,7 @@ public final class ForeignAnnotations {
       List<Annotation> onClass, List<Annotation> own, Property property, String place) {
     boolean shown = own.stream().anyMatch(Property::shows) || (!output && isMarked(own));
     if (!shown
-        && onClass.stream()
-            .filter(it -> nameOf(it).equals("JsonAutoDetect"))
-            .limit(1)
-            .anyMatch(it -> new AutoDetection(it).hides(property, output))) {
+        && AutoDetection.among(onClass).filter(it -> it.hides(property, output)).isPresent()) {
       throw output ? published("JsonAutoDetect", place) : set("JsonAutoDetect", place);
     }
   }

@@ -10,7 +10,10 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +21,8 @@ import java.util.stream.Stream;
  * gives those suffixes, and puts a property's annotations on one such as {@code getX$annotations}.
  */
 public record Property(List<FieldModel> fields, List<MethodModel> methods) {
+  private static final Pattern ACCESSOR = Pattern.compile("(?:get|set|is)(\\p{Lu}*)(.*)");
+
   static Property of(String name, List<ClassModel> files) {
     List<FieldModel> all = files.stream().flatMap(it -> it.fields().stream()).toList();
     List<FieldModel> own = all.stream().filter(it -> it.fieldName().equalsString(name)).toList();
@@ -27,15 +32,20 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
             all.stream()
                 .filter(it -> !it.flags().has(AccessFlag.STATIC))
                 .anyMatch(it -> isExactlyOf(it.fieldName().stringValue(), method));
+    boolean hasGetter = methods.stream().anyMatch(it -> isGetter(it) && isExactlyOf(name, it));
+    Predicate<MethodModel> spelt = it -> hasGetter ? isAlsoOf(name, it) : isLooselyOf(name, it);
     List<MethodModel> named =
         methods.stream()
-            .filter(it -> isExactlyOf(name, it) || (isLooselyOf(name, it) && !anothers.test(it)))
+            .filter(it -> isExactlyOf(name, it) || (spelt.test(it) && !anothers.test(it)))
             .toList();
+    Optional<AutoDetection> detection =
+        AutoDetection.among(files.stream().flatMap(Annotations::of).toList());
     boolean known =
         named.stream().anyMatch(Property::isGetter)
             || own.stream()
                 .anyMatch(it ->
                     it.flags().has(AccessFlag.PUBLIC)
+                        || detection.filter(by -> by.detects(it)).isPresent()
                         || Annotations.of(it).anyMatch(Property::shows));
     // A getter of any name is the field's, if nothing else would show that.
     Stream<MethodModel> unnamed =
@@ -64,8 +74,21 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
     return Annotations.usualMethods(field).contains(method.methodName().stringValue());
   }
 
+  /** Beside a usual getter. Jackson puts all the capitals that start a name in lower case. */
+  private static boolean isAlsoOf(String field, MethodModel method) {
+    String name = withoutSuffix(method);
+    Matcher parts = ACCESSOR.matcher(name);
+    return Annotations.usualMethods(field).contains(name)
+        || (parts.matches()
+            && field.equals(parts.group(1).toLowerCase(Locale.ROOT) + parts.group(2)));
+  }
+
+  private static String withoutSuffix(MethodModel method) {
+    return method.methodName().stringValue().replaceFirst("(?<=.)[-$].*", "");
+  }
+
   private static boolean isLooselyOf(String field, MethodModel method) {
-    String name = method.methodName().stringValue().replaceFirst("(?<=.)[-$].*", "");
+    String name = withoutSuffix(method);
     String bare = plain(name.replaceFirst("^(get|set|is)", ""));
     return name.equals(field)
         || (name.matches("(get|set|is).+")

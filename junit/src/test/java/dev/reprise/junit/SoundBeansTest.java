@@ -1,0 +1,81 @@
+package dev.reprise.junit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** A type of which Jackson would write every field is published, whatever else it hides. */
+class SoundBeansTest {
+  @JsonAutoDetect(isGetterVisibility = Visibility.NONE)
+  record Book(String isbn, boolean issued) {}
+
+  static final class Photo {
+    private String imageUrl = "v";
+
+    public String getImageUrl() {
+      return imageUrl;
+    }
+
+    @JsonIgnore
+    public String getImageURL() {
+      return "https://" + imageUrl;
+    }
+  }
+
+  @JsonAutoDetect(fieldVisibility = Visibility.ANY)
+  static final class Item {
+    private String sku = "v";
+
+    @JsonIgnore
+    public String getKey() {
+      return sku;
+    }
+  }
+
+  /** Jackson takes both getters for one property. */
+  static final class Citizen {
+    private String ssn = "v";
+
+    public String getSsn() {
+      return ssn;
+    }
+
+    @JsonIgnore
+    public String getSSN() {
+      return ssn;
+    }
+  }
+
+  @Test
+  void aRecordsAccessorIsNoIsGetter() {
+    assertThat(published(Book.class, it -> new Book(it, true)))
+        .containsExactly("{\"isbn\":\"v\",\"issued\":true}");
+  }
+
+  @Test
+  void aHelperThatIsSpeltLikeTheGetterIsAnotherProperty() {
+    assertThat(published(Photo.class, _ -> new Photo())).containsExactly("{\"image_url\":\"v\"}");
+    assertThatThrownBy(() -> published(Citizen.class, _ -> new Citizen()))
+        .hasMessageContaining("Citizen.ssn has @JsonIgnore");
+  }
+
+  @Test
+  void aFieldThatIsDetectedNeedsNoGetter() {
+    assertThat(published(Item.class, _ -> new Item())).containsExactly("{\"sku\":\"v\"}");
+  }
+
+  private static <T> List<String> published(Class<T> type, Function<String, T> make) {
+    try (var test =
+        TestPipeline.of(() ->
+            pipeline ->
+                pipeline.read("in", String.class).untimed().map(type, make).writeTo("out"))) {
+      return test.send("in", "v").run().lines("out");
+    }
+  }
+}
