@@ -4,8 +4,6 @@ import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +28,11 @@ public record EndpointSurvey(
   }
 
   List<Plan.Partition> ask(ClusterClient cluster) throws IOException {
-    byte[] json = Json.bytes(this);
-    byte[] query = ByteBuffer.allocate(1 + json.length).put(MARK).put(json).array();
-    try (InputStream reply = cluster.query(query)) {
-      Answer answer = Json.parse(reply.readAllBytes(), Answer.class);
-      if (answer.refusal != null) {
-        throw new IllegalArgumentException(
-            "%s '%s': %s".formatted(input ? "input" : "output", name, answer.refusal));
-      }
-      return answer.partitions;
+    Answer answer = Surveys.ask(cluster, MARK, this, Answer.class);
+    if (answer.refusal != null) {
+      throw new IllegalArgumentException(
+          "%s '%s': %s".formatted(input ? "input" : "output", name, answer.refusal));
     }
+    return answer.partitions;
   }
 }

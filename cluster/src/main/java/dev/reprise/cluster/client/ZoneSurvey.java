@@ -5,8 +5,6 @@ import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Map;
@@ -36,11 +34,7 @@ public record ZoneSurvey(StoredObject jar, Map<String, String> parameters) {
   Map<String, String> ask(ClusterClient cluster, Plan plan) throws IOException {
     Map<String, String> zones = ZoneHistory.zonesOf(plan);
     if (!zones.isEmpty()) {
-      byte[] json = Json.bytes(this);
-      byte[] query = ByteBuffer.allocate(1 + json.length).put(MARK).put(json).array();
-      try (InputStream reply = cluster.query(query)) {
-        zones.putAll(Json.parse(reply.readAllBytes(), Answer.class).zones);
-      }
+      zones.putAll(Surveys.ask(cluster, MARK, this, Answer.class).zones);
     }
     return zones;
   }

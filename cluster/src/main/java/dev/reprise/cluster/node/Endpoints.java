@@ -1,5 +1,7 @@
 package dev.reprise.cluster.node;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.cluster.client.EndpointSurvey;
@@ -14,16 +16,22 @@ import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Opens sources and sinks outside any task: to publish, to settle, and to answer a client's {@link
  * EndpointSurvey} or {@link ZoneSurvey}.
  */
 final class Endpoints {
+  private static final int PATIENCE_SECONDS = 15;
+
   private final JarCache jars;
 
   Endpoints(JarCache jars) {
@@ -66,11 +74,20 @@ final class Endpoints {
 
   private ZoneSurvey.Answer answer(ZoneSurvey survey) throws IOException {
     try (var loan = new LoanedCode(jars, survey.jar())) {
-      Dataflow dataflow = Dataflow.of(loan.code.get(), survey.parameters());
-      return new ZoneSurvey.Answer(ZoneHistory.zonesOf(dataflow.plan(1, Map.of())));
-    } catch (IllegalArgumentException _) {
+      var plan =
+          new FutureTask<>(
+              () -> Dataflow.of(loan.code.get(), survey.parameters()).plan(1, Map.of()));
+      Thread.ofPlatform().daemon().name("zone survey").start(plan);
+      try {
+        return new ZoneSurvey.Answer(ZoneHistory.zonesOf(plan.get(PATIENCE_SECONDS, SECONDS)));
+      } finally {
+        plan.cancel(true);
+      }
+    } catch (IllegalArgumentException | ExecutionException | TimeoutException _) {
       // Code that can't be defined here cuts no windows, and must not stand in the way of its fix.
       return new ZoneSurvey.Answer(Map.of());
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException();
     }
   }
 

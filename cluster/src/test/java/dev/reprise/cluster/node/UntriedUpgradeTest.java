@@ -104,18 +104,7 @@ class UntriedUpgradeTest {
   @Test
   void aCalendarsZoneMustBeTheSameOnTheNodes() throws Exception {
     Path nodes = Files.writeString(dir.resolve("zone"), "Asia/Tokyo");
-    var parameters = Map.of("shell", Thread.currentThread().getName(), "nodes", nodes.toString());
-    Job plain = cluster.job("words", cluster.jar(Daily.class), 1, 100_000, 500);
-    var job =
-        new Job(
-            "words",
-            plain.jar(),
-            parameters,
-            plain.inputs(),
-            plain.outputs(),
-            1,
-            plain.epoch(),
-            null);
+    Job job = daily(nodes);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> cluster.client.submit(job))
         .withMessageContaining(
@@ -134,6 +123,24 @@ class UntriedUpgradeTest {
     upgrade(job.jar(), "days");
     Files.writeString(nodes, "UTC");
     upgrade(cluster.jar(Daily.InUtc.class), "days");
+  }
+
+  @Test
+  void aDefinitionThatHangsOnTheNodesDoesNotBarItsFix() throws Exception {
+    Path nodes = Files.writeString(dir.resolve("zone"), "UTC");
+    cluster.client.submit(daily(nodes));
+    eventually(() -> history().snapshots().stream().anyMatch(it -> !it.runs().isEmpty()));
+    cluster.client.stop("words");
+
+    Files.writeString(nodes, "");
+    upgrade(cluster.jar(Daily.InUtc.class), "days");
+  }
+
+  private Job daily(Path nodes) throws Exception {
+    var parameters = Map.of("shell", Thread.currentThread().getName(), "nodes", nodes.toString());
+    Job plain = cluster.job("words", cluster.jar(Daily.class), 1, 100_000, 500);
+    return new Job(
+        "words", plain.jar(), parameters, plain.inputs(), plain.outputs(), 1, plain.epoch(), null);
   }
 
   @Test

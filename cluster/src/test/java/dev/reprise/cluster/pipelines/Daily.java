@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Stands for code that takes the default zone, since a test's nodes share a JVM with its client.
- * The thread called {@code shell} is in UTC, and others are in the zone that a file names.
+ * The thread called {@code shell} is in UTC, and others are in the zone that a file names. They
+ * wait while it is empty.
  */
 public class Daily implements PipelineDefinition {
   public static final class InUtc extends Daily {
@@ -27,6 +29,9 @@ public class Daily implements PipelineDefinition {
 
   ZoneId zone(boolean inShell, Path nodes) {
     try {
+      while (!inShell && Files.size(nodes) == 0) {
+        LockSupport.parkNanos(10_000_000);
+      }
       return ZoneId.of(inShell ? "UTC" : Files.readString(nodes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
