@@ -18,3 +18,5 @@
 | Hold records until the other tasks' watermarks catch up | The held task runs out of credit and stops the source, which those watermarks come from. |
 | Let each task of the step hear only its own sender | An empty one ends early, and upgrades take a snapshot with an ended task for an ended input. |
 | Let a task of the step say that it is idle while its own sender is idle or has ended | It looks sound. But a keyed operator's channels count as idle only together, in `Watermarks` and in a trial's `RecordedMerge`. The step must also be paced, and say nothing until its sender has spoken. |
+
+**Its case.** With ten payments it stopped showing the bug a few commits later, for a reason that was not traced, and so failed `.ci/run`. With 300 it showed it in three runs of three, now at the slower speed. It is marked as a race.

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# One ordered file at parallelism 2. With `.operator(name)` before a process, its timers are overtaken by later records when the file is read fast.
+# One ordered file at parallelism 2. With `.operator(name)` before a process, its timers are overtaken by later records at some speeds of reading.
 # The step's task that has no records still passes watermarks on, so the process takes its input for a merge. CONTROL=1 leaves the step out.
 # Right: "Given one partition whose records are in order of time, an operator gives the same results however fast the input is read."
+# Marks: race
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 cat >Shops.java <<'JAVA'
 package com.example;
@@ -22,8 +23,8 @@ public final class Shops implements PipelineDefinition {
 }
 JAVA
 build app Shops; mkdir in; up 1
-for i in $(seq 1 10); do printf '{"kind":"%s","order":"o%d","ts":%d}\n' order $i $((i * 300000)) payment $i $((i * 300000 + 1000)); done >in/a.jsonl
-for run in 'fast in' 'slow in?rate=3'; do
+for i in $(seq 1 300); do printf '{"kind":"%s","order":"o%d","ts":%d}\n' order $i $((i * 300000)) payment $i $((i * 300000 + 1000)); done >in/a.jsonl
+for run in 'fast in' 'slow in?rate=100'; do
   "$R" submit app.jar --name "${run% *}" --parallelism 2 --set "control=${CONTROL:-0}" --in "in=${run#* }" --out "out=${run% *}" --wait >said 2>&1 || broken "$(<said)"
 done
 has_lines 1 fast || broken "no output"
