@@ -91,6 +91,14 @@ public class Stages extends Bank {
           side(flow, 0)
               .join(side(flow, 1), Duration.ZERO, Duration.ofMillis(number))
               .leftOuter(name, Payment.class, (left, right) -> right == null ? left : right);
+      case "inner" ->
+          side(flow, 0)
+              .join(side(flow, 1), Duration.ZERO, Duration.ofMillis(number))
+              .inner(
+                  name,
+                  Payment.class,
+                  (left, right) ->
+                      new Payment(right.id(), right.account(), name, 0, left.amount() / 2));
       case "shared" ->
           side(flow, 0)
               .join(side(flow, 1), Windows.tumbling(Duration.ofMillis(number)))

@@ -53,6 +53,12 @@ final class Inlet {
    */
   boolean overstated;
 
+  /**
+   * Whether production's log may give a watermark well after the records that imply it. A keyed
+   * sender that was not paced gave a whole batch's results before it fired any timer.
+   */
+  boolean understated;
+
   /** Whether the watermark never passes it, even if it owes nothing. */
   boolean leading;
 
@@ -209,7 +215,8 @@ final class Inlet {
     }
     left -= count;
     open = new Bytes(rest.array(), end, rest.to());
-    boolean implies = sent.delay() > 0 && (sent.replaced() == 0 || overstated || hasOwnTime());
+    boolean implies =
+        sent.delay() > 0 && (sent.replaced() == 0 || overstated || understated || hasOwnTime());
     for (var all = new Records().reset(rest.array(), rest.from(), end);
         (implies || sent.told()) && all.next(); ) {
       long watermark = Math.min(all.time() - Math.max(1, sent.delay()), sent.reached());

@@ -156,6 +156,9 @@ final class KeyedRun extends TaskRun {
               setting.isOtherCode() && pacer != null,
               cutsFiner && requireNonNull(pacer).source() != null,
               pacer != null && pacer.cuts());
+      if (cutsFiner) {
+        merge.noteFinerCuts();
+      }
       if (setting.rules(production) == LogHeader.RULES) {
         WaitingConsumers.leadingChannels(dataflow, wiring.is, self).forEach(merge::noteLeading);
       }

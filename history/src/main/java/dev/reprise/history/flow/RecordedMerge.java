@@ -130,6 +130,12 @@ final class RecordedMerge {
     timed.forEach(it -> it.leading |= it.number == channel);
   }
 
+  /** The task needs finer cuts than production's, and so watermarks that its log may lack. */
+  void noteFinerCuts() {
+    inlets.forEach(
+        it -> it.understated = it.channel.producer().operator().kind() != Plan.Kind.SOURCE);
+  }
+
   void beginEpoch(Traffic traffic, long startClock) {
     epochStart = startClock;
     feed.beginEpoch();
