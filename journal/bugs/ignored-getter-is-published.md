@@ -16,3 +16,5 @@
 
 **Three more,** which that fixer had noted, are refused too: `@JsonInclude(CUSTOM)`, kotlinx's `@Serializable(with = ...)`, and fastjson's `@JSONType` with `ignores`, `includes` or `serializer`.
 `aFilterOrSerializerOfTheUsersOwnIsRefused` and `soIsAFieldThatFastjsonLeavesOut` failed first. They use imitations of the last two annotations.
+
+A tester of fixes, which is a model, found two more with `fastjson-masked-field-is-published.sh`: `@JSONField(serializeUsing)` and `@JSONType(serialzeFilters)`. Both are refused on an output. `andOneThatFastjsonMasks` failed first.

@@ -340,6 +340,7 @@ public final class ForeignAnnotations {
     if (NAMING.contains(name)) {
       return "WRITE_ONLY".equals(Annotations.valueOf(annotation, "access"))
           || "false".equals(Annotations.valueOf(annotation, "serialize"))
+          || has(annotation, "serializeUsing")
           || "true".equals(Annotations.valueOf(annotation, "ignore"));
     }
     if (name.equals("JsonIdentityReference")) {
@@ -350,7 +351,8 @@ public final class ForeignAnnotations {
           .anyMatch(it -> "CUSTOM".equals(Annotations.valueOf(annotation, it)));
     }
     if (name.equals("JSONType")) {
-      return Stream.of("ignores", "includes", "serializer").anyMatch(it -> has(annotation, it));
+      return Stream.of("ignores", "includes", "serializer", "serialzeFilters")
+          .anyMatch(it -> has(annotation, it));
     }
     return name.equals("JsonIgnoreProperties")
         ? has(annotation, "value")

@@ -575,6 +575,8 @@ class ForeignFieldsTest {
     String[] ignores() default {};
 
     String[] includes() default {};
+
+    Class<?>[] serialzeFilters() default {};
   }
 
   @Test
@@ -602,5 +604,20 @@ class ForeignFieldsTest {
       assertThatThrownBy(() -> reading(type).run()).hasMessageContaining(".pin has @JSONType");
     }
     copying(Whole.class, Format.json(), Format.json()).run().close();
+  }
+
+  @interface JSONField {
+    Class<?> serializeUsing() default Void.class;
+  }
+
+  @Test
+  void andOneThatFastjsonMasks() {
+    record Masked(@JSONField(serializeUsing = String.class) long pin) {}
+    @JSONType(serialzeFilters = String.class)
+    record Filtered(long pin) {}
+    record Plain(@JSONField long id) {}
+    refusedAsOutput(Masked.class, "Masked.pin has @JSONField");
+    refusedAsOutput(Filtered.class, "Filtered has @JSONType");
+    copying(Plain.class, Format.json(), Format.json()).run().close();
   }
 }

@@ -115,7 +115,7 @@ public final class DeepCopy {
   /** The objects that could change, and that the copy holds as they are. */
   private final List<Object> shared = new ArrayList<>();
 
-  private final Changes changes = new Changes();
+  private Changes changes = new Changes();
 
   /** Which objects are copied even if nothing in them is. */
   private final Predicate<Object> needed;
@@ -134,6 +134,9 @@ public final class DeepCopy {
 
   /** The object whose parts are being copied. */
   private @Nullable Object holder;
+
+  /** What to share if the walk fails now. A small object goes whole, with the lock on its parts. */
+  private @Nullable Object walked;
 
   private Set<Object> tables = Set.of();
   private boolean stored;
@@ -190,8 +193,36 @@ public final class DeepCopy {
     return value == null || !mayChangeAsMade(value.getClass());
   }
 
-  @SuppressWarnings({"unchecked", "NullAway"}) // Only null has null for a copy.
+  /** Another task may change a cache under the walk, which then starts again and shares that. */
   private <T extends @Nullable Object> T whole(T value) {
+    var settled = new IdentityHashMap<>(copies);
+    try {
+      return attempt(value);
+    } catch (RuntimeException e) {
+      if (stored || walked == null || !ObjectParts.mayBeRace(e)) {
+        throw e;
+      }
+      copies.clear();
+      copies.putAll(settled);
+      copies.put(walked, walked);
+      forgetAttempt();
+      return whole(value);
+    }
+  }
+
+  private void forgetAttempt() {
+    shared.clear();
+    open.clear();
+    fillings.clear();
+    changes = new Changes();
+    holder = null;
+    walked = null;
+    cyclic = false;
+    small = false;
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"}) // Only null has null for a copy.
+  private <T extends @Nullable Object> T attempt(T value) {
     root = value;
     try {
       T made = (T) copy(value);
@@ -212,7 +243,10 @@ public final class DeepCopy {
     cyclic |= open.contains(value);
     Object made = copies.get(value);
     if (made == null) {
+      Object outer = walked;
+      walked = small ? outer : value;
       made = open.size() >= MOST_DEPTH ? value : copyFirst(value);
+      walked = outer;
     }
     if (made == value) {
       shared.add(value);

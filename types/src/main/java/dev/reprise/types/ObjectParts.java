@@ -32,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -239,9 +240,17 @@ final class ObjectParts {
   static boolean exceed(int most, Object value, Predicate<Object> closed) {
     try {
       return countsOver(most, value, closed);
-    } catch (UnsupportedOperationException | ConcurrentModificationException _) {
+    } catch (RuntimeException _) {
       return true;
     }
+  }
+
+  /** Whether a walk of a collection can throw this if another thread changes the collection. */
+  static boolean mayBeRace(RuntimeException thrown) {
+    return thrown instanceof ConcurrentModificationException
+        || thrown instanceof IndexOutOfBoundsException
+        || thrown instanceof NoSuchElementException
+        || thrown instanceof NullPointerException;
   }
 
   private static boolean countsOver(int most, Object value, Predicate<Object> closed) {
@@ -299,7 +308,7 @@ final class ObjectParts {
   private static List<?> sampleOrNone(Object value, int most) {
     try {
       return sample(value, most);
-    } catch (UnsupportedOperationException | ConcurrentModificationException _) {
+    } catch (RuntimeException _) {
       return List.of();
     }
   }

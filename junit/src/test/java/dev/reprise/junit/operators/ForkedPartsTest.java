@@ -8,6 +8,7 @@ import java.util.AbstractQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -249,5 +250,60 @@ class ForkedPartsTest {
           return reused;
         };
     assertThat(thrice(1, fill, it -> it.remove("pen") ? it.size() : 0)).containsOnly(1999L);
+  }
+
+  /** An entry in a cache. To hash it changes the cache, as another task might at that moment. */
+  static final class Intruder {
+    transient Runnable intrusion = () -> {};
+
+    @Override
+    public int hashCode() {
+      intrusion.run();
+      return 0;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Intruder;
+    }
+  }
+
+  static final class Geocoder {
+    final List<Object> cache = new ArrayList<>();
+    long hits;
+
+    Geocoder() {
+      var intruder = new Intruder();
+      cache.add(new HashSet<>(Set.of(intruder)));
+      intruder.intrusion = () -> cache.add("depot");
+    }
+  }
+
+  @Test
+  void theOwnerOfACacheThatChangesWhileItIsCopiedIsShared() {
+    var geocoder = new Geocoder();
+    assertThat(thrice(1, _ -> geocoder, it -> ++it.hits)).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  @Test
+  void andTheRestOfTheRecordIsStillCopied() {
+    var geocoder = new Geocoder();
+    assertThat(thrice(1, _ -> List.of(new long[1], geocoder), it -> ++((long[]) it.get(0))[0]))
+        .containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void aCacheThatGrowsWhileItIsMeasuredIsShared() {
+    class Growing extends ArrayList<Long> {
+      private static final long serialVersionUID = 1;
+      long hits;
+
+      @Override
+      public Object[] toArray() {
+        throw new ArrayIndexOutOfBoundsException("as the keys of a growing HashMap do");
+      }
+    }
+    var cache = new Growing();
+    assertThat(thrice(1, _ -> cache, it -> ++it.hits)).containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 }
