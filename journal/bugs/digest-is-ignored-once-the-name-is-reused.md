@@ -14,3 +14,7 @@ And a large daily file would have been read twice, so a digest whose first 4 KB 
 **Tests.** `FollowedFolderTest.aFileThatIsPutBackAfterAnotherHadItsNameIsNotReadAgain` first failed with the records twice, in all four shapes. `aDailyFileOfOneNameAndHeaderNeverWaits` holds the other side.
 
 **Cost.** Each use of a name leaves a digest. A producer that sends a file's very bytes again under its name, with others between, now has that file wait. Not measured.
+
+**Undone, so this is open again.** The tester of that fix, b1d4c39b, showed that it lost records in plain use: a daily file that started like any earlier day's waited, and went unread once it was deleted.
+That is worse than this bug, which takes a file that is put back. Both of the tester's scripts are right again without it. [The case](../../faults/known/inputs/digest-is-ignored-once-the-name-is-reused.sh) shows this bug, and the tests above are gone.
+A second attempt must first mend [the file that waits and is then deleted](shorter-daily-file-is-lost.md), and read on from a digest's length where a file is longer.

@@ -14,6 +14,9 @@ Waiting only until the file is quiet would let a stalled copy through, and would
 **Test.** `FollowedFolderTest.aSlowCopyOfAFileThatHasOnlyADigestIsNotReadAgain` first failed in both shapes, as the copy was opened.
 
 **What is left.** A copy that is listed with under 4 KB passes for a new file if it ends at the end of a line, or has no lines. To tell it from a small new file with the same first row would take a checksum of every line.
-`faults/known/inputs/first-lines-of-a-copy-are-read-again.sh` shows it.
 
 **Cost.** A digest takes 24 bytes, where it took 16. A new file waits if it has the name and the first 4 KB of a longer, earlier one. Not measured.
+
+**Undone, so this is open again.** The tester of that fix, b1d4c39b, showed that it lost records in plain use: a daily file that started like any earlier day's waited, and went unread once it was deleted.
+That is worse than this bug, which takes a file that is put back. Both of the tester's scripts are right again without it. [The case](../../faults/known/inputs/forgotten-file-copied-back-is-read-twice.sh) shows this bug, and the tests above are gone.
+A second attempt must first mend [the file that waits and is then deleted](shorter-daily-file-is-lost.md), and read on from a digest's length where a file is longer.

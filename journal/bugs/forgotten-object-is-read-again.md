@@ -22,7 +22,7 @@ An object in the store for each deleted file would cost two requests and an inod
 *Cost.* Each deleted file takes 16 bytes of heap and of state for good: 8 MB a year at one a minute, and 500 MB at one a second. An epoch in which a task forgets files writes one or two more small objects. Each task reads all its input's pages as it starts.
 A name that is used again with bytes that start like any earlier file of that name now waits, however long ago that was. By chance a new file can wait too, if both hashes collide, which is one in four billion of the files whose first hash does. None of this was measured.
 
-*What it does not cover.* Files that 0.3.0 had forgotten left no digest. Two more gaps were found and mended later, which made a digest 24 bytes: [half of a copy](forgotten-file-copied-back-is-read-twice.md), and [a name that was used again](digest-is-ignored-once-the-name-is-reused.md).
+*What it does not cover.* Files that 0.3.0 had forgotten left no digest. A forgotten file that is copied back into a directory under its final name, and is listed when half of it is there, passes for a new file; the manual says to write under a hidden name.
 
 **A fork can miss a file that is deleted just as it starts.** That is a file which comes after the command's last look at the parent, and is gone before the fork's first listing. Reprise deletes no input,
 so a cleaner removed it, going by the parent's commits alone. The same file is lost to any pipeline that is restarting at that moment, since none of its tasks has looked. The manual's rule is that a cleaner leaves all that

@@ -1,9 +1,6 @@
 package dev.reprise.runtime.forgotten;
 
-import static java.util.Comparator.comparingInt;
-
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -13,23 +10,19 @@ import java.util.stream.Stream;
  * A sorted list of digests that never changes, held as it is stored. Numbers are big-endian.
  *
  * <pre>
- * 0          4                    12         16            20           24
- * | name     | length             | whole    | firstRecord | firstBlock | ...
+ * 0          4          8                    16
+ * | name     | check    | length             | ...
  * </pre>
  */
 final class Digests {
-  private static final int BYTES = 24;
-  private static final Comparator<Digest> ORDER =
-      comparingInt(Digest::name).thenComparingLong(Digest::length).thenComparingInt(Digest::whole);
+  private static final int BYTES = 16;
 
   /**
-   * Each checksum is mixed with a second hash of the name.
-   *
    * @param name the {@code hashCode} of the file's name, which decides its task
-   * @param length how many bytes were read
-   * @param whole the checksum of those
+   * @param check of the name and the bytes that were read
+   * @param length how many those were
    */
-  record Digest(int name, long length, int whole, int firstRecord, int firstBlock) {}
+  record Digest(int name, int check, long length) {}
 
   private final ByteBuffer bytes;
 
@@ -37,13 +30,10 @@ final class Digests {
     bytes = ByteBuffer.wrap(stored);
   }
 
-  /** They must be in the order of their first three fields. */
+  /** They must be in the order of their {@code name}. */
   static Digests of(List<Digest> sorted) {
     var bytes = ByteBuffer.allocate(sorted.size() * BYTES);
-    for (Digest it : sorted) {
-      bytes.putInt(it.name).putLong(it.length).putInt(it.whole);
-      bytes.putInt(it.firstRecord).putInt(it.firstBlock);
-    }
+    sorted.forEach(it -> bytes.putInt(it.name).putInt(it.check).putLong(it.length));
     return new Digests(bytes.array());
   }
 
@@ -55,36 +45,26 @@ final class Digests {
     return bytes.duplicate();
   }
 
-  private Digest get(int index) {
-    int at = index * BYTES;
-    return new Digest(
-        bytes.getInt(at),
-        bytes.getLong(at + 4),
-        bytes.getInt(at + 12),
-        bytes.getInt(at + 16),
-        bytes.getInt(at + 20));
+  private int name(int index) {
+    return bytes.getInt(index * BYTES);
   }
 
-  /** Those that do not come before this one. */
-  private Stream<Digest> from(Digest first) {
+  private Digest get(int index) {
+    return new Digest(
+        name(index), bytes.getInt(index * BYTES + 4), bytes.getLong(index * BYTES + 8));
+  }
+
+  Stream<Digest> named(int name) {
     int low = 0;
     for (int high = size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (ORDER.compare(get(middle), first) < 0) {
+      if (name(middle) < name) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return IntStream.range(low, size()).mapToObj(this::get);
-  }
-
-  Stream<Digest> named(int name) {
-    return from(new Digest(name, -1, 0, 0, 0)).takeWhile(it -> it.name == name);
-  }
-
-  boolean has(Digest digest) {
-    return from(digest).limit(1).anyMatch(it -> ORDER.compare(it, digest) == 0);
+    return IntStream.range(low, size()).takeWhile(at -> name(at) == name).mapToObj(this::get);
   }
 
   Digests only(Predicate<Digest> wanted) {
@@ -94,7 +74,7 @@ final class Digests {
   Digests plus(Digests other) {
     var both = ByteBuffer.allocate((size() + other.size()) * BYTES);
     for (int own = 0, its = 0; both.hasRemaining(); ) {
-      if (its == other.size() || (own < size() && ORDER.compare(get(own), other.get(its)) <= 0)) {
+      if (its == other.size() || (own < size() && name(own) <= other.name(its))) {
         both.put(bytes.array(), own++ * BYTES, BYTES);
       } else {
         both.put(other.bytes.array(), its++ * BYTES, BYTES);

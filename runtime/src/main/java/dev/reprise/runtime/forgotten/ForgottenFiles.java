@@ -12,11 +12,14 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +30,10 @@ import org.jspecify.annotations.Nullable;
  * like size are merged, so an epoch mostly writes little more than its own digests.
  */
 public final class ForgottenFiles {
-  /** A page of this many digests, which is 1.5 MB, is not merged again. */
+  /** A page of this many digests, which is a megabyte, is not merged again. */
   private static final int FULL_PAGE = 1 << 16;
+
+  private static final int PIECE_BYTES = 1 << 20;
 
   /** {@code stored} is null until a snapshot needs it. */
   private record Page(Digests digests, @Nullable CompletableFuture<StoredObject> stored) {}
@@ -67,15 +72,9 @@ public final class ForgottenFiles {
     }
   }
 
-  /**
-   * Notes that so many of a file's first bytes were read. The checksums are of those, of the file
-   * up to the end of its first record, and of its first block. The last two are 0 if unknown.
-   */
-  public void add(String name, long length, int whole, int firstRecord, int firstBlock) {
-    int salt = salt(name);
-    var digest =
-        new Digest(name.hashCode(), length, whole ^ salt, firstRecord ^ salt, firstBlock ^ salt);
-    push(new Page(Digests.of(List.of(digest)), null));
+  /** Notes that so many of a file's first bytes were read, with that checksum. */
+  public void add(String name, long length, int crc32c) {
+    push(new Page(Digests.of(List.of(digest(name, length, crc32c))), null));
   }
 
   private void push(Page page) {
@@ -86,22 +85,43 @@ public final class ForgottenFiles {
     pages.add(page);
   }
 
-  private static int salt(String name) {
+  private static Digest digest(String name, long length, int crc32c) {
     byte[] bytes = name.getBytes(UTF_8);
-    return (int) Keys.hash(bytes, 0, bytes.length);
+    return new Digest(name.hashCode(), (int) Keys.hash(bytes, 0, bytes.length) ^ crc32c, length);
+  }
+
+  private Stream<Digest> named(int name) {
+    return pages.stream().flatMap(page -> page.digests.named(name));
   }
 
   private boolean has(Digest digest) {
-    return pages.stream().anyMatch(page -> page.digests.has(digest));
+    return named(digest.name()).anyMatch(digest::equals);
   }
 
-  /** Those that had the name of this file. */
-  public Namesakes namesakesOf(Store folder, String name) {
-    return new Namesakes(
-        folder,
-        name,
-        salt(name),
-        pages.stream().flatMap(page -> page.digests.named(name.hashCode())).toList());
+  /** False for nearly every name that no forgotten file had, and never for one that did. */
+  public boolean mayHave(String name) {
+    return named(name.hashCode()).findAny().isPresent();
+  }
+
+  /** Whether a file of this length starts with all that was read of one that had its name. */
+  public boolean hasStartOf(Store folder, String name, long length) throws IOException {
+    var crc = new CRC32C();
+    long at = 0;
+    for (Digest old :
+        named(name.hashCode())
+            .filter(it -> it.length() <= length)
+            .sorted(comparingLong(Digest::length))
+            .toList()) {
+      while (at < old.length()) {
+        var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, old.length() - at));
+        crc.update(piece.array(), 0, folder.read(name, at, piece));
+        at += piece.capacity();
+      }
+      if (old.equals(digest(name, at, (int) crc.getValue()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The objects for the snapshot of the epoch that is ending, once they are durable. */

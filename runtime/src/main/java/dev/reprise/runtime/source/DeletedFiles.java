@@ -2,7 +2,6 @@ package dev.reprise.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.runtime.forgotten.Namesakes.Likeness;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
@@ -27,10 +26,9 @@ import org.slf4j.LoggerFactory;
  * bytes that were read, is read on from there.
  *
  * <p>Every commit holds them, so their number is bounded. A task keeps its own for as long as they
- * are among the whole input's last, and one is forgotten only to make room for a new file, or when
- * another takes its name. A file that has a forgotten one's name and is like its digest waits. So
- * does an unknown file in a directory that is no newer than a forgotten one, since it could be that
- * one renamed.
+ * are among the whole input's last, and one is forgotten only to make room for a new file. A file
+ * that has the name and the digest of a forgotten one waits. So does an unknown file in a directory
+ * that is no newer than a forgotten one, since it could be that one renamed.
  */
 final class DeletedFiles {
   static final int KEPT_BY_AN_INPUT = 500;
@@ -41,8 +39,6 @@ final class DeletedFiles {
   private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
 
   private record Judged(ReturnedFile kind, long version, long nanos) {}
-
-  private record Held(Entry entry, Likeness likeness) {}
 
   private final FolderSource source;
 
@@ -60,7 +56,7 @@ final class DeletedFiles {
   private final Set<String> tooOld = new HashSet<>();
 
   /** The files that start as forgotten ones did, as they were listed when that was found. */
-  private final Map<String, Held> readLongAgo = new HashMap<>();
+  private final Map<String, Entry> readLongAgo = new HashMap<>();
 
   /** Sentences about those that have grown under names that are not input, by those names. */
   private final Map<String, String> grown = new HashMap<>();
@@ -134,9 +130,7 @@ final class DeletedFiles {
   void listed(FolderListing listing, Predicate<String> isNew) {
     returned.keySet().retainAll(listing.inputs.keySet());
     tooOld.clear();
-    readLongAgo
-        .entrySet()
-        .removeIf(it -> !it.getValue().entry.equals(listing.inputs.get(it.getKey())));
+    readLongAgo.entrySet().removeIf(it -> !it.getValue().equals(listing.inputs.get(it.getKey())));
     listing.inputs.forEach((name, entry) -> {
       if (!own.containsKey(name) && !order.remove(name) && isNew.test(name) && !isTooOld(entry)) {
         arrivals++;
@@ -167,26 +161,14 @@ final class DeletedFiles {
     return forgottenModified > 0 && entry.modifiedMillis() <= forgottenModified;
   }
 
-  private int headerLines() {
-    return source.hasHeaders() ? 1 : 0;
-  }
-
-  private void keepDigest(FileRead file) {
+  private void forget(FileRead file) {
     forgottenGone = Math.max(forgottenGone, file.goneMillis());
     ReadSoFar read = ReadSoFar.of(file);
-    if (read.from() == 0 && file.lines() > headerLines()) {
-      List<FileTraits.Start> starts = read.traits().starts();
-      int firstRecord = starts.size() > headerLines() ? starts.get(headerLines()).crc32c() : 0;
-      source
-          .forgotten()
-          .add(file.name(), read.offset(), read.crc32c(), firstRecord, read.traits().firstBlock());
+    if (read.from() == 0 && file.lines() > (source.hasHeaders() ? 1 : 0)) {
+      source.forgotten().add(file.name(), read.offset(), read.crc32c());
     }
-  }
-
-  private void forget(FileRead file) {
-    keepDigest(file);
     if (!source.remote) {
-      long modified = ReadSoFar.of(file).traits().modifiedMillis();
+      long modified = read.traits().modifiedMillis();
       long latest = modified == 0 ? file.goneMillis() : Math.min(modified, file.goneMillis());
       forgottenModified = Math.max(forgottenModified, latest);
     }
@@ -196,15 +178,18 @@ final class DeletedFiles {
   @Nullable FileRead startOf(String name, Entry entry) throws IOException {
     var start = new FileRead(name, 0, "", 0, 0);
     FileRead was = own.get(name);
-    if (readLongAgo.containsKey(name)) {
-      return null;
-    }
     if (was == null) {
       if (isTooOld(entry) && entry.length() > 0) {
         tooOld.add(name);
         return null;
       }
-      return waitsAsForgotten(name, entry) ? null : start;
+      if (readLongAgo.containsKey(name)
+          || source.forgotten().hasStartOf(source.folder, name, entry.length())) {
+        readLongAgo.put(name, entry);
+        return null;
+      }
+      // A copy that is being put back starts empty.
+      return entry.length() == 0 && source.forgotten().mayHave(name) ? null : start;
     }
     long version = source.version(name);
     Judged last = returned.get(name);
@@ -219,12 +204,6 @@ final class DeletedFiles {
     if (kind == ReturnedFile.EMPTY || kind == ReturnedFile.PART || kind == ReturnedFile.COPY) {
       return null;
     }
-    // A header alone does not say which of the name's files this is.
-    if ((kind == ReturnedFile.NEW || was.lines() <= headerLines())
-        && waitsAsForgotten(name, entry)) {
-      returned.remove(name);
-      return null;
-    }
     if (kind != ReturnedFile.LONGER_COPY) {
       returned.remove(name);
     }
@@ -233,20 +212,8 @@ final class DeletedFiles {
     if (kind != ReturnedFile.NEW) {
       return was;
     }
-    keepDigest(was);
+    forgottenGone = Math.max(forgottenGone, was.goneMillis());
     return start;
-  }
-
-  private boolean waitsAsForgotten(String name, Entry entry) throws IOException {
-    Likeness likeness =
-        source
-            .forgotten()
-            .namesakesOf(source.folder, name)
-            .likeness(entry.length(), !source.remote, source.isText() ? headerLines() + 1 : 0);
-    if (likeness != Likeness.NONE) {
-      readLongAgo.put(name, new Held(entry, likeness));
-    }
-    return likeness != Likeness.NONE;
   }
 
   private static String howMany(int waiting) {
@@ -269,16 +236,12 @@ final class DeletedFiles {
           "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten%s. If its records are new, touch it; if not, delete it"
               .formatted(name, in, howMany(tooOld.size())));
     }
-    var named = new HashMap<>(readLongAgo);
-    named.values().removeIf(it -> it.likeness == Likeness.TOO_LITTLE);
-    named.forEach((name, it) -> {
-      String how =
-          it.likeness == Likeness.PART ? "could be half of a copy of" : "starts with the bytes of";
+    for (String name : readLongAgo.keySet()) {
       notices.put(
           name,
-          "%s%sis not read, as it %s a file of that name that was read and deleted%s. Put any new records in a file of another name, and delete it"
-              .formatted(name, in, how, howMany(named.size())));
-    });
+          "%s%sis not read, as it starts with the bytes of a file of that name that was read and deleted%s. Put any new records in a file of another name, and delete it"
+              .formatted(name, in, howMany(readLongAgo.size())));
+    }
     grown.keySet().removeIf(name -> listing.deep || !FolderLister.isInHiddenFolder(name));
     for (FileRead file : listing.others.isEmpty() ? List.<FileRead>of() : own.values()) {
       ReadSoFar read = ReadSoFar.of(file);

@@ -13,7 +13,6 @@ import java.util.List;
  *     RenamedFiles}
  * @param end how it ended when it was first seen to have bytes, which an unread file is known by
  * @param starts checksums of the file up to the ends of its first lines
- * @param firstBlock the checksum of its first block, or 0 until that has been read
  */
 record FileTraits(
     FileId id,
@@ -22,10 +21,9 @@ record FileTraits(
     long length,
     long alike,
     FileEnd end,
-    List<Start> starts,
-    int firstBlock) {
+    List<Start> starts) {
   static final FileTraits NONE =
-      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), 0);
+      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of());
 
   /** A header, and a row that other files are not likely to share. */
   static final int STARTS = 2;
@@ -37,21 +35,13 @@ record FileTraits(
       return NONE;
     }
     List<Start> starts = new ArrayList<>();
-    for (int at = from + 8; at + 1 < note.length; at += 2) {
+    for (int at = from + 8; at < note.length; at += 2) {
       starts.add(new Start((int) note[at], (int) note[at + 1]));
     }
     var id = new FileId(note[from], (int) note[from + 1]);
     var end = new FileEnd(note[from + 6], (int) note[from + 7]);
-    int firstBlock = (note.length - from) % 2 == 0 ? 0 : (int) note[note.length - 1];
     return new FileTraits(
-        id,
-        note[from + 2],
-        note[from + 3],
-        note[from + 4],
-        note[from + 5],
-        end,
-        starts,
-        firstBlock);
+        id, note[from + 2], note[from + 3], note[from + 4], note[from + 5], end, starts);
   }
 
   void appendTo(StringBuilder note) {
@@ -70,9 +60,6 @@ record FileTraits(
           .append(' ')
           .append(end.crc32c());
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
-      if (firstBlock != 0) {
-        note.append(' ').append(firstBlock);
-      }
     }
   }
 
@@ -84,18 +71,14 @@ record FileTraits(
   FileTraits plus(Start start) {
     List<Start> more = new ArrayList<>(starts);
     more.add(start);
-    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more, firstBlock);
-  }
-
-  FileTraits withFirstBlock(int crc32c) {
-    return new FileTraits(id, modifiedMillis, directory, length, alike, end, starts, crc32c);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more);
   }
 
   FileTraits withAlike(long names) {
-    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts, firstBlock);
+    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts);
   }
 
   FileTraits with(FileEnd newEnd) {
-    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, firstBlock);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts);
   }
 }

@@ -355,8 +355,7 @@ final class FolderLedger {
             entry.length(),
             was.alike(),
             was.end(),
-            was.starts(),
-            was.firstBlock()));
+            was.starts()));
   }
 
   /** Notes how the unread files end, since they may be replaced before their turn comes. */

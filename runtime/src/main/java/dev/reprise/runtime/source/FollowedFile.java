@@ -3,7 +3,6 @@ package dev.reprise.runtime.source;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
-import dev.reprise.runtime.forgotten.Namesakes;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Checked;
 import java.io.IOException;
@@ -196,18 +195,11 @@ final class FollowedFile extends FileReader {
       if (length == 0 || from + length == traits.startsEnd()) {
         break;
       }
-      traits =
-          traits.plus(new FileTraits.Start((int) from + length, crc32c(before, buffer, length)));
-    }
-    if (read.from() == 0 && from < Namesakes.BLOCK_BYTES && from + end >= Namesakes.BLOCK_BYTES) {
-      traits = traits.withFirstBlock(crc32c(before, buffer, Namesakes.BLOCK_BYTES - (int) from));
+      int crc = Checked.concatenate(before, Checked.crc32c(buffer, START, length), length);
+      traits = traits.plus(new FileTraits.Start((int) from + length, crc));
     }
     read = read.with(traits);
     return end;
-  }
-
-  private static int crc32c(int before, byte[] buffer, int length) {
-    return Checked.concatenate(before, Checked.crc32c(buffer, START, length), length);
   }
 
   /** A later version of an object must end the line that was its last, and not continue it. */
