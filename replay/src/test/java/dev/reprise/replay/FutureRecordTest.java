@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Booked;
+import dev.reprise.replay.sample.Punctual;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.manifest.Crash;
@@ -112,14 +113,28 @@ class FutureRecordTest {
     }
   }
 
+  @Test
+  void codeThatReadsTheWatermarkGoesByIt() throws Exception {
+    try (var run = afterAFutureTimeIn(Punctual.class, "in/0.jsonl", "harmless")) {
+      Files.writeString(dir.resolve("in/d"), line(NOW));
+      assertThat(run.awaitCrash().history.crashes().getLast().exception())
+          .contains("in the future");
+    }
+  }
+
   private Recording afterAFutureTimeIn(String file, String future) throws Exception {
+    return afterAFutureTimeIn(Booked.class, file, future);
+  }
+
+  private Recording afterAFutureTimeIn(Class<? extends Booked> code, String file, String future)
+      throws Exception {
     var run = new Recording(dir, 1).set(Map.of("future", future));
     Files.delete(dir.resolve("in/1.jsonl"));
     Files.delete(dir.resolve("in/2.jsonl"));
     Files.createFile(Files.createDirectory(dir.resolve("live")).resolve("a"));
     Files.writeString(dir.resolve(file), line(WRONG));
     String url = "?follow=true&idle=20ms";
-    run.use(Booked.class, Map.of("in", dir.resolve("in") + url, "live", dir.resolve("live") + url))
+    run.use(code, Map.of("in", dir.resolve("in") + url, "live", dir.resolve("live") + url))
         .start(8, Set.of("in"));
     do {
       run.commitAfter(0);

@@ -10,6 +10,7 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.IdleWatermark;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
+import dev.reprise.engine.task.WatermarkUse;
 import dev.reprise.formats.SchemaRegistry;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.FolderUrl;
@@ -174,9 +175,10 @@ final class SourceRunner extends TaskRunner {
     leak = self.equals(plan.tasks(last).getLast()) ? dataflow.leak() : null;
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     task.askBeforeRefusing(this::committedWatermark);
+    boolean read = WatermarkUse.possibleIn(dataflow.definedBy());
     List<String> timely =
         self.operator().ports().stream()
-            .filter(it -> !it.sink() && dataflow.goesByWatermark(plan, it.target()))
+            .filter(it -> !it.sink() && dataflow.goesByWatermark(plan, it.target(), read))
             .map(Plan.Port::target)
             .toList();
     // What an earlier release let in must not stop it.

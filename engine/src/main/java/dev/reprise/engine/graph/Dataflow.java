@@ -112,17 +112,21 @@ public final class Dataflow {
     return sources(plan, operator).anyMatch(this::isUntimedSource);
   }
 
-  /** Whether an operator, or any behind it, drops, holds, fires or expires by its watermark. */
-  public boolean goesByWatermark(Plan plan, String operator) {
+  /**
+   * Whether an operator, or any behind it, drops, holds, fires or expires by its watermark.
+   *
+   * @param read whether the pipeline's own code may ask for it
+   */
+  public boolean goesByWatermark(Plan plan, String operator, boolean read) {
     boolean itself =
         switch (stage(operator).logic()) {
           case Logic.Processed<?, ?, ?, ?> it ->
-              it.hasTimerFunction() || it.lifetimeMillis() != 0 || it.outOfOrder() != null;
+              read || it.hasTimerFunction() || it.lifetimeMillis() != 0 || it.outOfOrder() != null;
           default -> plan.operator(operator).kind() != Plan.Kind.BROADCAST;
         };
     return itself
         || plan.operator(operator).ports().stream()
-            .anyMatch(it -> !it.sink() && goesByWatermark(plan, it.target()));
+            .anyMatch(it -> !it.sink() && goesByWatermark(plan, it.target(), read));
   }
 
   private boolean isUntimedSource(String name) {

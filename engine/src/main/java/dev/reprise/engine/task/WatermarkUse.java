@@ -12,7 +12,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /** Whether a pipeline's code can ask for the watermark, which must be known before it does. */
-final class WatermarkUse extends ClassValue<Boolean> {
+public final class WatermarkUse extends ClassValue<Boolean> {
   /** The method's name as a class file has it: a tag, a length, and the text. */
   private static final String NAME = "\1\0\11watermark";
 
@@ -21,7 +21,7 @@ final class WatermarkUse extends ClassValue<Boolean> {
   private WatermarkUse() {}
 
   /** False only for a pipeline in whose jar no class names the method. */
-  static boolean possibleIn(Class<?> definition) {
+  public static boolean possibleIn(Class<?> definition) {
     return BY_DEFINITION.get(definition);
   }
 

@@ -1,5 +1,7 @@
 package dev.reprise.replay.sample;
 
+import dev.reprise.api.Emitter;
+import dev.reprise.api.KeyState;
 import dev.reprise.api.Pipeline;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +23,7 @@ public class Booked extends Bank {
                 (future.equals("meant") ? live.allowFutureTimes() : live)
                     .eventTime(Payment::ts, Duration.ZERO))
             .keyBy(Payment::account);
-    var posted = both.process("ledger", Long.class, Payment.class, (it, _, out) -> out.emit(it));
+    var posted = both.process("ledger", Long.class, Payment.class, this::book);
     posted.writeTo("posted");
     if (!future.isEmpty() && !future.equals("harmless")) {
       (future.equals("beside") ? payments : posted)
@@ -30,5 +32,9 @@ public class Booked extends Bank {
           .process("recent", Long.class, Payment.class, (_, state, _) -> state.set(1L))
           .writeTo("posted");
     }
+  }
+
+  void book(Payment payment, KeyState<Long> state, Emitter<Payment> out) {
+    out.emit(payment);
   }
 }
