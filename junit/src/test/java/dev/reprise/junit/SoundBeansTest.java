@@ -52,6 +52,26 @@ class SoundBeansTest {
     }
   }
 
+  /** Jackson does not see the first method. */
+  static final class Client {
+    private String apiKey = "v";
+
+    public String apiKey() {
+      return apiKey;
+    }
+
+    @JsonIgnore
+    public String getAPIKey() {
+      return apiKey;
+    }
+  }
+
+  @Test
+  void aFluentAccessorShowsNothing() {
+    assertThatThrownBy(() -> published(Client.class, _ -> new Client()))
+        .hasMessageContaining("Client.apiKey has @JsonIgnore");
+  }
+
   @Test
   void aRecordsAccessorIsNoIsGetter() {
     assertThat(published(Book.class, it -> new Book(it, true)))

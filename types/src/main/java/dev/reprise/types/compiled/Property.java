@@ -32,7 +32,10 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
             all.stream()
                 .filter(it -> !it.flags().has(AccessFlag.STATIC))
                 .anyMatch(it -> isExactlyOf(it.fieldName().stringValue(), method));
-    boolean hasGetter = methods.stream().anyMatch(it -> isGetter(it) && isExactlyOf(name, it));
+    boolean hasGetter =
+        methods.stream()
+            .filter(it -> !it.methodName().equalsString(name))
+            .anyMatch(it -> isGetter(it) && isExactlyOf(name, it));
     Predicate<MethodModel> spelt = it -> hasGetter ? isAlsoOf(name, it) : isLooselyOf(name, it);
     List<MethodModel> named =
         methods.stream()
