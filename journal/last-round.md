@@ -1,16 +1,45 @@
 # The last round
 
-This page is the state of the round, which is for correctness alone. **This is landing 2 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
+This page is the state of the round, which is for correctness alone. **This is landing 3 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
 [faults/known](../faults/known) each open bug's case.
 
 ## Where it stands
 
-- Of the 89 cases that were open after landing 1, four still are: `ignored-field-still-published`, `backup-of-a-running-store-cannot-run`, `fetch-quota-stops-the-output` and `one-keys-timers-hold-the-epoch`.
-- Seven testers found 71 bugs. Of those, 64 are mended, and 7 are open in whole or in part.
-- **28 of the 71 came from this landing's own fixes.** Five of the 28 are still open: `try-never-moves-an-idle-operator-on`, `zone-set-by-a-helper-class-diverges`, `steady-table-is-barred`, `console-refuses-code-that-parses-xml` and `long-range-cannot-be-split`.
-- Fixers left ten new cases, for the limits of their own fixes and for known issues that had none. That makes 20 open cases, as two finds share one.
+Landing 3 was made in two parts, since the machine of the first was shut down. The first part ends at d623b9bf. Its testers' scripts and its last logs were lost, so its results below come from notes.
+
+- Of the 321 listed scripts, three still show their bugs: `ignored-field-still-published`, `backup-of-a-running-store-cannot-run` and `one-keys-timers-hold-the-epoch`. That is from each one's last run; they have not all run on one commit since landing 2.
+- The first part's testers found about 59 bugs, and the second part's 50. **Many came from this round's own fixes.**
+- There are 30 open cases, in the README's known issues. Most are narrower forms of bugs that were mended.
+- Four fixes were undone, as each caused something worse: ed3461db, b1d4c39b, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77.
+- **Six open cases are regressions from 0.3.0,** and come first: `shorter-daily-file-is-lost`, which loses records, `static-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops`, `settled-restore-refuses-a-new-output` and `never-restored-pipeline-is-refused-a-new-output`.
+- **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's.** [Performance](../docs/performance.md#what-the-fixes-of-040-cost) has every run.
+  On 3M events and shared cores, order-ledger took 60 s of CPU, 23 and 26 s in a build without the copies at forks, and 20 s on 0.3.0. With kernels on it took 92 s. Nothing was tuned.
 
 "Right" in the last table means that the script passed once after its fix, unless its journal file says more.
+
+## Checks of landing 3
+
+| Check | On | Result |
+|---|---|---|
+| The check of promises, seeds 5527 and 6148 | 4984de7c | 19 of 20 held; **`operators` broke `FEW_GAPS`**, probably by [a bug since mended](bugs/one-log-an-epoch-behind-slow-commits.md). With the even seed, four scenarios of operators held, and the rest were not run. The stall of landing 2 did not recur. |
+| The same, seed 7364, with Kafka | d623b9bf | 19 of 20 held. **`endings` broke**, on [a `wait` that gave up](bugs/wait-begun-in-a-restart-gives-up.md), since mended. No record was lost or doubled. |
+| The same, seed 5193 | d623b9bf | `pressure`, `backlog`, `objects`, `files`, `faults` and `endings` held. **`operators` broke `RECOVERS`**, with 76 s; the tester saw commits every 2 s, and its own reader 84 s behind. The other 13, and runs of 240 s, were not run. About 45 promises were not exercised. |
+| Three testers for about an hour, in each part: the core, clients, the operator's tools | 4984de7c; d623b9bf | 7, about 13, and 11 bugs; then 6, 9 and 8 |
+| Testers of the fixes, 20 to 30 minutes each | As batches landed | 6, 5, 5, 5, 7 and 0 bugs; then 7, 5, 5, 5 and 5 |
+| Changed tests, read by those testers | Up to c1fb63fa | `NotesFuzzTest`, `UntriedUpgradeTest` and `HeapGuardTest` had come to cover less, and each got a test for what it lacked. The simulation's folder makes a rename and its note one step. No other was weakened. |
+| `kafka-load` and `own-connector-load` | 4984de7c; d623b9bf | Both passed twice, through 33 and 20 faults, and then 24 and 11. |
+| 0.2.0 and 0.3.0 killed under load, and carried on | d623b9bf | On a directory, on S3 and with Kafka, once each: output was exact, audits were identical, and old bundles and kept tests worked. |
+| The generator, with fresh seeds | 873f6b18 | No difference in 200 pipelines, nor in 100 each of `repair`, `crash` and `tools` |
+| The lanes Backups, Inputs, Values and Publishing | d9e2f945 | 129 of 130 right. `lost-marker-with-a-fast-clock-doubles` gave no verdict, for want of libfaketime. |
+| `faults/run --rounds 2 --side-by-side 1 --no-trace` | d9e2f945 | Every promise held through 44 faults, and all 1,443 listed captures were identical. |
+| The same | c1fb63fa | Every promise held through 44 faults, and all 1,547 listed captures were identical. |
+| `ISOLATED`, which broke in landing 2 | ec224e97 | It was [a race in the harness](bugs/harness-misses-a-move-before-the-fault.md). Two testers checked the change. |
+| `.ci/run`, on 16 shared cores | ebcf65c8 | **Failed** on one test of `KafkaIT`, whose producer kept old metadata. d1d7276b mends that. |
+| `.ci/run`, on 16 shared cores | 36c9d425 | **Failed,** as [one case](bugs/step-of-its-own-makes-timers-depend-on-speed.md) no longer showed its bug. Its Maven build, run apart, **failed** only [`RedirectsTest`](bugs/hot-exception-fails-a-test.md). c1fb63fa mends both. |
+| `ChangedSpreadingTest`, which failed once in the first part | d623b9bf | 24 of 24 passed under load. A second build in the same checkout [gives the same failure](bugs/replay-fails-during-a-rebuild.md). |
+| The release archive, the demo and `reprise new` | a842c9e9 | All worked. |
+
+**Not run:** the whole of `faults/run`, `faults/run pressure`, `faults/kafka/run`, the other lanes of scripts, Flink, and the check of promises on the mended code.
 
 ## Checks of landing 2
 
@@ -66,30 +95,27 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 
 ## What falls short of the round's rules
 
-- **These have had no tester,** and need one first: 0da49805, e24bb9e6, df2aaa51, a29842d3, 3be9c226, bed6a555, dbefc6fd, 9dabbd38, 134cfbfd, 128424c4, the five from 9b80cd7b to 0ea4fee5, the seven from 0291047e to 08799634, 6988b2db, 2e4c270f and eb09fe3e.
-  Of landing 1's, the discard probe, two S3 servers and 4326b7b4 were only read. Changes to `StepBackTest` and `ConsoleIT` in those five commits need an independent check.
-- **Many tests of landing 1 were not seen to fail first:** those of inputs and publishing, most of commands and isolation, and the later verdicts. In landing 2 about fifteen were not, and their journal files say so.
-- **Some fixes have only their script, and no test:** the slow listing, `purge` into the future and by the client's clock, `dead-letter` on an old pipeline, `own-folder-refused`, `namesake-on-another-server`, the upgrade of spread keys,
-  the heap of `try` and `keep`, `kept-test-does-not-compile`, `stopped-keeps-expired-logs`, and the escaping in `wait`.
-- One row of the known issues has no case. It holds limits of the fixes of values.
-- No code was tried for `fetch-quota-stops-the-output`, `one-keys-timers-hold-the-epoch`, the rest of `try-never-moves-an-idle-operator-on` or `failure-at-the-end-leaves-the-group-behind`, nor for the three cases in `faults/known/inputs`, whose journal files argue that no fix is possible.
-- `capture-delays-records`, which is starred, was right in two runs of three, once narrowly (7.9 s against 8.1), and gave no verdict in the third.
-- Logs now take 8 more bytes for each keyed event, so the figures in `docs/performance.md` are out of date.
+- **These have had no tester,** and need one first: 7eb16696, the undoing of b1d4c39b, 55ca27db, and the fixes of `process-that-reads-its-watermark-drops-all` and of the fluent accessor.
+  986965d8, 62e96586 and the casts of 64e929ee were only read.
+- b1d4c39b, 8965072a and fe1118e8 changed a format or a query before `faults/run` had run on them. It ran afterwards.
+- A tester rejected the argument that `aborted-upload-behind-a-reader` can't be mended: a receipt would do, at the cost of false stops. The like arguments for `slow-s3-rename` and `restore-without-any-note-skips-deleted-input` have not been checked.
+  Another agreed that an envelope under no usual name is no bug, but noted that Stripe's `data.object` could be caught.
+- No code was tried for `shorter-daily-file-is-lost`, `step-of-its-own-makes-timers-depend-on-speed`, `try-of-a-shorter-lag-gives-an-old-watermark`, `late-write-moves-the-group-back`, `same-backup-twice-with-a-late-node-skips-input`, `iterator-is-shared` or Kotlin's unsigned arrays, which all give wrong answers.
+- **Many tests of landing 1 were not seen to fail first,** and some of later landings. Their journal files say so.
+- These limits have no case: a record that comes before its task hears of a future watermark; a late node after the epochs around a restore have expired; a small object with a memo that is not `transient`, at a fork; and defaults on Kotlin's `@JvmRecord`.
+- `brake-holds-records`, which is starred, was right once, and often can't set itself up. A stricter form of it is right here, and wrong on 0.3.0.
 - Most scripts that stage a race ran once or twice, and not three times.
-- The simulation does not yet draw a store that is away or restored, a sink that never returns, or racing requests.
-- The samples of this release are still to be recorded, after the last change of a rule.
+- The samples of this release are still to be recorded, after the last change of a rule. The results in `docs/guarantees.md` are still those of 0.3.0.
 
 ## Leads
 
-- The stall of `operators-partly-recorded`, the break of `ISOLATED`, and why `brake-holds-records` can no longer set itself up. All three are above.
-- Logs of 0.3.0 have no clock for a partition that falls idle or wakes. So a trial of a fix that adds an operator can still make their records late after a quiet spell.
-- An output folder's marks list the followed files, 560 KB an epoch for 3,000 of them, and show their names to the output's readers.
-- A purge or expiry might make a sibling fork pass for an ancestor. A sink whose `close` hangs may block a redirect. Upgrading a sink that reads into one that discards may stop as after a restore.
-- Consumers may move an idle operator on while something else holds them, which makes records late for no gain. A last flush that is larger than the store may roll back for ever.
-- `keep` refuses a fix that adds `spreading`, and cut no test for one fix with `inTimeOrder`. `try` on captures of 0.3.0 may accept a line feed in text that production refuses.
-- A mended followed file may count as replaced in a fork. Nothing seems to bound the JVMs that a node starts for queries.
-- Seen once each, under a pipeline's own settings: a missing `trustStore` file throws, BouncyCastle's `verify(key, "BC")` fails, and a seeded parallel `SplittableRandom.doubles` differed from 0.3.0.
-- Not reproduced: clock timers dated 1970, a stale copy beneath the store's mount, and Protobuf's nested indexes after `map` fields.
+- A timer that is set for the past may make a later window's lateness depend on speed. A restart starts the grace of idle partitions afresh.
+- Watermarks may starve while barriers wait for equal S3 objects one after another. A task was busy all the time after 4,000 objects were put back.
+- `try --set` with an unused parameter says "diverged" on captures of 0.3.0 that have timers behind a join. Those logs also have no clock for a partition that falls idle.
+- `keep` refused four of 53 random pipelines. `repair --stop` can run its whole range again. Long idle spells may reach a trial's refusal after 20 passes.
+- A Kotlin `object` that inherits a mutable collection may be shared across keys. fastjson's `naming` and `deserializeUsing`, and `@Serializable(with)` on a type's use, may be ignored.
+- A late node that joins while a cleaner deletes fast may stop a restored pipeline for nothing. Only one node is asked for a calendar's zone.
+- A new followed file that starts like a forgotten one of its name waits, and may then be deleted unread, as in `shorter-daily-file-is-lost`.
 
 ## Each bug
 
@@ -127,7 +153,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Publishing | C | `services/at-least-once-is-no-way-out.sh` | right: [journal](bugs/redirect-hangs-on-blocked-sink.md) |
 | Publishing | C | `kernels/long-decimal-blocks-avro-output.sh` | right: [journal](bugs/long-decimal-blocks-avro-output.md) |
 | Publishing | C | `brokers/produce-quota-aborts-every-transaction.sh` | right: [journal](bugs/produce-quota-aborts-every-transaction.md) |
-| Publishing | C | `brokers/fetch-quota-stops-the-output.sh` | open: [case](../faults/known/brokers/fetch-quota-stops-the-output.sh) |
+| Publishing | C | `brokers/fetch-quota-stops-the-output.sh` | mended or narrowed in landing 3: [journal](bugs/fetch-quota-stops-the-output.md) |
 | Publishing | C | `protocol/stalled-folder-stops-neighbour.sh` | right: [journal](bugs/stalled-folder-stops-neighbour.md) |
 | Publishing | C | `services/five-parts-at-once-hang.sh` | right: [journal](bugs/stalled-folder-stops-neighbour.md) |
 | Publishing | C | `services/only-first-address-is-tried.sh` | right: [journal](bugs/only-first-address-is-tried.md) |
@@ -142,7 +168,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Backups | A starred | `admin/restore-passes-marks-of-old-release.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
 | Backups | A starred | `brokers/restore-repeats-in-kafka.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
 | Backups | A | `restores/leader-lives-through-a-restore.sh` | right: [journal](bugs/leader-lives-through-a-restore.md) |
-| Backups | A | `restores/restore-skips-deleted-input.sh` | right: [journal](bugs/restore-skips-deleted-input.md), but [a relative](../faults/known/restores/restore-without-a-folder-skips-deleted-input.sh) is open |
+| Backups | A | `restores/restore-skips-deleted-input.sh` | right: [journal](bugs/restore-skips-deleted-input.md), and [a relative](bugs/restore-skips-deleted-input.md) was mended or narrowed in landing 3 |
 | Backups | A | `restores/repair-from-before-a-restore-is-taken.sh` | right: [journal](bugs/repair-from-before-a-restore-is-taken.md) |
 | Backups | A | `restores/old-release-deletes-unshown-files.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
 | Backups | A | `restores/refused-node-locks-out-old-release.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
@@ -161,7 +187,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Inputs | A starred | `known/old-files-return.sh` | right: [journal](bugs/restart-without-mount-doubles.md) |
 | Inputs | A starred | `services/open-transaction-cuts-bounded-input.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
 | Inputs | A starred | `services/start-time-reads-earlier-records.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
-| Inputs | A starred | `protocol/last-commit-never-reaches-group.sh` | right: [journal](bugs/failure-at-the-end-leaves-the-group-behind.md), but [a relative](../faults/known/brokers/failure-at-the-end-leaves-the-group-behind.sh) is open |
+| Inputs | A starred | `protocol/last-commit-never-reaches-group.sh` | right: [journal](bugs/failure-at-the-end-leaves-the-group-behind.md), and [a relative](bugs/failure-at-the-end-leaves-the-group-behind.md) was mended or narrowed in landing 3 |
 | Inputs | A starred | `connectors/cut-zstd-finishes.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
 | Inputs | A starred | `connectors/mended-file-loses-its-end.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
 | Inputs | A starred | `connectors/s3-last-line-never-read.sh` | right: [journal](bugs/renamed-file-doubles.md) |
@@ -251,7 +277,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | State | C | `core/routes-keep-their-largest-record.sh` | right: [journal](bugs/large-cold-values-fill-the-heap.md) |
 | State | C | `known/colliding-keys.sh` | right: [journal](bugs/colliding-keys.md) |
 | State | D | `core/slow-cache-disk-holds-commits.sh` | right: [journal](bugs/slow-cache-disk-holds-commits.md) |
-| Values | A | `kernels/priority-queue-becomes-a-list.sh` | right: [journal](bugs/priority-queue-becomes-a-list.md), but [a relative](../faults/known/value-fixes/nested-sorted-set-loses-its-order.sh) is open |
+| Values | A | `kernels/priority-queue-becomes-a-list.sh` | right: [journal](bugs/priority-queue-becomes-a-list.md), and [a relative](bugs/nested-sorted-set-loses-its-order.md) was mended or narrowed in landing 3 |
 | Values | A | `connectors/protobuf-package-named-message.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
 | Values | A | `connectors/protobuf-other-type-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
 | Values | A | `connectors/protobuf-other-package-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
@@ -259,7 +285,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Values | A | `connectors/avro-alias-reads-null.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
 | Values | A | `known/avro-alias-reads-null.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
 | Values | A | `known/class-defaults-become-null.sh` | right: [journal](bugs/class-defaults-become-null.md) |
-| Values | A | `known/wrapper-shares-a-name.sh` | right: [journal](bugs/wrapper-shares-a-name.md), but [a relative](../faults/known/value-fixes/envelope-under-another-name.sh) is open |
+| Values | A | `known/wrapper-shares-a-name.sh` | right: [journal](bugs/wrapper-shares-a-name.md), and [a relative](bugs/envelope-under-another-name.md) was mended or narrowed in landing 3 |
 | Values | A | `clients/avro-java-name-beats-json-name.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
 | Values | A | `known/protobuf-loses-values.sh` | right: [journal](bugs/protobuf-loses-values.md) |
 | Values | A | `services/registry-bytes-gain-a-length.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
@@ -392,7 +418,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Pressure | C starred | `known/logs-delay-records.sh` | right: [journal](bugs/capture-delays-records.md) |
 | Pressure | C starred | `known/brake-holds-records.sh` | right: [journal](bugs/brake-holds-records.md) |
 | Pressure | C starred | `known/full-store-cannot-start.sh` | right: [journal](bugs/brake-holds-records.md) |
-| Pressure | C | `known/open-epoch-fills-store.sh` | right: [journal](bugs/open-epoch-fills-store.md), but [a relative](../faults/known/core/next-epochs-output-fills-the-store.sh) is open |
+| Pressure | C | `known/open-epoch-fills-store.sh` | right: [journal](bugs/open-epoch-fills-store.md), and [a relative](bugs/open-epoch-fills-store.md) was mended or narrowed in landing 3 |
 | Pressure | D | `protocol/stopped-keeps-expired-logs.sh` | right, with no file that names it |
 | Leaks | B starred | `oncall/pseudonyms-leave-earlier-values-in-state.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
 | Leaks | B starred | `oncall/pseudonyms-leave-table-rows.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
@@ -476,7 +502,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found by: tester of fixes 5 | | `restored-sink-skips-inherited-epochs.sh` | right: [journal](bugs/restored-sink-skips-inherited-epochs.md) |
 | Found by: tester of fixes 5 | | `spread-table-reader-does-not-replay.sh` | right: [journal](bugs/spreading-swallows-late-records.md) |
 | Found by: tester of fixes 5 | | `spread-window-crashes-on-an-added-table.sh` | right, with no file that names it |
-| Found by: tester of fixes 6 | | `cache-filled-in-one-call-freezes-the-node.sh` | right: [journal](bugs/growing-map-freezes-nodes.md), but [a relative](../faults/known/node-fixes/jdk-loop-fills-a-static-set.sh) is open |
+| Found by: tester of fixes 6 | | `cache-filled-in-one-call-freezes-the-node.sh` | right: [journal](bugs/growing-map-freezes-nodes.md), and [a relative](bugs/jdk-loop-fills-a-static-set.md) was mended or narrowed in landing 3 |
 | Found by: tester of fixes 6 | | `fork-repeats-a-fork-that-ended-first.sh` | right: [journal](bugs/second-fork-repeats.md) |
 | Found by: tester of fixes 6 | | `forks-at-once-both-carry-on.sh` | right: [journal](bugs/forks-at-once-both-carry-on.md) |
 | Found by: tester of fixes 6 | | `neighbour-aborts-every-log.sh` | right: [journal](bugs/capture-delays-records.md) |
@@ -576,16 +602,16 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 2 by: tester of fixes 2 | | `own-settings-miss-the-jdks-lookups.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
 | Found in landing 2 by: tester of fixes 2 | | `own-zone-and-locale-hold-only-in-part.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
 | Found in landing 2 by: tester of fixes 2 | | `setter-in-a-subclass-reaches-neighbours.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
-| Found in landing 2 by: tester of fixes 2 | | `zone-set-by-a-helper-class-diverges.sh` | open: [case](../faults/known/setting-fixes/zone-set-by-a-helper-class-diverges.sh) |
+| Found in landing 2 by: tester of fixes 2 | | `zone-set-by-a-helper-class-diverges.sh` | mended or narrowed in landing 3: [journal](bugs/zone-set-by-a-helper-class-diverges.md) |
 | Found in landing 2 by: tester of fixes 3 | | `cold-keys-of-some-size-are-read-singly.sh` | right: [journal](bugs/large-cold-values-fill-the-heap.md) |
-| Found in landing 2 by: tester of fixes 3 | | `next-epochs-output-fills-the-store.sh` | open: [case](../faults/known/core/next-epochs-output-fills-the-store.sh) |
+| Found in landing 2 by: tester of fixes 3 | | `next-epochs-output-fills-the-store.sh` | mended or narrowed in landing 3: [journal](bugs/open-epoch-fills-store.md) |
 | Found in landing 2 by: tester of fixes 3 | | `pseudonyms-leave-keys-of-an-outputs-map.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
 | Found in landing 2 by: tester of fixes 3 | | `pseudonyms-refuse-a-map-with-fixed-keys.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
 | Found in landing 2 by: tester of fixes 3 | | `second-reader-keeps-idle-window-from-moving.sh` | open, as a shape of [this case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
 | Found in landing 2 by: tester of fixes 3 | | `spread-window-moved-on-drops-totals.sh` | right: [journal](bugs/idle-operator-holds-later-windows.md) |
-| Found in landing 2 by: tester of fixes 3 | | `try-never-moves-an-idle-operator-on.sh` | open: [case](../faults/known/time-fixes/try-never-moves-an-idle-operator-on.sh) |
+| Found in landing 2 by: tester of fixes 3 | | `try-never-moves-an-idle-operator-on.sh` | mended or narrowed in landing 3: [journal](bugs/try-never-moves-an-idle-operator-on.md) |
 | Found in landing 2 by: tester of fixes 4 | | `conditional-assignment-becomes-a-default.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
-| Found in landing 2 by: tester of fixes 4 | | `console-refuses-code-that-parses-xml.sh` | open: [case](../faults/known/query-fixes/console-refuses-code-that-parses-xml.sh) |
+| Found in landing 2 by: tester of fixes 4 | | `console-refuses-code-that-parses-xml.sh` | mended or narrowed in landing 3: [journal](bugs/console-refuses-code-that-parses-xml.md) |
 | Found in landing 2 by: tester of fixes 4 | | `copy-of-a-view-loses-its-comparator.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
 | Found in landing 2 by: tester of fixes 4 | | `copy-of-an-own-list-is-wrong.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
 | Found in landing 2 by: tester of fixes 4 | | `copy-runs-a-records-constructor-again.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
@@ -594,16 +620,96 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 2 by: tester of fixes 4 | | `emitted-table-is-copied-for-each-record.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
 | Found in landing 2 by: tester of fixes 4 | | `emitting-a-reversed-list-empties-state.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
 | Found in landing 2 by: tester of fixes 4 | | `fork-empties-a-reversed-list.sh` | right: no journal file names it |
-| Found in landing 2 by: tester of fixes 4 | | `long-range-cannot-be-split.sh` | open: [case](../faults/known/query-fixes/long-range-cannot-be-split.sh) |
+| Found in landing 2 by: tester of fixes 4 | | `long-range-cannot-be-split.sh` | mended or narrowed in landing 3: [journal](bugs/long-range-cannot-be-split.md) |
 | Found in landing 2 by: tester of fixes 4 | | `silent-connections-shut-healthz.sh` | right: [journal](bugs/idle-connections-use-up-files.md) |
-| Found in landing 2 by: tester of fixes 4 | | `steady-table-is-barred.sh` | open: [case](../faults/known/query-fixes/steady-table-is-barred.sh) |
-| Found in landing 2 by: a fixer | | `destroyed-copy-passes-for-moved.sh` | open: [case](../faults/known/restores/destroyed-copy-passes-for-moved.sh) |
-| Found in landing 2 by: a fixer | | `envelope-under-another-name.sh` | open: [case](../faults/known/value-fixes/envelope-under-another-name.sh) |
-| Found in landing 2 by: a fixer | | `failure-at-the-end-leaves-the-group-behind.sh` | open: [case](../faults/known/brokers/failure-at-the-end-leaves-the-group-behind.sh) |
-| Found in landing 2 by: a fixer | | `forgotten-object-is-read-again.sh` | open: [case](../faults/known/inputs/forgotten-object-is-read-again.sh) |
-| Found in landing 2 by: a fixer | | `jdk-loop-fills-a-static-set.sh` | open: [case](../faults/known/node-fixes/jdk-loop-fills-a-static-set.sh) |
-| Found in landing 2 by: a fixer | | `lone-first-record-is-in-the-future.sh` | open: [case](../faults/known/inputs/lone-first-record-is-in-the-future.sh) |
-| Found in landing 2 by: a fixer | | `nested-sorted-set-loses-its-order.sh` | open: [case](../faults/known/value-fixes/nested-sorted-set-loses-its-order.sh) |
+| Found in landing 2 by: tester of fixes 4 | | `steady-table-is-barred.sh` | mended or narrowed in landing 3: [journal](bugs/steady-table-is-barred.md) |
+| Found in landing 2 by: a fixer | | `destroyed-copy-passes-for-moved.sh` | mended or narrowed in landing 3: [journal](bugs/destroyed-copy-passes-for-moved.md) |
+| Found in landing 2 by: a fixer | | `envelope-under-another-name.sh` | mended or narrowed in landing 3: [journal](bugs/envelope-under-another-name.md) |
+| Found in landing 2 by: a fixer | | `failure-at-the-end-leaves-the-group-behind.sh` | mended or narrowed in landing 3: [journal](bugs/failure-at-the-end-leaves-the-group-behind.md) |
+| Found in landing 2 by: a fixer | | `forgotten-object-is-read-again.sh` | mended or narrowed in landing 3: [journal](bugs/forgotten-object-is-read-again.md) |
+| Found in landing 2 by: a fixer | | `jdk-loop-fills-a-static-set.sh` | mended or narrowed in landing 3: [journal](bugs/jdk-loop-fills-a-static-set.md) |
+| Found in landing 2 by: a fixer | | `lone-first-record-is-in-the-future.sh` | mended or narrowed in landing 3: [journal](bugs/first-record-is-in-the-future.md) |
+| Found in landing 2 by: a fixer | | `nested-sorted-set-loses-its-order.sh` | mended or narrowed in landing 3: [journal](bugs/nested-sorted-set-loses-its-order.md) |
 | Found in landing 2 by: a fixer | | `published-idle-window-holds-later-windows.sh` | open: [case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
-| Found in landing 2 by: a fixer | | `restore-without-a-folder-skips-deleted-input.sh` | open: [case](../faults/known/restores/restore-without-a-folder-skips-deleted-input.sh) |
-| Found in landing 2 by: a fixer | | `s3-rename-across-a-commit.sh` | open: [case](../faults/known/inputs/s3-rename-across-a-commit.sh) |
+| Found in landing 2 by: a fixer | | `restore-without-a-folder-skips-deleted-input.sh` | mended or narrowed in landing 3: [journal](bugs/restore-skips-deleted-input.md) |
+| Found in landing 2 by: a fixer | | `s3-rename-across-a-commit.sh` | mended or narrowed in landing 3: [journal](bugs/s3-rename-across-a-commit.md) |
+| Found in landing 3 | | `harness-misses-a-move-before-the-fault` | mended, or narrowed to another case: [journal](bugs/harness-misses-a-move-before-the-fault.md) |
+| Found in landing 3 | | `try-passes-a-line-feed-in-text` | mended, or narrowed to another case: [journal](bugs/try-passes-a-line-feed-in-text.md) |
+| Found in landing 3 | | `branch-sees-a-change-to-an-uncopied-object` | mended, or narrowed to another case: [journal](bugs/branch-sees-a-change-to-an-uncopied-object.md) |
+| Found in landing 3 | | `one-log-an-epoch-behind-slow-commits` | mended, or narrowed to another case: [journal](bugs/one-log-an-epoch-behind-slow-commits.md) |
+| Found in landing 3 | | `replay-misreads-a-retyped-tables-second-task` | mended, or narrowed to another case: [journal](bugs/replay-misreads-a-retyped-tables-second-task.md) |
+| Found in landing 3 | | `pseudonyms-refuse-a-key-that-the-fix-spells` | mended, or narrowed to another case: [journal](bugs/pseudonyms-refuse-a-key-that-the-fix-spells.md) |
+| Found in landing 3 | | `copy-hashes-a-half-made-object` | mended, or narrowed to another case: [journal](bugs/copy-hashes-a-half-made-object.md) |
+| Found in landing 3 | | `kotlin-default-is-not-applied` | mended, or narrowed to another case: [journal](bugs/kotlin-default-is-not-applied.md) |
+| Found in landing 3 | | `rate-decodes-an-avro-block-for-each-read` | mended, or narrowed to another case: [journal](bugs/rate-decodes-an-avro-block-for-each-read.md) |
+| Found in landing 3 | | `mended-file-stops-a-fork` | mended, or narrowed to another case: [journal](bugs/mended-file-stops-a-fork.md) |
+| Found in landing 3 | | `late-repeat-undoes-a-hold` | mended, or narrowed to another case: [journal](bugs/late-repeat-undoes-a-hold.md) |
+| Found in landing 3 | | `probe-poisons-a-dry-run-sink` | mended, or narrowed to another case: [journal](bugs/probe-poisons-a-dry-run-sink.md) |
+| Found in landing 3 | | `redirect-waits-for-hung-close` | mended, or narrowed to another case: [journal](bugs/redirect-waits-for-hung-close.md) |
+| Found in landing 3 | | `pseudonyms-leave-decimal-keys` | mended, or narrowed to another case: [journal](bugs/pseudonyms-leave-decimal-keys.md) |
+| Found in landing 3 | | `replay-refuses-added-spreading` | mended, or narrowed to another case: [journal](bugs/replay-refuses-added-spreading.md) |
+| Found in landing 3 | | `define-that-reads-a-file-cannot-upgrade` | mended, or narrowed to another case: [journal](bugs/define-that-reads-a-file-cannot-upgrade.md) |
+| Found in landing 3 | | `own-zone-misses-date-formats` | mended, or narrowed to another case: [journal](bugs/own-zone-misses-date-formats.md) |
+| Found in landing 3 | | `old-release-leaves-the-clusters-store` | mended, or narrowed to another case: [journal](bugs/old-release-leaves-the-clusters-store.md) |
+| Found in landing 3 | | `keep-prints-terminal-escapes` | mended, or narrowed to another case: [journal](bugs/keep-prints-terminal-escapes.md) |
+| Found in landing 3 | | `stopped-keeps-expired-logs` | mended, or narrowed to another case: [journal](bugs/stopped-keeps-expired-logs.md) |
+| Found in landing 3 | | `abandoned-pages-shut-the-console` | mended, or narrowed to another case: [journal](bugs/abandoned-pages-shut-the-console.md) |
+| Found in landing 3 | | `short-cut-drops-spread-totals` | mended, or narrowed to another case: [journal](bugs/short-cut-drops-spread-totals.md) |
+| Found in landing 3 | | `unsigned-numbers-are-negative` | mended, or narrowed to another case: [journal](bugs/unsigned-numbers-are-negative.md) |
+| Found in landing 3 | | `spread-window-waits-for-an-idle-one` | mended, or narrowed to another case: [journal](bugs/spread-window-waits-for-an-idle-one.md) |
+| Found in landing 3 | | `pseudonyms-leave-a-spread-windows-number` | mended, or narrowed to another case: [journal](bugs/pseudonyms-leave-a-spread-windows-number.md) |
+| Found in landing 3 | | `caught-refusal-lets-changed-keys-through` | mended, or narrowed to another case: [journal](bugs/caught-refusal-lets-changed-keys-through.md) |
+| Found in landing 3 | | `date-format-subclass-throws` | mended, or narrowed to another case: [journal](bugs/date-format-subclass-throws.md) |
+| Found in landing 3 | | `upgrade-check-reads-the-callers-files` | mended, or narrowed to another case: [journal](bugs/upgrade-check-reads-the-callers-files.md) |
+| Found in landing 3 | | `fixs-new-constant-gets-the-nodes-zone` | mended, or narrowed to another case: [journal](bugs/fixs-new-constant-gets-the-nodes-zone.md) |
+| Found in landing 3 | | `replay-fails-during-a-rebuild` | mended, or narrowed to another case: [journal](bugs/replay-fails-during-a-rebuild.md) |
+| Found in landing 3 | | `newly-hot-key-leaves-the-chain` | mended, or narrowed to another case: [journal](bugs/newly-hot-key-leaves-the-chain.md) |
+| Found in landing 3 | | `bounded-cache-is-barred` | mended, or narrowed to another case: [journal](bugs/bounded-cache-is-barred.md) |
+| Found in landing 3 | | `short-idle-cuts-the-grace` | mended, or narrowed to another case: [journal](bugs/short-idle-cuts-the-grace.md) |
+| Found in landing 3 | | `destroyed-copy-behind-a-busy-reader` | mended, or narrowed to another case: [journal](bugs/destroyed-copy-behind-a-busy-reader.md) |
+| Found in landing 3 | | `late-group-topic-drops-the-offsets` | mended, or narrowed to another case: [journal](bugs/late-group-topic-drops-the-offsets.md) |
+| Found in landing 3 | | `woken-task-moves-the-group-back` | mended, or narrowed to another case: [journal](bugs/woken-task-moves-the-group-back.md) |
+| Found in landing 3 | | `wait-begun-in-a-restart-gives-up` | mended, or narrowed to another case: [journal](bugs/wait-begun-in-a-restart-gives-up.md) |
+| Found in landing 3 | | `logging-dry-run-sink-stops` | open: [case](../faults/known/sinks/logging-dry-run-sink-stops.sh), [journal](bugs/logging-dry-run-sink-stops.md) |
+| Found in landing 3 | | `skip-on-the-leader-goes-unnoticed` | mended, or narrowed to another case: [journal](bugs/skip-on-the-leader-goes-unnoticed.md) |
+| Found in landing 3 | | `status-names-one-stopped-output` | mended, or narrowed to another case: [journal](bugs/status-names-one-stopped-output.md) |
+| Found in landing 3 | | `large-part-is-shared` | open: [case](../faults/known/value-fixes/large-part-is-shared.sh), [journal](bugs/large-part-is-shared.md) |
+| Found in landing 3 | | `partly-taken-block-has-no-checksum` | mended, or narrowed to another case: [journal](bugs/partly-taken-block-has-no-checksum.md) |
+| Found in landing 3 | | `sublist-is-not-copied` | mended, or narrowed to another case: [journal](bugs/sublist-is-not-copied.md) |
+| Found in landing 3 | | `definitions-share-their-classes` | mended, or narrowed to another case: [journal](bugs/definitions-share-their-classes.md) |
+| Found in landing 3 | | `upgrade-check-uses-the-commands-zone` | mended, or narrowed to another case: [journal](bugs/upgrade-check-uses-the-commands-zone.md) |
+| Found in landing 3 | | `ignored-getter-is-published` | mended, or narrowed to another case: [journal](bugs/ignored-getter-is-published.md) |
+| Found in landing 3 | | `kotlin-unsigned-numbers-are-negative` | mended, or narrowed to another case: [journal](bugs/kotlin-unsigned-numbers-are-negative.md) |
+| Found in landing 3 | | `kotlin-object-loses-its-identity` | mended, or narrowed to another case: [journal](bugs/kotlin-object-loses-its-identity.md) |
+| Found in landing 3 | | `kotlin-zero-default-is-missing` | mended, or narrowed to another case: [journal](bugs/kotlin-zero-default-is-missing.md) |
+| Found in landing 3 | | `lombok-builder-default-becomes-null` | mended, or narrowed to another case: [journal](bugs/lombok-builder-default-becomes-null.md) |
+| Found in landing 3 | | `idle-window-with-two-readers-in-line` | mended, or narrowed to another case: [journal](bugs/idle-window-with-two-readers-in-line.md) |
+| Found in landing 3 | | `timers-behind-a-join-depend-on-speed` | mended, or narrowed to another case: [journal](bugs/timers-behind-a-join-depend-on-speed.md) |
+| Found in landing 3 | | `window-behind-timers-depends-on-speed` | mended, or narrowed to another case: [journal](bugs/window-behind-timers-depends-on-speed.md) |
+| Found in landing 3 | | `kept-tests-share-a-zone` | open: [case](../faults/known/node-fixes/kept-tests-share-a-zone.sh), [journal](bugs/kept-tests-share-a-zone.md) |
+| Found in landing 3 | | `calendar-zone-of-shell-is-stored` | mended, or narrowed to another case: [journal](bugs/calendar-zone-of-shell-is-stored.md) |
+| Found in landing 3 | | `idle-window-holds-a-reader-with-its-own-input` | open: [case](../faults/known/time-fixes/idle-window-holds-a-reader-with-its-own-input.sh), [journal](bugs/idle-window-holds-a-reader-with-its-own-input.md) |
+| Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | open: [case](../faults/known/time-fixes/step-of-its-own-makes-timers-depend-on-speed.sh), [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
+| Found in landing 3 | | `try-of-a-shorter-lag-gives-an-old-watermark` | open: [case](../faults/known/time-fixes/try-of-a-shorter-lag-gives-an-old-watermark.sh), [journal](bugs/try-of-a-shorter-lag-gives-an-old-watermark.md) |
+| Found in landing 3 | | `digest-is-ignored-once-the-name-is-reused` | open: [case](../faults/known/inputs/digest-is-ignored-once-the-name-is-reused.sh), [journal](bugs/digest-is-ignored-once-the-name-is-reused.md) |
+| Found in landing 3 | | `forgotten-file-copied-back-is-read-twice` | open: [case](../faults/known/inputs/forgotten-file-copied-back-is-read-twice.sh), [journal](bugs/forgotten-file-copied-back-is-read-twice.md) |
+| Found in landing 3 | | `repair-brings-the-old-jar-back` | mended, or narrowed to another case: [journal](bugs/repair-brings-the-old-jar-back.md) |
+| Found in landing 3 | | `repair-makes-spread-windows-results-late` | mended, or narrowed to another case: [journal](bugs/repair-makes-spread-windows-results-late.md) |
+| Found in landing 3 | | `try-from-epoch-1-refuses-new-spreading` | mended, or narrowed to another case: [journal](bugs/try-from-epoch-1-refuses-new-spreading.md) |
+| Found in landing 3 | | `audit-keeps-an-earlier-attempts-constant` | open: [case](../faults/known/node-fixes/audit-keeps-an-earlier-attempts-constant.sh), [journal](bugs/audit-keeps-an-earlier-attempts-constant.md) |
+| Found in landing 3 | | `record-with-a-caffeine-cache-stops-a-fork` | mended, or narrowed to another case: [journal](bugs/record-with-a-caffeine-cache-stops-a-fork.md) |
+| Found in landing 3 | | `table-in-a-record-is-copied-for-each` | mended, or narrowed to another case: [journal](bugs/table-in-a-record-is-copied-for-each.md) |
+| Found in landing 3 | | `repair-moves-a-spread-window-too-far` | mended, or narrowed to another case: [journal](bugs/repair-moves-a-spread-window-too-far.md) |
+| Found in landing 3 | | `kill-as-files-appear-stops-the-output` | mended, or narrowed to another case: [journal](bugs/kill-as-files-appear-stops-the-output.md) |
+| Found in landing 3 | | `timetable-stops-a-plain-process` | mended, or narrowed to another case: [journal](bugs/timetable-stops-a-plain-process.md) |
+| Found in landing 3 | | `made-key-part-hides-dropped-lines` | mended, or narrowed to another case: [journal](bugs/made-key-part-hides-dropped-lines.md) |
+| Found in landing 3 | | `sound-beans-are-refused` | mended, or narrowed to another case: [journal](bugs/sound-beans-are-refused.md) |
+| Found in landing 3 | | `blocked-definition-bars-its-own-upgrade` | mended, or narrowed to another case: [journal](bugs/blocked-definition-bars-its-own-upgrade.md) |
+| Found in landing 3 | | `hot-exception-fails-a-test` | mended, or narrowed to another case: [journal](bugs/hot-exception-fails-a-test.md) |
+| Found in landing 3 | | `repair-behind-a-join-misses-timers` | mended, or narrowed to another case: [journal](bugs/repair-behind-a-join-misses-timers.md) |
+| Found in landing 3 | | `timers-before-a-window-hold-the-epoch` | open: [case](../faults/known/load/timers-before-a-window-hold-the-epoch.sh), [journal](bugs/timers-before-a-window-hold-the-epoch.md) |
+| Found in landing 3 | | `shorter-daily-file-is-lost` | open: [case](../faults/known/inputs/shorter-daily-file-is-lost.sh), [journal](bugs/shorter-daily-file-is-lost.md) |
+| Found in landing 3 | | `process-that-reads-its-watermark-drops-all` | mended, or narrowed to another case: [journal](bugs/process-that-reads-its-watermark-drops-all.md) |
+| Found in landing 3 | | `same-backup-twice-with-a-late-node-skips-input` | open: [case](../faults/known/restores/same-backup-twice-with-a-late-node-skips-input.sh), [journal](bugs/same-backup-twice-with-a-late-node-skips-input.md) |
+| Found in landing 3 | | `settled-restore-refuses-a-new-output` | open: [case](../faults/known/restores/settled-restore-refuses-a-new-output.sh), [journal](bugs/settled-restore-refuses-a-new-output.md) |
+| Found in landing 3 | | `never-restored-pipeline-is-refused-a-new-output` | open: [case](../faults/known/restores/never-restored-pipeline-is-refused-a-new-output.sh), [journal](bugs/never-restored-pipeline-is-refused-a-new-output.md) |
