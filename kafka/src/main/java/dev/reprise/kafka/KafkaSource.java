@@ -22,10 +22,6 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +51,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   private final boolean bounded;
   private final boolean skipsLosses;
   private final IsolationLevel isolation;
-  private final String group;
+  private final ConsumerGroup group;
   private final BrokerFetcher fetcher;
   private final Topics topics;
   private final Leaders leaders;
@@ -71,14 +67,12 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     skipsLosses = settings.choice("auto.offset.reset", "none", "earliest").equals("earliest");
     String level = settings.choice("isolation.level", "read_committed", "read_uncommitted");
     isolation = IsolationLevel.valueOf(level.toUpperCase(Locale.ROOT));
-    group = group(settings, address);
     fetcher = new BrokerFetcher(settings, isolation);
     topics = new Topics(settings);
     leaders = new Leaders(settings);
+    group = new ConsumerGroup(topics, group(settings, address));
     var writer =
-        new OffsetWriter(
-            () -> topics.askOffsetsOf(group).toCompletionStage(),
-            at -> topics.setOffsets(group, at).toCompletionStage());
+        new OffsetWriter(group::ask, at -> topics.setOffsets(group.name, at).toCompletionStage());
     groupOffsets = new GroupOffsets(writer::write);
     try {
       places = topics.await(topics.partitions());
@@ -106,9 +100,10 @@ final class KafkaSource implements Source, PartitionReader.Owner {
           && !topics.canHaveGroups()) {
         return;
       }
-      Map<TopicPartition, OffsetAndMetadata> known;
+      var consumers = new ConsumerGroup(topics, group);
+      GroupState known;
       try {
-        known = topics.offsetsOf(group);
+        known = consumers.read();
       } catch (IOException e) {
         // Being asked has made the broker set its groups up, if it can.
         if (!topics.lacksGroups() || topics.canHaveGroups()) {
@@ -117,31 +112,18 @@ final class KafkaSource implements Source, PartitionReader.Owner {
         LOG.warn("Kafka has no consumer groups, so none has the offsets of {}", address.pipeline());
         return;
       }
-      Map<String, Cursor> ahead = new HashMap<>();
-      cursors.forEach((name, at) -> {
-        OffsetAndMetadata had = known.get(parse(name));
-        if (isOf(CursorNote.of(at).topicId(), places.get(parse(name)))
-            && (had == null || had.offset() < at.offset())) {
-          ahead.put(name, at);
-        }
-      });
-      if (!ahead.isEmpty()) {
-        topics.await(topics.setOffsets(group, offsets(ahead)));
-      }
+      Map<String, Cursor> own = new HashMap<>(cursors);
+      own.entrySet()
+          .removeIf(
+              at -> !isOf(CursorNote.of(at.getValue()).topicId(), places.get(parse(at.getKey()))));
+      consumers.end(offsets(own), known);
     } catch (IOException e) {
       Throwable cause = e.getCause();
-      if (cause == null || !isRefusal(cause)) {
+      if (cause == null || !ConsumerGroup.isRefusal(cause)) {
         throw e;
       }
       LOG.warn("Kafka refused the last offsets of {}: {}", address.pipeline(), cause.getClass());
     }
-  }
-
-  /** Whether asking again would not help. A login may fail only because its issuer is down. */
-  private static boolean isRefusal(Throwable cause) {
-    return cause instanceof UnknownTopicOrPartitionException
-        || (cause instanceof ApiException
-            && !(cause instanceof RetriableException || cause instanceof AuthenticationException));
   }
 
   @Override
@@ -179,13 +161,14 @@ final class KafkaSource implements Source, PartitionReader.Owner {
 
   private Map<TopicPartition, Offset> offsetsOfGroup() throws IOException {
     Map<TopicPartition, Offset> offsets = new HashMap<>();
-    topics
-        .stableOffsetsOf(group, places.keySet())
+    group
+        .stablePositions(places.keySet())
         .forEach((partition, at) ->
             offsets.put(partition, new Offset(at.offset(), at.leaderEpoch().orElse(-1))));
     if (offsets.isEmpty()) {
       throw new IllegalArgumentException(
-          "start=group, but the group %s has no offsets in %s".formatted(group, settings.topics));
+          "start=group, but the group %s has no offsets in %s"
+              .formatted(group.name, settings.topics));
     }
     return offsets;
   }

@@ -11,12 +11,13 @@ import org.junit.jupiter.api.Test;
 class OffsetWriterTest {
   private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
 
-  private long group = 100;
+  private Map<TopicPartition, OffsetAndMetadata> group = at(100);
+  private Map<TopicPartition, OffsetAndMetadata> ends = Map.of();
   private final OffsetWriter writer =
       new OffsetWriter(
-          () -> completedFuture(at(group)),
+          () -> completedFuture(new GroupState(group, ends)),
           offsets -> {
-            group = offsets.get(PARTITION).offset();
+            group = offsets;
             return completedFuture(null);
           });
 
@@ -29,14 +30,24 @@ class OffsetWriterTest {
   @Test
   void anothersOffsetsStandUntilASecondCommit() {
     after(10);
-    group = 100;
+    group = at(100);
     assertThat(after(20)).isEqualTo(100);
     assertThat(after(30)).isEqualTo(30);
   }
 
+  @Test
+  void onlyATaskThatProvesLiveGoesBackFromAnEnd() {
+    group = Map.of(PARTITION, GroupState.stamped(new OffsetAndMetadata(100), 0));
+    ends = Map.of(PARTITION, GroupState.stamped(new OffsetAndMetadata(100), 1));
+    assertThat(after(10)).isEqualTo(100);
+    assertThat(after(20)).isEqualTo(100);
+    assertThat(after(30)).isEqualTo(30);
+    assertThat(after(40)).isEqualTo(40);
+  }
+
   private long after(long offset) {
     writer.write(at(offset));
-    return group;
+    return new GroupState(group, ends).positions().get(PARTITION).offset();
   }
 
   private static Map<TopicPartition, OffsetAndMetadata> at(long offset) {
