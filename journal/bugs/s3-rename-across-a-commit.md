@@ -21,6 +21,10 @@ To check this, read that script as the second history: it needs no change. It se
 owes them the record twice, where the script asks for it once. No output meets both, whatever is remembered and however long the system waits. A tool that renames by `CopyObject` shows a reader no more, since S3 keeps no mark of where an object came from.
 `FollowedFolderTest.equalObjectsAreBothRead` and `filesWithEqualBytesAreNotTakenForOneAnother` hold the other side. So only a change of the promise is left, to stop at every equal object, and that would stop any feed that sends one batch twice, such as a heartbeat.
 
+**A second opinion**, by a model that did not write the above, in landing 4: the argument holds. The case sends two plain `PUT`s and a `DELETE`, so its requests are the second history's, and by the time of the `DELETE` the record is published and can't be taken back.
+It needs one premise, that an equal object is published within some bound while its original stays. Holding it until the original goes does not escape that: a cleaner's deletion then looks like the rename's, and a feed with no cleaner waits for ever.
+A real `CopyObject` may keep the original's metadata, but so may a producer's second upload. What the argument does not show is that 5 s is the best bound. A longer one would cover more renames, such as that of a large object whose deletion is retried, and would hold commits for as long.
+
 **A bucket that encrypts with KMS** gives each copy another ETag, so its small objects got no wait. Since landing 3, a young object that has another's length is also compared by its last 4 KB, which the original's task had noted when it found it.
 `aRenamingIsWaitedForThoughTheCopyHasAnotherETag` first failed with "Expecting code to raise a throwable". It was not tried on a real bucket with KMS. It costs each task that does not have such an object open one small read of it, at one barrier.
 

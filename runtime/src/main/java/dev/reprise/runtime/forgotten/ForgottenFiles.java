@@ -103,10 +103,11 @@ public final class ForgottenFiles {
     return named(name.hashCode()).findAny().isPresent();
   }
 
-  /** Whether a file of this length starts with all that was read of one that had its name. */
-  public boolean hasStartOf(Store folder, String name, long length) throws IOException {
+  /** How much of a file of this length is all that was read of one that had its name, or 0. */
+  public long knownStartOf(Store folder, String name, long length) throws IOException {
     var crc = new CRC32C();
     long at = 0;
+    long known = 0;
     for (Digest old :
         named(name.hashCode())
             .filter(it -> it.length() <= length)
@@ -118,10 +119,10 @@ public final class ForgottenFiles {
         at += piece.capacity();
       }
       if (old.equals(digest(name, at, (int) crc.getValue()))) {
-        return true;
+        known = at;
       }
     }
-    return false;
+    return known;
   }
 
   /** The objects for the snapshot of the epoch that is ending, once they are durable. */

@@ -1,2 +1,2 @@
-/** Keeps a digest of each followed file that a source no longer remembers in full. */
+/** Keeps the checksums by which a followed file is known once its bytes are no longer at hand. */
 package dev.reprise.runtime.forgotten;

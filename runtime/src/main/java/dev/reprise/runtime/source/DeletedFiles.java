@@ -2,6 +2,7 @@ package dev.reprise.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.runtime.forgotten.Milestones;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
@@ -38,7 +39,11 @@ final class DeletedFiles {
   /** How long a file that was read on in doubt is named. */
   private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private record Judged(ReturnedFile kind, long version, long nanos) {}
+  private record Judged(
+      ReturnedFile kind, long version, long nanos, Milestones.Comparison comparison) {}
+
+  /** A file as it was listed, and how much of it is all that was read of a forgotten one. */
+  private record Compared(Entry entry, long knownBytes) {}
 
   private final FolderSource source;
 
@@ -55,8 +60,8 @@ final class DeletedFiles {
 
   private final Set<String> tooOld = new HashSet<>();
 
-  /** The files that start as forgotten ones did, as they were listed when that was found. */
-  private final Map<String, Entry> readLongAgo = new HashMap<>();
+  /** The files that wait since they could be forgotten ones. */
+  private final Map<String, Compared> readLongAgo = new HashMap<>();
 
   /** Sentences about those that have grown under names that are not input, by those names. */
   private final Map<String, String> grown = new HashMap<>();
@@ -76,7 +81,7 @@ final class DeletedFiles {
       if (file.standsForForgotten()) {
         forgottenModified = Math.max(forgottenModified, Long.parseLong(file.note()));
         forgottenGone = Math.max(forgottenGone, file.goneMillis());
-      } else {
+      } else if (!file.waits()) {
         files.add(file);
       }
     }
@@ -130,7 +135,9 @@ final class DeletedFiles {
   void listed(FolderListing listing, Predicate<String> isNew) {
     returned.keySet().retainAll(listing.inputs.keySet());
     tooOld.clear();
-    readLongAgo.entrySet().removeIf(it -> !it.getValue().equals(listing.inputs.get(it.getKey())));
+    readLongAgo
+        .entrySet()
+        .removeIf(it -> !it.getValue().entry.equals(listing.inputs.get(it.getKey())));
     listing.inputs.forEach((name, entry) -> {
       if (!own.containsKey(name) && !order.remove(name) && isNew.test(name) && !isTooOld(entry)) {
         arrivals++;
@@ -179,13 +186,16 @@ final class DeletedFiles {
     var start = new FileRead(name, 0, "", 0, 0);
     FileRead was = own.get(name);
     if (was == null) {
+      Compared before = readLongAgo.get(name);
+      long known =
+          before != null
+              ? before.knownBytes
+              : source.forgotten().knownStartOf(source.folder, name, entry.length());
       if (isTooOld(entry) && entry.length() > 0) {
         tooOld.add(name);
-        return null;
       }
-      if (readLongAgo.containsKey(name)
-          || source.forgotten().hasStartOf(source.folder, name, entry.length())) {
-        readLongAgo.put(name, entry);
+      if (known > 0 || tooOld.contains(name)) {
+        readLongAgo.put(name, new Compared(entry, known));
         return null;
       }
       // A copy that is being put back starts empty.
@@ -196,8 +206,12 @@ final class DeletedFiles {
     if (last != null && last.version == version && last.kind != ReturnedFile.LONGER_COPY) {
       return null;
     }
-    ReturnedFile kind = ReturnedFile.of(source, was, entry);
-    returned.put(name, new Judged(kind, version, System.nanoTime()));
+    var comparison =
+        last != null && last.kind == ReturnedFile.PART
+            ? last.comparison
+            : new Milestones.Comparison();
+    ReturnedFile kind = ReturnedFile.of(source, was, entry, comparison);
+    returned.put(name, new Judged(kind, version, System.nanoTime(), comparison));
     if (kind.doubt != null && (last == null || last.kind != kind)) {
       LOG.warn("{} in {} {}", name, source.folder.url(), kind.doubt);
     }
@@ -214,6 +228,16 @@ final class DeletedFiles {
     }
     forgottenGone = Math.max(forgottenGone, was.goneMillis());
     return start;
+  }
+
+  /** What a file is that {@link #startOf} has just held back: a copy, a part, or empty. */
+  ReturnedFile heldAs(String name) {
+    Compared old = readLongAgo.get(name);
+    if (old != null) {
+      return old.knownBytes == old.entry.length() ? ReturnedFile.COPY : ReturnedFile.PART;
+    }
+    Judged last = returned.get(name);
+    return last == null ? ReturnedFile.EMPTY : last.kind;
   }
 
   private static String howMany(int waiting) {
@@ -233,13 +257,13 @@ final class DeletedFiles {
     for (String name : tooOld) {
       notices.put(
           name,
-          "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten%s. If its records are new, touch it; if not, delete it"
+          "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten%s. If its records are new, touch it; if not, delete it, and add lost= if the pipeline then asks for that"
               .formatted(name, in, howMany(tooOld.size())));
     }
     for (String name : readLongAgo.keySet()) {
-      notices.put(
+      notices.putIfAbsent(
           name,
-          "%s%sis not read, as it starts with the bytes of a file of that name that was read and deleted%s. Put any new records in a file of another name, and delete it"
+          "%s%sis not read, as it starts with the bytes of a file of that name that was read and deleted%s. Put any new records in a file of another name, delete it, and add lost= if the pipeline then asks for that"
               .formatted(name, in, howMany(readLongAgo.size())));
     }
     grown.keySet().removeIf(name -> listing.deep || !FolderLister.isInHiddenFolder(name));

@@ -1,5 +1,7 @@
 package dev.reprise.runtime.source;
 
+import dev.reprise.runtime.forgotten.FileEnd;
+import dev.reprise.runtime.forgotten.Milestones;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,16 +23,17 @@ record FileTraits(
     long length,
     long alike,
     FileEnd end,
-    List<Start> starts) {
+    List<Start> starts,
+    Milestones milestones) {
   static final FileTraits NONE =
-      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of());
+      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), Milestones.NONE);
 
   /** A header, and a row that other files are not likely to share. */
   static final int STARTS = 2;
 
   record Start(int length, int crc32c) {}
 
-  static FileTraits of(long[] note, int from) {
+  static FileTraits of(long[] note, int from, Milestones milestones) {
     if (note.length == from) {
       return NONE;
     }
@@ -41,7 +44,14 @@ record FileTraits(
     var id = new FileId(note[from], (int) note[from + 1]);
     var end = new FileEnd(note[from + 6], (int) note[from + 7]);
     return new FileTraits(
-        id, note[from + 2], note[from + 3], note[from + 4], note[from + 5], end, starts);
+        id,
+        note[from + 2],
+        note[from + 3],
+        note[from + 4],
+        note[from + 5],
+        end,
+        starts,
+        milestones);
   }
 
   void appendTo(StringBuilder note) {
@@ -60,6 +70,9 @@ record FileTraits(
           .append(' ')
           .append(end.crc32c());
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
+      if (!milestones.equals(Milestones.NONE)) {
+        note.append('/').append(milestones.note());
+      }
     }
   }
 
@@ -71,14 +84,18 @@ record FileTraits(
   FileTraits plus(Start start) {
     List<Start> more = new ArrayList<>(starts);
     more.add(start);
-    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more, milestones);
   }
 
   FileTraits withAlike(long names) {
-    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts);
+    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts, milestones);
+  }
+
+  FileTraits with(Milestones more) {
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, starts, more);
   }
 
   FileTraits with(FileEnd newEnd) {
-    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, milestones);
   }
 }

@@ -3,6 +3,7 @@ package dev.reprise.runtime.source;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.runtime.forgotten.FileEnd;
 import dev.reprise.runtime.source.FolderListing.Directory;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
@@ -48,6 +49,7 @@ final class FolderLedger {
   private final FolderSource source;
   private final Predicate<String> owns;
   private final DeletedFiles deleted;
+  private final WaitingFiles waiting;
   private final FormerNames formerNames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
   private final List<String> gone = new ArrayList<>();
@@ -94,6 +96,11 @@ final class FolderLedger {
     this.seen = seen;
     this.owns = owns;
     this.deleted = new DeletedFiles(source, owns, goneBefore);
+    this.waiting =
+        new WaitingFiles(
+            source,
+            seen,
+            goneBefore.stream().filter(it -> it.waits() && owns.test(it.name())).toList());
     this.formerNames = new FormerNames(source, owns, this::readOf);
     goneBefore.forEach(formerNames::restore);
     for (FileRead file : positions) {
@@ -213,6 +220,7 @@ final class FolderLedger {
     listing = made;
     if (!isAway(made)
         && ((!started && !source.remote && seen.expectsAny(owns))
+            || waiting.anyHasLeft(made)
             || open.values().stream().anyMatch(file -> hasLeft(file, made)))) {
       seek();
       listing = source.lister.list(true, sought);
@@ -300,6 +308,7 @@ final class FolderLedger {
         retire(file, now);
       }
     }
+    waiting.check(listing);
     if (!started) {
       new OwedFiles(source, listing, open).check(seen, owns);
     }
@@ -355,7 +364,8 @@ final class FolderLedger {
             entry.length(),
             was.alike(),
             was.end(),
-            was.starts()));
+            was.starts(),
+            was.milestones()));
   }
 
   /** Notes how the unread files end, since they may be replaced before their turn comes. */
@@ -417,7 +427,7 @@ final class FolderLedger {
     source.forgetLost(); // All that was missing has been judged by now.
     formerNames.settle(listing, deleted::has);
     deleted.addNotices(listing, notices);
-    notice = notices.values().stream().findFirst().orElse(null);
+    notice = notices.values().stream().findFirst().orElse(waiting.notice());
     return found;
   }
 
@@ -443,6 +453,13 @@ final class FolderLedger {
       return;
     }
     FileRead from = deleted.startOf(name, entry);
+    ReturnedFile held = from == null ? deleted.heldAs(name) : ReturnedFile.EMPTY;
+    if (held == ReturnedFile.EMPTY) {
+      waiting.remove(name);
+    } else {
+      ReadSoFar unread = described(ReadSoFar.of(Cursor.START), entry, id);
+      waiting.add(name, entry, unread, held == ReturnedFile.COPY);
+    }
     if (from != null) {
       ReadSoFar read = described(ReadSoFar.of(from), entry, id);
       String note = read.with(0, entry.length() == from.offset()).cursor().note();
@@ -453,9 +470,9 @@ final class FolderLedger {
     }
   }
 
-  /** The deleted files that the next snapshot is to remember. */
+  /** The deleted files that the next snapshot is to remember, and then those that wait. */
   List<FileRead> save() {
-    return deleted.save();
+    return Stream.concat(deleted.save().stream(), waiting.save()).toList();
   }
 
   private void listInBackground() throws IOException {

@@ -3,6 +3,7 @@ package dev.reprise.runtime.source;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
+import dev.reprise.runtime.forgotten.FileEnd;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Checked;
 import java.io.IOException;
@@ -198,7 +199,9 @@ final class FollowedFile extends FileReader {
       int crc = Checked.concatenate(before, Checked.crc32c(buffer, START, length), length);
       traits = traits.plus(new FileTraits.Start((int) from + length, crc));
     }
-    read = read.with(traits);
+    read =
+        read.with(
+            traits.with(traits.milestones().plus(from, before, buffer, START, end, isText())));
     return end;
   }
 

@@ -93,8 +93,13 @@ final class OwedFiles {
     }
   }
 
-  /** Inputs come first. */
   private @Nullable String nameOf(FileId id) throws IOException {
+    return nameOf(id, source, listing);
+  }
+
+  /** The name that the file with this id has now. Inputs come first. */
+  static @Nullable String nameOf(FileId id, FolderSource source, FolderListing listing)
+      throws IOException {
     if (source.remote) {
       for (var each : listing.inputs.entrySet()) {
         long length = each.getValue().length();

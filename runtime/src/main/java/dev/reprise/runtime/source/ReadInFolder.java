@@ -132,7 +132,7 @@ public final class ReadInFolder {
   }
 
   static Stream<FileRead> deleted(TaskSnapshot task) {
-    return task.deleted().stream().filter(file -> !file.standsForForgotten());
+    return task.deleted().stream().filter(file -> !file.standsForForgotten() && !file.waits());
   }
 
   public static Stream<FileRead> partitions(TaskSnapshot task) {

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.source;
 
 import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.runtime.forgotten.Milestones;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
@@ -39,7 +40,8 @@ record ReadSoFar(
     if (cursor.note().isEmpty()) {
       return new ReadSoFar(cursor.offset(), cursor.offset(), 0, 0, 0, 0, false, 0, FileTraits.NONE);
     }
-    long[] note = Arrays.stream(cursor.note().split(" ")).mapToLong(Long::parseLong).toArray();
+    String[] parts = cursor.note().split("/", 2);
+    long[] note = Arrays.stream(parts[0].split(" ")).mapToLong(Long::parseLong).toArray();
     return new ReadSoFar(
         cursor.offset(),
         note[0],
@@ -49,7 +51,7 @@ record ReadSoFar(
         note[4],
         note[5] > 0,
         Math.max(0, -note[5]),
-        FileTraits.of(note, 6));
+        FileTraits.of(note, 6, parts.length == 1 ? Milestones.NONE : Milestones.parse(parts[1])));
   }
 
   static ReadSoFar of(FileRead file) {

@@ -2,6 +2,7 @@ package dev.reprise.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.runtime.forgotten.FileEnd;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;

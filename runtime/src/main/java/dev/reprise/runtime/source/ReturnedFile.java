@@ -1,5 +1,6 @@
 package dev.reprise.runtime.source;
 
+import dev.reprise.runtime.forgotten.Milestones;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.FileRead;
@@ -12,7 +13,7 @@ enum ReturnedFile {
   NEW(null),
   SAME(null),
 
-  /** It has too little to tell. */
+  /** It has too little to tell, and no whole record. */
   EMPTY(null),
 
   /** It may still be on its way back, or be a new file that starts like the old. */
@@ -35,11 +36,18 @@ enum ReturnedFile {
     this.doubt = doubt;
   }
 
-  static ReturnedFile of(FolderSource source, FileRead was, Entry entry) throws IOException {
+  static ReturnedFile of(
+      FolderSource source, FileRead was, Entry entry, Milestones.Comparison comparison)
+      throws IOException {
     ReadSoFar read = ReadSoFar.of(was);
     long length = source.lister.length(was.name());
     if (length < was.offset()) {
-      return ofShorter(source, was.name(), read.traits(), length);
+      ReturnedFile kind = ofShorter(source, was.name(), read.traits(), length);
+      Milestones old = read.traits().milestones();
+      return kind == PART
+              && comparison.differs(old, source.folder, was.name(), length, source.isText())
+          ? NEW
+          : kind;
     }
     if (!read.endsIn(source.folder, was.name()) || !read.isStillIn(source.folder, was.name(), 0)) {
       return NEW;
@@ -79,6 +87,7 @@ enum ReturnedFile {
         return NEW; // The old file's line did not end there.
       }
     }
-    return same > 0 ? PART : EMPTY;
+    int header = source.hasHeaders() ? traits.starts().getFirst().length() : 0;
+    return same > header ? PART : EMPTY;
   }
 }

@@ -221,6 +221,161 @@ class FollowedFolderTest {
     assertThat(run.readAll().commit().committed).endsWith("110", "100", "7");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, 5, 2",
+    "true, 5, 2",
+    "false, 16, 14",
+    "false, 200000, 180000",
+    "true, 900, 800"
+  })
+  void aShorterFileThatOnlyStartsLikeTheLastIsRead(boolean onS3, int rows, int same)
+      throws IOException {
+    put("a", text(lines(100, rows)), onS3);
+    run.start(1).readAll().commit();
+    delete("a");
+    List<String> next = new ArrayList<>(lines(100, same));
+    next.addAll(lines(101 + same, rows - same - 1));
+    put("a", text(next), onS3);
+    run.start(2).readAll().commit();
+    assertThat(run.committed.size()).isEqualTo(rows + next.size());
+    assertThat(run.problem()).isEmpty();
+  }
+
+  @Test
+  void aCopyWaitsWhereverItPausesAndHoweverItsOriginalWasRead() throws IOException {
+    String whole = text(lines(0, 400_000));
+    put("a", whole.substring(0, 77), false);
+    run.start(1).readAll().commit();
+    Files.writeString(in.resolve("a"), whole.substring(77), APPEND);
+    run.start(2).readAll().commit();
+    delete("a");
+    for (int length = 1; length < whole.length(); length += 1 + length / 2) {
+      put("a", whole.substring(0, length), false);
+      (length % 2 == 0 ? run : run.start(1)).readAll().commit();
+    }
+    put("a", whole, false);
+    run.readAll().commit();
+    delete("a");
+    assertThat(run.start(1).readAll().commit().committed.size()).isEqualTo(400_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, running", "false, stopped", "false, uncommitted", "false, replaced",
+    "true, running", "true, stopped", "true, uncommitted", "true, replaced"
+  })
+  void aFileThatGoesWhileItWaitsStopsTheInput(boolean onS3, String how) throws IOException {
+    put("a", text(lines(0, 5)), onS3);
+    run.start(1).readAll().commit();
+    delete("a");
+    put("a", text(lines(0, 3)), onS3);
+    run.readAll();
+    if (!how.equals("uncommitted")) {
+      run.commit().start(2).commit().commit();
+    }
+    bucket.delete("a");
+    Files.deleteIfExists(in.resolve("a"));
+    if (how.equals("replaced")) {
+      put("a", text(lines(7, 4)), onS3);
+    } else if (!how.equals("running")) {
+      run.start(3);
+    }
+    assertThatThrownBy(run::commit).hasMessageContaining("lost=a ");
+    assertThatThrownBy(run.start(1)::commit).hasMessageContaining("lost=a ");
+    run.url += "&lost=a";
+    assertThat(run.start(1).readAll().commit().committed).hasSize(how.equals("replaced") ? 9 : 5);
+    assertThat(run.problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aFileThatWaitsIsReadOnceItHasAnotherName(boolean onS3, boolean stopped) throws IOException {
+    put("a", text(lines(0, 5)), onS3);
+    run.start(1).readAll().commit();
+    delete("a");
+    put("a", text(lines(0, 3)), onS3);
+    run.readAll().commit();
+    if (onS3) {
+      put("b", text(lines(0, 3)));
+      bucket.delete("a");
+    } else {
+      Files.move(in.resolve("a"), in.resolve("b"));
+    }
+    assertThat((stopped ? run.start(3) : run).readAll().commit().committed).hasSize(8);
+    delete("b");
+    assertThat(run.start(1).commit().problem()).isEmpty();
+  }
+
+  @Test
+  void aHeaderAloneMayComeAndGo() throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    put("a", "n\n1\n2\n", false);
+    run.start(1).readAll().commit();
+    delete("a");
+    put("a", "n\n", false);
+    assertThat(run.readAll().commit().problem()).isEmpty();
+    delete("a");
+    assertThat(run.problem()).isEmpty();
+  }
+
+  @Test
+  void anExactCopyThatGoesUnreadIsStillNamed() throws IOException {
+    put("a", "1\n", false);
+    run.start(1).readAll().commit();
+    delete("a");
+    put("a", "1\n", false);
+    Files.setLastModifiedTime(in.resolve("a"), FileTime.from(Instant.now().plusSeconds(9)));
+    run.readAll().commit();
+    delete("a");
+    assertThat(run.commit().problem()).contains("a in " + in, "went unread");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0 7, false, true",
+    "new, 7, true, true",
+    "0, 0, false, false",
+    "0, 0, true, false"
+  })
+  void aFileThatWaitsForAForgottenOneMayGoOnlyIfItIsItsCopy(
+      String name, String rows, boolean old, boolean stops) throws IOException {
+    int count = DeletedFiles.KEPT_BY_AN_INPUT + 10;
+    for (int n = 0; n < count; n++) {
+      Path file = Files.write(in.resolve("" + n), lines(n, 1));
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000 + n));
+    }
+    run.start(1).readAll().commit();
+    for (int n = 0; n < count; n++) {
+      Files.delete(in.resolve("" + n));
+    }
+    run.commit();
+    put("later", "-1\n", false);
+    run.readAll().commit();
+    Path file = Files.write(in.resolve(name), List.of(rows.split(" ")));
+    if (old) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+    }
+    assertThat(run.readAll().commit().committed).hasSize(count + 1);
+    Files.delete(file);
+    if (stops) {
+      assertThatThrownBy(run::commit).hasMessageContaining("lost=" + name);
+      assertThatThrownBy(run.start(2)::commit).hasMessageContaining("lost=" + name);
+    } else {
+      assertThat(run.commit().problem()).contains("went unread");
+    }
+  }
+
+  private static String text(List<String> lines) {
+    return String.join("\n", lines) + "\n";
+  }
+
+  private void delete(String name) throws IOException {
+    bucket.delete(name);
+    Files.deleteIfExists(in.resolve(name));
+    run.commit();
+  }
+
   @Test
   void aSecondNameOfAFileIsNotRead() throws IOException {
     Path file = Files.write(in.resolve("log-1"), lines(0, 3));

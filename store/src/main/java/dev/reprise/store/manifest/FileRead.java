@@ -20,6 +20,16 @@ public record FileRead(String name, long offset, String note, long lines, long g
     return new FileRead(name, 0, "", -1, 0);
   }
 
+  /** Stands among a task's deleted files for one that waits unread, as it could be one of them. */
+  public static FileRead waiting(String name, String note) {
+    return new FileRead(name, 0, note, 0, 0);
+  }
+
+  /** Ask it only of one that is among a task's deleted files, all others of which were read. */
+  public boolean waits() {
+    return offset == 0 && !standsForForgotten();
+  }
+
   public boolean saysMendable() {
     return lines < 0;
   }

@@ -1,4 +1,4 @@
-package dev.reprise.runtime.source;
+package dev.reprise.runtime.forgotten;
 
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
@@ -7,13 +7,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 
 /** A length that a file has had, and a checksum of the bytes before it. Growing keeps both true. */
-record FileEnd(long length, int crc32c) {
-  static final FileEnd UNKNOWN = new FileEnd(0, 0);
+public record FileEnd(long length, int crc32c) {
+  public static final FileEnd UNKNOWN = new FileEnd(0, 0);
 
   private static final int BYTES = 4096;
 
   /** Unknown if the file is shorter by now, or has gone. */
-  static FileEnd of(Store folder, String name, long length) throws IOException {
+  public static FileEnd of(Store folder, String name, long length) throws IOException {
     try {
       return read(folder, name, length);
     } catch (NoSuchFileException _) {
@@ -28,11 +28,11 @@ record FileEnd(long length, int crc32c) {
         : UNKNOWN;
   }
 
-  boolean isKnown() {
+  public boolean isKnown() {
     return length > 0;
   }
 
-  boolean isMissingFrom(Store folder, String name) throws IOException {
+  public boolean isMissingFrom(Store folder, String name) throws IOException {
     return isKnown() && !read(folder, name, length).equals(this);
   }
 }
