@@ -42,6 +42,13 @@ To check this, list what that script leaves when it starts the restored cluster,
 
 Now give the file any other name, or another record. Nothing that Reprise can read differs, so neither can what it does. But the script asks for that very name or that very record. Any system fails it for all but a few names and records, unless it keeps data in a place that the user never gave it.
 
+**A second opinion,** from landing 4's fixer, a model that wrote none of this. The argument holds for the file's name and its records: the script leaves nothing that Reprise can read and that depends on either. Three things go with that verdict.
+
+- The script's sink does keep record 2, in its own files. No call of `Sink` reads it back. A new call that keeps a note would be a feature, and would do nothing for a sink that exists, such as this one.
+- The folder's time of change shows that something came or went, but so it does in the second history, and in a bucket there is none.
+- What can't be mended is the loss, and not the acceptance. Reprise does know that the store was restored and that no note was found, so it could refuse the redirect until the operator confirms. "Would bar the second" is too strong, as `lost=.forgotten-TIME` has since shown.
+  That would bring back no record and name no file, and the command already warns at that very point, so it was not built.
+
 **When nothing was published since the backup.** No output stopped then, so no command asked, and the files were skipped in silence. In landing 3, a node compares its notes with the store before it joins (`RestoredInputs`). A note that is later than the last commit, by number and by time, is a lost history's.
 The node writes its files into the store as seen since the last commit, so the next attempt must find them, as after any rollback. `lost=` and the collector needed no change, and the first commit ends it. The stop names all of a task's missing files at once.
 It also comes before any record is read, so a file that is put back is not late, as it could be once a redirect asked for it.
@@ -59,7 +66,7 @@ A node that starts only after the restored pipeline has committed is too late. T
   So a node that comes after the first commit counts too, and nobody waits for it. Reading the notes again at the first barrier would have left a race with the commit. The node marks on its disk that it has told the store, and it leaves out what any version gave up.
   A task does the same for a commit that overtook the note (`ReadByAnotherTest`). The cost is one listing for each pipeline with a followed folder when a node joins or a leader starts. Not measured.
 
-One gap stays (`faults/known/restores/late-node-after-forgetting-skips-deleted-input.sh`). Once the restored pipeline has itself forgotten files, a late node can't tell them from those that it never read. Asking anyway would stop pipelines whose restore was settled. The digests of forgotten files might tell, and were not tried.
+One gap stayed, which landing 4 [narrowed](late-node-after-forgetting-skips-deleted-input.md). That landing also [moved the node's mark](same-backup-twice-with-a-late-node-skips-input.md) into the store.
 
 **An old restore refused later commands** (`old-restore-refuses-later-forks`). A tester of the clients, a model, found this, which keeping notes by the pipeline alone had caused. The lost history's note stayed for 30 days, and named its files again once the input had forgotten them, or `lost=` had been dropped.
 A node's note no longer counts once the outputs have taken an epoch that was committed after it. The end of `RestoredInputsTest` first failed with that refusal.

@@ -75,10 +75,14 @@ final class LostHistory {
     // Only a history that is read after the marks has all of its own among its epochs.
     History history = new Manifest(store, pipeline).read();
     marks.removeIf(it -> ReadNote.isOwn(it.output(), it.epoch(), it.committedMillis(), history));
-    marks.removeIf(it -> it.output().equals(ReadNote.NO_OUTPUT) && isSettled(it, history));
+    for (OutputFolder.Progress mark : List.copyOf(marks)) {
+      if (mark.output().equals(ReadNote.NO_OUTPUT) && isSettled(mark, history, store)) {
+        marks.remove(mark);
+      }
+    }
     List<ReadNote> notes = open(marks, Secret.read(store));
     if ((notes.isEmpty() || marks.stream().allMatch(it -> it.output().equals(ReadNote.NO_OUTPUT)))
-        && history.deliveries().outputs().values().stream().anyMatch(it -> it.owedEpoch() > 0)) {
+        && hasStoppedOutput(history)) {
       LOG.warn(
           "No output folder says which files {} read before its store was restored. Unless its last"
               + " leader still has its folder and is up, any that have been deleted since the"
@@ -95,11 +99,23 @@ final class LostHistory {
     }
   }
 
+  private static boolean hasStoppedOutput(History history) {
+    return history.deliveries().outputs().values().stream().anyMatch(it -> it.owedEpoch() > 0);
+  }
+
   /**
    * A node's note outlasts the redirect that settles it, as a folder's mark does not. It is settled
-   * once the outputs have taken an epoch that was committed after it.
+   * once the outputs have taken an epoch that was committed after it. Outputs may be quiet, so
+   * unless one has stopped, any later commit will do if the tasks have been told of the note, or if
+   * nothing shows that it is not just an earlier leader's.
    */
-  private static boolean isSettled(OutputFolder.Progress note, History history) {
+  private static boolean isSettled(OutputFolder.Progress note, History history, Store store)
+      throws IOException {
+    if (!hasStoppedOutput(history)
+        && ReadNote.isOvertaken(note, history)
+        && (!ReadNote.isSurelyLost(note, history) || store.has(ReadNote.told(note, history)))) {
+      return true;
+    }
     long taken =
         history.deliveries().outputs().values().stream()
             .filter(it -> it.owedEpoch() > 0)

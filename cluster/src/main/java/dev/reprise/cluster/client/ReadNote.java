@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.OutputFolder;
 import dev.reprise.store.manifest.Submission;
 import java.io.ByteArrayInputStream;
@@ -67,6 +69,25 @@ public record ReadNote(Map<String, List<FileRead>> inputs) {
     return query.length > 0 && query[0] == MARK
         ? UUID.fromString(new String(query, 1, query.length - 1, US_ASCII))
         : null;
+  }
+
+  /** Whether the numbers alone show that a node's note is another history's. */
+  public static boolean isSurelyLost(OutputFolder.Progress note, History history) {
+    return history
+        .epoch(note.epoch())
+        .map(it -> it.commitMillis() != note.committedMillis())
+        .orElse(note.epoch() > history.lastEpoch());
+  }
+
+  /** Whether this history has committed since the note's epoch did. */
+  public static boolean isOvertaken(OutputFolder.Progress note, History history) {
+    return note.committedMillis()
+        <= history.epoch(history.lastEpoch()).map(Epoch::commitMillis).orElse(0L);
+  }
+
+  /** The empty object which says that the store has been told of a node's note. */
+  public static String told(OutputFolder.Progress note, History history) {
+    return Layout.told(history.version().submission().name(), note.epoch(), note.committedMillis());
   }
 
   /** Whether a note is of this history, which must have been read after it was written. */

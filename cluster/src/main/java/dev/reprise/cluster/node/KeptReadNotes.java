@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class KeptReadNotes implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KeptReadNotes.class);
-  private static final String TOLD = "told/";
   private static final Duration KEPT = Duration.ofDays(30);
 
   /** A node that has just started may be there for a restore, however long it was down. */
@@ -103,15 +102,6 @@ final class KeptReadNotes implements AutoCloseable {
 
   private static String name(UUID shelf, Progress note) {
     return shelf + "/" + note.epoch() + "-" + note.committedMillis();
-  }
-
-  /** Whether a restored store has been told of the note. */
-  boolean wasTold(UUID shelf, Progress note) throws IOException {
-    return disk.has(TOLD + name(shelf, note));
-  }
-
-  void told(UUID shelf, Progress note) throws IOException {
-    disk.put(TOLD + name(shelf, note), ByteBuffer.allocate(0));
   }
 
   private void sweep() throws IOException {

@@ -4,11 +4,11 @@ import dev.reprise.cluster.client.ReadNote;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.runtime.connect.ReadSince;
+import dev.reprise.runtime.forgotten.ForgottenFiles;
 import dev.reprise.runtime.source.ReadByAnother;
 import dev.reprise.runtime.source.SeenFiles;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
@@ -66,32 +66,35 @@ final class RestoredInputs {
     var submission = history.version().submission();
     UUID shelf = ReadNote.shelf(submission);
     var followed = ReadSince.followedFiles(submission.inputs(), history.snapshots());
-    long lastMillis = history.epoch(history.lastEpoch()).map(Epoch::commitMillis).orElse(0L);
     for (Progress note : kept.on(shelf)) {
-      boolean late = note.committedMillis() <= lastMillis;
-      boolean sure =
-          history
-              .epoch(note.epoch())
-              .map(it -> it.commitMillis() != note.committedMillis())
-              .orElse(note.epoch() > history.lastEpoch());
+      boolean late = ReadNote.isOvertaken(note, history);
+      boolean sure = ReadNote.isSurelyLost(note, history);
       // Only a note's time can show that an epoch which has expired was another history's.
       boolean lost = sure || (!late && history.epoch(note.epoch()).isEmpty());
-      if (!lost || (late && (kept.wasTold(shelf, note) || !hasVersionsSince(note, history)))) {
+      // The mark is in the store, so that another restore takes it back.
+      String told = ReadNote.told(note, history);
+      if (!lost || (late && (store.has(told) || !hasVersionsSince(note, history)))) {
         continue;
       }
       Map<String, List<FileRead>> read = ReadNote.open(note.read(), secret).inputs();
       for (var own : followed.entrySet()) {
         String input = own.getKey();
-        // It would be asked for files that it has read too, and forgotten.
+        List<FileRead> others = read.getOrDefault(input, List.of());
+        List<FileRead> further;
         if (ReadByAnother.forgottenUntil(own.getValue())
-            > note.committedMillis() - (sure ? 0 : CLOCKS_DIFFER_MILLIS)) {
+            <= note.committedMillis() - (sure ? 0 : CLOCKS_DIFFER_MILLIS)) {
+          further = ReadByAnother.further(others, own.getValue());
+        } else if (sure) {
+          // It must not be asked for files that it has read too, and forgotten.
+          var tasks = history.snapshots().stream().filter(it -> it.operator().equals(input));
+          var forgotten = ForgottenFiles.names(store, tasks.toList());
+          further = ReadByAnother.neverHad(others, own.getValue(), forgotten);
+        } else {
           continue;
         }
         Set<String> givenUp = late ? givenUp(input, history) : Set.of();
         List<FileRead> owed =
-            ReadByAnother.further(read.getOrDefault(input, List.of()), own.getValue()).stream()
-                .filter(it -> !ReadByAnother.isGivenUp(it.name(), givenUp))
-                .toList();
+            further.stream().filter(it -> !ReadByAnother.isGivenUp(it.name(), givenUp)).toList();
         if (!owed.isEmpty()) {
           String url = Objects.requireNonNull(submission.inputs().get(input));
           leave(
@@ -100,7 +103,7 @@ final class RestoredInputs {
               history);
         }
       }
-      kept.told(shelf, note);
+      store.put(told);
     }
   }
 

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -165,6 +168,128 @@ class RestoredInputsTest {
     try (var cluster = new TestCluster(dir, 2)) {
       awaitCommits(cluster.client);
     }
+  }
+
+  @Test
+  void aLateNodeTellsEachRestoreOfOneBackup() throws Exception {
+    loseFileThatOnlyTheSecondNodeSaw();
+    Path again = copyOfPipelines("again");
+    try (var cluster = new TestCluster(dir, 2)) {
+      assertThat(problemOnResuming(cluster.client)).contains("lost=a.jsonl to");
+    }
+    restore(again);
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      awaitCommits(cluster.client);
+      cluster.addNode();
+      Table.awaitProblem(cluster.client, "lost=a.jsonl to");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateNodeTellsAForgottenFileFromOneThatWasNeverRead(boolean read) throws Exception {
+    Path file = loseFileThatOnlyTheSecondNodeSaw();
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      client.resume("p");
+      if (read) {
+        Files.writeString(file, "{\"n\":-2}\n");
+        eventually(() -> client.status("p").sourceRecords() == 2);
+        Files.delete(file);
+        awaitCommits(client);
+      }
+      comeAndGo(client, "many", 501);
+      comeAndGo(client, "more", 30);
+      if (!read) {
+        cluster.addNode();
+        Table.awaitProblem(client, "lost=a.jsonl to");
+        return;
+      }
+    }
+    try (var cluster = new TestCluster(dir, 2)) {
+      awaitCommits(cluster.client);
+    }
+  }
+
+  @Test
+  void anEarlierLeadersNoteIsNoLostHistorysOnceItsEpochHasExpired() throws Exception {
+    Path file = Files.writeString(submitQuiet().resolve("a.jsonl"), "{\"n\":-2}\n");
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      stopAfter(cluster.client, 2);
+    }
+    Files.move(dir.resolve("node-0"), dir.resolve("node-1"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      long noted = client.status("p").epoch();
+      client.resume("p");
+      useNameAgain(client, file);
+      client.purge("p", Instant.EPOCH, Instant.now());
+      eventually(() -> new Manifest(cluster.store, "p").read().epoch(noted).isEmpty());
+    }
+    try (var cluster = new TestCluster(dir, 2)) {
+      cluster.client.upgrade("p", change("", Map.of("unsigned", "" + dir.resolve("elsewhere"))));
+    }
+  }
+
+  @Test
+  void aRestoreIsSettledThoughNothingHasBeenPublishedSince() throws Exception {
+    Path file = submitQuiet().resolve("a.jsonl");
+    Path backup = copyOfPipelines("backup");
+    Files.writeString(file, "{\"n\":-2}\n");
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      stopAfter(cluster.client, 2);
+    }
+    Files.delete(file);
+    restore(backup);
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      Upgrade elsewhere = change("", Map.of("unsigned", "" + dir.resolve("elsewhere")));
+      assertThat(problemOnResuming(client)).contains("lost=a.jsonl to");
+      assertThatThrownBy(() -> client.upgrade("p", elsewhere)).hasMessageContaining("lost=a.jsonl");
+      client.upgrade("p", change("&lost=a.jsonl", Map.of()));
+      awaitCommits(client);
+      client.upgrade("p", elsewhere);
+    }
+  }
+
+  /** Returns the input's folder. The pipeline is stopped, and publishes no negative number. */
+  private Path submitQuiet() throws Exception {
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.url(), "unsigned");
+      stopAfter(cluster.client, 1);
+    }
+    return dir.resolve("in");
+  }
+
+  private static void useNameAgain(ClusterClient client, Path file) throws Exception {
+    long records = client.status("p").sourceRecords();
+    client.stop("p");
+    Files.delete(file);
+    client.resume("p");
+    awaitCommits(client);
+    Files.writeString(file, "{\"n\":-3}\n");
+    eventually(() -> client.status("p").sourceRecords() == records + 1);
+  }
+
+  /** Has so many files read, and then seen to be gone. */
+  private void comeAndGo(ClusterClient client, String prefix, int count) throws Exception {
+    long records = client.status("p").sourceRecords();
+    List<Path> files = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Path file = dir.resolve("in/" + prefix + i + ".jsonl");
+      files.add(Files.writeString(file, "{\"n\":" + (records + i) + "}\n"));
+    }
+    eventually(() -> client.status("p").sourceRecords() == records + count);
+    client.stop("p");
+    for (Path file : files) {
+      Files.delete(file);
+    }
+    client.resume("p");
+    awaitCommits(client);
   }
 
   private Path loseFileThatOnlyTheSecondNodeSaw() throws Exception {

@@ -36,6 +36,8 @@ public final class Tabling implements PipelineDefinition, Connector {
       rows.writeTo(
           output,
           Format.envelope(Format.avro(), (Row row, Envelope to) -> to.key("row-" + row.n())));
+    } else if (output.equals("unsigned")) {
+      rows.filter(row -> row.n() >= 0).writeTo(output);
     } else {
       for (String each : output.split(",", -1)) {
         rows.writeTo(each);

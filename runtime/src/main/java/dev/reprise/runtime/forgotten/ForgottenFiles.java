@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -70,6 +71,18 @@ public final class ForgottenFiles {
         push(new Page(own, whole ? CompletableFuture.completedFuture(object) : null));
       }
     }
+  }
+
+  /** Tests names as {@link #mayHave} does, for all of these tasks. */
+  public static Predicate<String> names(Store store, List<TaskSnapshot> snapshots)
+      throws IOException {
+    List<Digests> pages = new ArrayList<>();
+    for (TaskSnapshot task : snapshots) {
+      for (StoredObject object : task.forgotten()) {
+        pages.add(new Digests(Checked.read(store, object)));
+      }
+    }
+    return name -> pages.stream().anyMatch(it -> it.named(name.hashCode()).findAny().isPresent());
   }
 
   /** Notes that so many of a file's first bytes were read, with that checksum. */

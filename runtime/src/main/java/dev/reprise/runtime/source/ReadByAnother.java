@@ -4,6 +4,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,9 +79,40 @@ public final class ReadByAnother {
     long known =
         lastGone(own.stream().filter(it -> it.standsForForgotten() || it.goneMillis() <= end));
     if (forgottenUntil(others) > known) {
-      files.add(new FileRead(FORGOTTEN + forgottenUntil(others), 0, "", 0, 0));
+      files.add(forAllForgotten(others));
     }
     return files;
+  }
+
+  /**
+   * For a history that has forgotten files since the other ended: the other's files whose names it
+   * has never had. One stands for the other's forgotten files, if the oldest deleted one that the
+   * other remembers is among these, as those before it may have come since the two parted too.
+   *
+   * @param forgotten whether one of its forgotten files may have had a name
+   */
+  public static List<FileRead> neverHad(
+      List<FileRead> others, List<FileRead> own, Predicate<String> forgotten) {
+    Set<String> names = own.stream().map(FileRead::name).collect(Collectors.toSet());
+    List<FileRead> files =
+        remembered(others, own.stream().filter(it -> !it.standsForForgotten()).toList()).stream()
+            // A file whose start release 0.1.0 read leaves no digest.
+            .filter(it -> ReadSoFar.of(it).from() == 0)
+            .filter(it -> !names.contains(it.name()) && !forgotten.test(it.name()))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (forgottenUntil(others) > 0
+        && others.stream()
+            .filter(it -> !it.standsForForgotten() && it.goneMillis() > 0)
+            .min(Comparator.comparingLong(FileRead::goneMillis))
+            .filter(files::contains)
+            .isPresent()) {
+      files.add(forAllForgotten(others));
+    }
+    return files;
+  }
+
+  private static FileRead forAllForgotten(List<FileRead> files) {
+    return new FileRead(FORGOTTEN + forgottenUntil(files), 0, "", 0, 0);
   }
 
   private static List<FileRead> remembered(List<FileRead> others, List<FileRead> own) {

@@ -27,6 +27,22 @@ class ReadByAnotherTest {
         .containsExactly(".forgotten-20");
   }
 
+  @Test
+  void aHistoryThatHasForgottenFilesIsAskedOnlyForNamesThatItNeverHad() {
+    List<FileRead> others = List.of(FileRead.forgotten(1, 5), read("a", 10), read("b", 20));
+    List<FileRead> own = List.of(FileRead.forgotten(1, 99));
+    assertThat(ReadByAnother.neverHad(others, own, "a"::equals))
+        .extracting(FileRead::name)
+        .containsExactly("b");
+    assertThat(ReadByAnother.neverHad(others, own, "b"::equals))
+        .extracting(FileRead::name)
+        .containsExactly("a", ".forgotten-5");
+  }
+
+  private static FileRead read(String name, long goneMillis) {
+    return new FileRead(name, 2, "0 7 2 7 0 1", 1, goneMillis);
+  }
+
   private static FileRead goneAt(long millis) {
     return new FileRead("f" + millis, 2, "", 1, millis);
   }

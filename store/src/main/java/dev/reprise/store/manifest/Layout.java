@@ -44,6 +44,11 @@ public final class Layout {
     return pipeline(pipeline) + "forks/";
   }
 
+  /** Says that a node has told this store, after a restore, what a lost epoch had read. */
+  public static String told(String pipeline, long epoch, long committedMillis) {
+    return pipeline(pipeline) + "told/" + epoch + "-" + committedMillis;
+  }
+
   /** Padding, which a leader deletes to get a change into a full store. */
   public static String reserve(String pipeline) {
     return pipeline(pipeline) + "manifest/reserve";

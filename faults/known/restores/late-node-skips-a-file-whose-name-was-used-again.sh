@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # After a backup, a followed file arrives, is read and is deleted. The backup is restored, and the only node that remembers the file starts late. By then the restored
-# pipeline has forgotten deleted files of its own, so it can't tell whether it read that one too, and goes on without it.
-# Right: status names the file. With CONTROL=1, only 100 files come and go.
+# pipeline has read two other files of that name, and forgotten the first, so it can't tell whether that was the same file, and goes on without it.
+# Right: status names the file. With CONTROL=1, those two have another name.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 cat >Copy.java <<'J'
 package com.example;
@@ -21,9 +21,8 @@ put first 1; up 1 --memory 64m
 has_read 1; down; cp -a c/store backup; up 1 --memory 64m
 put skipped 2; has_read 2; down; rm in/skipped.jsonl
 rm -rf c/store; mv backup c/store; mv c/node-0 late; up 1 --memory 64m
-many=$([ -n "${CONTROL:-}" ] && echo 100 || echo 520)
-for n in $(seq $many); do put "c$n" "10$n"; done; has_read $((many + 1)); rm in/c*.jsonl; sleep 3
-for n in $(seq 30); do put "k$n" "20$n"; done; has_read $((many + 31)); sleep 3
+name=${CONTROL:+other-}skipped
+put "$name" 33; has_read 2; rm "in/$name.jsonl"; sleep 3; put "$name" 444; has_read 3; sleep 3
 mv late c/node-1; up 2 --memory 64m
 within 20 says skipped.jsonl && right "status names the file"
 wrong "skipped.jsonl was skipped without a word"
