@@ -16,6 +16,7 @@ import dev.reprise.runtime.exchange.EarnedCredit;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.Relay;
 import dev.reprise.runtime.sink.AtLeastOnceSender;
 import dev.reprise.runtime.sink.Interleaving;
 import dev.reprise.runtime.sink.Stager;
@@ -54,6 +55,7 @@ final class Shipper {
 
   private final TaskRunner runner;
   private final Task task;
+  private final @Nullable Relay relay;
   private final Outbox outbox;
   private final List<Edge> edges = new ArrayList<>();
   private final TaskOutput output;
@@ -78,6 +80,7 @@ final class Shipper {
   Shipper(TaskRunner runner, Task task) throws IOException {
     this.runner = runner;
     this.task = task;
+    this.relay = runner.relay();
     this.outbox = task.outbox();
     Plan plan = runner.owner.assignment.plan();
     if (!describe(outbox.routes()).equals(describe(plan.routes(runner.self)))) {
@@ -192,8 +195,8 @@ final class Shipper {
     long idleness = records.length() == 0 ? idleness() : Idleness.AWAKE;
     allKnowAwake &= idleness == Idleness.AWAKE;
     long watermark = edge.outlet.toSay(watermark(), idleness);
-    if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(runner.lastWatermark())) {
-      edge.outlet.send(Batch.copyOf(records, runner.lastWatermark(), null));
+    if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(lastWatermark())) {
+      edge.outlet.send(Batch.copyOf(records, lastWatermark(), null));
       records = Bytes.EMPTY;
     }
     edge.outlet.send(Batch.copyOf(records, watermark, barrier));
@@ -208,7 +211,12 @@ final class Shipper {
   }
 
   private long watermark() {
-    return Math.max(task.emittedWatermark(), leastWatermark);
+    long own = Math.max(task.emittedWatermark(), leastWatermark);
+    return relay == null ? own : relay.watermark(own);
+  }
+
+  private long lastWatermark() {
+    return relay == null ? runner.lastWatermark() : relay.lastWatermark();
   }
 
   /** Has consumers told this watermark from now on, until the task's own is higher. */
@@ -217,6 +225,9 @@ final class Shipper {
   }
 
   private long idleness() {
+    if (relay != null) {
+      return relay.idleness();
+    }
     return runner.idle() ? Idleness.upTo(runner.owedAfter()) : Idleness.AWAKE;
   }
 
@@ -291,7 +302,7 @@ final class Shipper {
   }
 
   private boolean hasNews(Edge edge) {
-    return edge.outlet.isNews(watermark(), idleness());
+    return (relay == null || relay.hasSpoken()) && edge.outlet.isNews(watermark(), idleness());
   }
 
   void flushIfOverdue(long now) {
