@@ -20,4 +20,8 @@ Going on would lose a skipping sink's records in the second, and the stop loses 
 | Believe it until it reads something | By then the skipped output has been collected. |
 | Tell a restart from a restore by the nodes' folders or the files' times | Another node may have led the lost history, and a snapshot keeps the times. |
 
+**Tried in landing 4,** by a fixer, a model, that wrote none of the above. It built a leader that believes every sink whose habit is unknown, and the case passed.
+Then it took a backup before the first output of a sink that skips the epochs that it has, let 13 records be published, restored the backup and sent 50 more. That build lost all 50, while `status` called them published. The unchanged build stopped the output. So the change was dropped.
+Two more designs failed on paper. A node's note of a clean stop comes back with a snapshot of the whole machine. Letting the other outputs go on takes a backlog for each output, which is a redesign, and would leave this one stopped.
+
 **Test.** `DiscardingSinkTest.oneThatSkipsIsNotTakenToDiscardThoughItsCodeIsOutsideTheJar` failed with "the condition never came to hold" while the scan was there. The scan's own test went with it.
