@@ -10,6 +10,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -34,7 +35,8 @@ final class InitialValue {
   /** They read no clock and draw no random value, which only the pipeline's own code records. */
   private static final Pattern CONSTANT_CALLS =
       Pattern.compile(
-          "java/util/(\\w*(List|Set|Map|Queue|Deque)|Optional|Collections|Arrays|Currency)\\..*"
+          "java/util/(concurrent/)?\\w*(List|Set|Map|Queue|Deque)\\..*"
+              + "|java/util/(Optional|Collections|Arrays|Currency)\\..*"
               + "|java/(lang|math|time)/\\w+\\.(valueOf|of\\w*)|java/math/\\w+\\.<init>");
 
   private InitialValue() {}
@@ -216,6 +218,11 @@ final class InitialValue {
     List<MethodHandle> stack = new ArrayList<>();
     for (Instruction instruction : code) {
       switch (instruction) {
+        case ConstantInstruction it when it.constantValue() instanceof ClassDesc literal -> {
+          Class<?> named =
+              literal.resolveConstantDesc(MethodHandles.privateLookupIn(owner, Handles.LOOKUP));
+          stack.add(MethodHandles.constant(Object.class, named));
+        }
         case ConstantInstruction it ->
             stack.add(
                 MethodHandles.constant(
