@@ -6,4 +6,4 @@
 - **Fix.** A record's accessor is a plain getter. Beside a usual getter, another method is the field's only if Jackson would give it the same name. `Property` asks `AutoDetection` whether the field itself is found.
 - **Test.** `SoundBeansTest`, whose three tests failed first. It also holds that `getSSN()` beside `getSsn()` still hides the field, which dropping all loose matches would have missed.
 - **Cost.** None.
-- **What failed on the way.** The first fix took a fluent `apiKey()` for a usual getter, and so published a field that an ignored `getAPIKey()` hides. The next tester found that, and `aFluentAccessorShowsNothing` failed first. No tester has tried that last change.
+- **What failed on the way.** The first fix took a fluent `apiKey()` for a usual getter, and so published a field that an ignored `getAPIKey()` hides. The next tester found that, and `aFluentAccessorShowsNothing` failed first. A later tester found [two gaps](fluent-accessor-unhides-an-ignored-getter.md) in that.

@@ -479,7 +479,7 @@ class ForeignFieldsTest {
   static final class Login {
     @Nullable String username;
 
-    @Nullable String getUsername() {
+    public @Nullable String getUsername() {
       return username;
     }
 

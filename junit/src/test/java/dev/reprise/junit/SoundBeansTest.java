@@ -66,6 +66,52 @@ class SoundBeansTest {
     }
   }
 
+  static final class Login {
+    private String passwordHash = "v";
+
+    public String passwordHash() {
+      return passwordHash;
+    }
+
+    @JsonIgnore
+    public String getPassword() {
+      return passwordHash;
+    }
+  }
+
+  static final class Session {
+    private String token = "v";
+
+    String getToken() {
+      return token;
+    }
+
+    @JsonIgnore
+    public String getSecret() {
+      return token;
+    }
+  }
+
+  record Picture(String imageUrl) {
+    @JsonIgnore
+    public String getImageURL() {
+      return "https://" + imageUrl;
+    }
+  }
+
+  @Test
+  void aGetterThatJacksonDoesNotSeeLeavesTheFieldToTheIgnoredOne() {
+    assertThatThrownBy(() -> published(Login.class, _ -> new Login()))
+        .hasMessageContaining("Login.passwordHash has @JsonIgnore");
+    assertThatThrownBy(() -> published(Session.class, _ -> new Session()))
+        .hasMessageContaining("Session.token has @JsonIgnore");
+  }
+
+  @Test
+  void aRecordsAccessorIsItsGetter() {
+    assertThat(published(Picture.class, Picture::new)).containsExactly("{\"image_url\":\"v\"}");
+  }
+
   @Test
   void aFluentAccessorShowsNothing() {
     assertThatThrownBy(() -> published(Client.class, _ -> new Client()))

@@ -36,14 +36,14 @@ public record AutoDetection(Annotation annotation) {
     return detects(FIELD, field.flags());
   }
 
-  private boolean detects(MethodModel method, boolean output) {
+  boolean detects(MethodModel method, boolean output) {
     String name = method.methodName().stringValue();
     return Property.isGetter(method)
         ? detects(name.startsWith("is") && !isAccessor(method) ? IS_GETTER : GETTER, method.flags())
         : !output && name.startsWith("set") && detects(SETTER, method.flags());
   }
 
-  private static boolean isAccessor(MethodModel method) {
+  static boolean isAccessor(MethodModel method) {
     return method.parent().flatMap(it -> it.findAttribute(Attributes.record())).stream()
         .flatMap(it -> it.components().stream())
         .anyMatch(it -> it.name().equals(method.methodName()));

@@ -32,10 +32,7 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
             all.stream()
                 .filter(it -> !it.flags().has(AccessFlag.STATIC))
                 .anyMatch(it -> isExactlyOf(it.fieldName().stringValue(), method));
-    boolean hasGetter =
-        methods.stream()
-            .filter(it -> !it.methodName().equalsString(name))
-            .anyMatch(it -> isGetter(it) && isExactlyOf(name, it));
+    boolean hasGetter = methods.stream().anyMatch(it -> isBeanGetter(it) && isExactlyOf(name, it));
     Predicate<MethodModel> spelt = it -> hasGetter ? isAlsoOf(name, it) : isLooselyOf(name, it);
     List<MethodModel> named =
         methods.stream()
@@ -44,7 +41,7 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
     Optional<AutoDetection> detection =
         AutoDetection.among(files.stream().flatMap(Annotations::of).toList());
     boolean known =
-        named.stream().anyMatch(Property::isGetter)
+        named.stream().anyMatch(it -> isSeenGetter(it, detection))
             || own.stream()
                 .anyMatch(it ->
                     it.flags().has(AccessFlag.PUBLIC)
@@ -65,6 +62,20 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
   public static boolean isGetter(MethodModel method) {
     return !method.flags().has(AccessFlag.STATIC)
         && method.methodTypeSymbol().parameterCount() == 0;
+  }
+
+  /** Jackson passes over a fluent accessor, unless it is a record's. */
+  private static boolean isBeanGetter(MethodModel method) {
+    return isGetter(method)
+        && (AutoDetection.isAccessor(method)
+            || method.methodName().stringValue().matches("(get|is)\\P{Ll}.*"));
+  }
+
+  private static boolean isSeenGetter(MethodModel method, Optional<AutoDetection> detection) {
+    boolean visible =
+        detection.map(by -> by.detects(method, true)).orElse(method.flags().has(AccessFlag.PUBLIC));
+    return (isBeanGetter(method) && visible)
+        || (isGetter(method) && Annotations.of(method).anyMatch(Property::shows));
   }
 
   /** Whether it has Jackson write a property that it would not detect. */
