@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -46,6 +47,8 @@ class RealRunTest {
                 "a=thin 3 > a=thin 3,b=quiet 15",
                 "a=window 25 > a=window 25,b=quiet 40",
                 "a=thin 3 > a=quiet 15",
+                "a=thin 3,b=quiet 40,c=quiet 40,lag=7,least=90 > a=thin 5,b=quiet 40,c=quiet"
+                    + " 40,least=90",
                 "a=thin 3,b=quiet 40,c=quiet 40,lag=7,least=90 > a=thin 5,b=quiet 40,c=quiet"
                     + " 40,least=90",
                 "a=step,b=quiet 15 > a=step,b=quiet 40",
@@ -111,23 +114,53 @@ class RealRunTest {
   @ParameterizedTest
   @MethodSource("fixes")
   void theCorrectedOutputIsThatOfARealRun(String change, int width) throws Exception {
+    var random = new Random(1);
+    compare(
+        change,
+        width,
+        "?rate=20000",
+        LINES / 4,
+        IntStream.range(0, LINES)
+            .mapToObj(
+                i -> new Bank.Payment(i, "a" + random.nextInt(12), "", i, random.nextInt(100)))
+            .toList());
+  }
+
+  /**
+   * The fix drops the record at 150. After it, b has the watermark 149 with either lag, and
+   * production's next step is a timer. The timer at 140, which production fired earlier, is still
+   * due.
+   */
+  @Test
+  void aTaskThatMeetsProductionsWatermarkByChanceFirstFiresItsTimers() throws Exception {
+    compare(
+        "a=thin 3,b=quiet 40,c=quiet 40,lag=7 > a=thin 2,b=quiet 40,c=quiet 40",
+        1,
+        "",
+        0,
+        Stream.of("p 100", "q 103", "r 120", "r 150", "s 157", "t 300")
+            .map(it -> it.split(" ", -1))
+            .map(it -> new Bank.Payment(0, it[0], "", Long.parseLong(it[1]), 1))
+            .toList());
+  }
+
+  /** Production restarts after so many events, unless that is 0. */
+  private void compare(
+      String change, int width, String rate, int restartAfter, List<Bank.Payment> payments)
+      throws Exception {
     Map<String, String> bug = parameters(change.split(" > ", -1)[0]);
     Map<String, String> fix = parameters(change.split(" > ", -1)[1]);
-    var random = new Random(1);
     Path file = Files.createDirectory(dir.resolve("file"));
     Files.write(
         file.resolve("a.jsonl"),
-        IntStream.range(0, LINES)
-            .mapToObj(i ->
-                new String(
-                    Json.bytes(
-                        new Bank.Payment(i, "a" + random.nextInt(12), "", i, random.nextInt(100))),
-                    UTF_8))
-            .toList());
+        payments.stream().map(it -> new String(Json.bytes(it), UTF_8)).toList());
 
-    try (var production = start("production", bug, file + "?rate=20000", width);
+    try (var production = start("production", bug, file + rate, width);
         var real = start("real", fix, file.toString(), width)) {
-      production.commitAfter(LINES / 4).start(width, operators(bug)).commitToTheEnd().stop();
+      if (restartAfter > 0) {
+        production.commitAfter(restartAfter).start(width, operators(bug));
+      }
+      production.commitToTheEnd().stop();
       real.commitToTheEnd().stop();
 
       assertThat(attempt(production, Map.of("unused", "")).toString()).startsWith("identical");

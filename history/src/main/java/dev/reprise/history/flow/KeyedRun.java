@@ -492,7 +492,8 @@ final class KeyedRun extends TaskRun {
   private void settle(boolean firing) throws IOException {
     boolean ownTime = merge().hasOwnTime();
     long upTo = ownTime ? task().watermark() : wasEmitted;
-    if (firing || ownTime) {
+    // It may have caught up with production's watermark only now, and its timers with it.
+    if (firing || ownTime || upTo > isEmitted) {
       fire(upTo);
     }
     // At the end of input, a task emits nothing past its last watermark until it has finished.
