@@ -15,4 +15,4 @@
 - Letting it go first before a count would pass the case, but would leave the stall for other aggregates.
 - The task could keep the waiting records in its snapshot, or the source could wait for the timers before it reads on. Either would end the stall, also before a `process`. The first changes what is stored and how epochs replay, and the second changes the protocol. There was no time to test either.
 
-The earlier fix stays, because a wrong answer is worse than a long epoch.
+Landing 4 tried no code either, since each safe design changes what is stored or the protocol. The earlier fix stays, because a wrong answer is worse than a long epoch.
