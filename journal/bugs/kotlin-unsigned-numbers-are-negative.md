@@ -13,6 +13,6 @@
 
 **What failed on the way.** The first fix went by the hash in a getter's name. It missed private properties, and value classes around an unsigned number.
 
-**Limits.** Kotlin's experimental arrays, such as `UIntArray`, are still signed. The tools show a stored `UByte` or `UShort` as signed. Their cases are `unsigned-array-is-published-as-signed.sh` and `stored-unsigned-byte-is-shown-as-signed.sh`. No mend of them was tried.
+**Limits.** Arrays such as `UIntArray`, and a stored `UByte` or `UShort` in the tools, stayed signed until [landing 4](unsigned-arrays-and-bytes-are-signed.md). No mend of them was tried.
 
 **Cost.** JSON and CSV of such a type box these numbers. It was not measured.

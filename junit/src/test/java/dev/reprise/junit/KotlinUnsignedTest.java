@@ -11,6 +11,7 @@ import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
 import dev.reprise.types.ProtobufClasses;
 import kotlin.Metadata;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -147,10 +148,59 @@ class KotlinUnsignedTest {
         .hasMessageContaining("Reading.c has 4294967295");
   }
 
+  /** The metadata has just the property, {@code val v: UIntArray}. */
+  @Metadata(
+      k = 1,
+      d1 = "\0\0\122\6\20\0\32\2\60\1",
+      d2 = {"v", "Lkotlin/UIntArray;"})
+  static final class Samples {
+    int[] v;
+    int[] signed;
+  }
+
+  @Metadata(
+      k = 1,
+      d1 = "\0\0\122\6\20\0\32\2\60\1",
+      d2 = {"v", "Lkotlin/ULongArray;"})
+  static final class Longs {
+    long @Nullable [] v;
+  }
+
+  @Metadata(
+      k = 1,
+      d1 = "\0\0\122\6\20\0\32\2\60\1",
+      d2 = {"v", "Lkotlin/UShortArray;"})
+  static final class Shorts {
+    short[] v;
+  }
+
+  private static <T> String again(Class<T> type, String line, int rules) {
+    T value = Formats.decoder(Format.json(), type).decode(Bytes.of(line.getBytes(UTF_8)));
+    var out = new ByteWriter();
+    Formats.writer(Format.json(), type, rules, false).write(value, out);
+    return new String(out.toArray(), UTF_8).strip();
+  }
+
+  @Test
+  void soAreThoseInArrays() {
+    String line = "{\"v\":[1,-294967296],\"signed\":[-1]}";
+    String meant = "{\"v\":[1,4000000000],\"signed\":[-1]}";
+    assertThat(again(Samples.class, line, Rule.CURRENT)).isEqualTo(meant);
+    assertThat(again(Samples.class, meant, RULES_OF_0_3_0)).isEqualTo(line);
+    assertThat(again(Shorts.class, "{\"v\":[65535]}", Rule.CURRENT)).contains("[65535]");
+    assertThat(again(Longs.class, "{\"v\":[-1]}", Rule.CURRENT)).contains("18446744073709551615");
+    assertThat(again(Longs.class, "{\"v\":null}", Rule.CURRENT))
+        .isEqualTo(again(Longs.class, "{\"v\":null}", RULES_OF_0_3_0));
+    assertThat(ProtobufClasses.unsignedIn(Samples.class))
+        .containsExactly("dev.reprise.junit.KotlinUnsignedTest.Samples.v");
+  }
+
   @Test
   void thePlanTellsTheToolsWhichAreUnsigned() {
     assertThat(ProtobufClasses.unsignedIn(Reading.class))
         .containsExactly(
+            "dev.reprise.junit.KotlinUnsignedTest.Reading.a",
+            "dev.reprise.junit.KotlinUnsignedTest.Reading.b",
             "dev.reprise.junit.KotlinUnsignedTest.Reading.c",
             "dev.reprise.junit.KotlinUnsignedTest.Reading.d");
   }

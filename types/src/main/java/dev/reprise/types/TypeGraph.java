@@ -171,16 +171,15 @@ public final class TypeGraph {
           UnsignedField.of(
               field.getType(), unsigned == UnsignedField.Way.CHECKED ? place.name : null);
       widensKotlins = true;
-      if (field.getType() == int.class || field.getType() == long.class) {
-        kotlinsPlaces.add(owner.standInName() + "." + part.name());
-      }
-      return new TypeNode.Converted(
-          part.type(), new TypeNode.Known(wide.type()), wide.widen(), wide.narrow(), false);
+      kotlinsPlaces.add(owner.standInName() + "." + part.name());
+      boolean array = field.getType().isArray();
+      TypeNode stored = node(wide.type(), new Place(place.name, null, false, place.remade, true));
+      return new TypeNode.Converted(part.type(), stored, wide.widen(), wide.narrow(), array);
     }
     return Holders.asMade(node(part.type(), place), part.declaration());
   }
 
-  /** Where it has unsigned numbers that fill an int or a long. */
+  /** Where it has unsigned numbers. */
   Stream<String> unsignedPlaces() {
     return Stream.concat(
         all.stream()

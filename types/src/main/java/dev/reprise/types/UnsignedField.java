@@ -56,8 +56,16 @@ record UnsignedField(TypeUse type, Transform widen, Transform narrow) {
     };
   }
 
-  /** For one number, which that primitive holds. */
+  /** For the numbers that such a primitive, or an array of them, holds. */
   static UnsignedField of(Class<?> signed, @Nullable String checked) {
+    if (signed.isArray()) {
+      UnsignedField one = of(signed.componentType(), checked);
+      Conversion list = ArrayLists.conversion(TypeUse.of(signed));
+      return new UnsignedField(
+          TypeUse.of(List.class, one.type),
+          list.to().then(items(one.widen)),
+          items(one.narrow).then(list.from()));
+    }
     UnsignedField wide = widened(signed);
     if (checked == null) {
       return wide;

@@ -49,7 +49,7 @@ public final class Shape {
     return kind;
   }
 
-  /** Whether an int or a long stands for a number that is never negative. */
+  /** Whether a whole number stands for one that is never negative. */
   public boolean isUnsigned() {
     return unsigned;
   }
@@ -195,7 +195,7 @@ public final class Shape {
           }
         }
       }
-      case INT, LONG -> shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
+      case BYTE, SHORT, INT, LONG -> shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
       default -> {}
     }
     return shape;

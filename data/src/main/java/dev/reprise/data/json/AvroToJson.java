@@ -39,9 +39,12 @@ final class AvroToJson {
         Object value = Scalars.read(shape.kind(), in);
         if (shape.isUnsigned()) {
           writeAscii(
-              value instanceof Integer it
-                  ? Integer.toUnsignedString(it)
-                  : Long.toUnsignedString((Long) value),
+              switch (value) {
+                case Byte it -> Integer.toString(Byte.toUnsignedInt(it));
+                case Short it -> Integer.toString(Short.toUnsignedInt(it));
+                case Integer it -> Integer.toUnsignedString(it);
+                default -> Long.toUnsignedString((Long) value);
+              },
               out);
         } else {
           printScalar(value, out);

@@ -97,11 +97,17 @@ final class JsonToAvro {
   /** It also takes the negative number that Java has for a large one. */
   private static long readUnsigned(Kind kind, JsonInput in) {
     BigInteger number = JsonNumbers.readBigInteger(in);
-    int bits = kind == Kind.INT ? Integer.SIZE : Long.SIZE;
+    int bits =
+        switch (kind) {
+          case BYTE -> Byte.SIZE;
+          case SHORT -> Short.SIZE;
+          case INT -> Integer.SIZE;
+          default -> Long.SIZE;
+        };
     if (number.bitLength() > (number.signum() < 0 ? bits - 1 : bits)) {
       throw new BadLine(number + " does not fit " + bits + " bits");
     }
-    return kind == Kind.INT ? number.intValue() : number.longValue();
+    return number.longValue() << (Long.SIZE - bits) >> (Long.SIZE - bits);
   }
 
   private static long readBetween(JsonInput in, long min, long max, String type) {

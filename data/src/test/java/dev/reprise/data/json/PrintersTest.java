@@ -9,9 +9,31 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Samples;
 import dev.reprise.data.codec.Samples.Everything;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.record.Rule;
+import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
 
 class PrintersTest {
+  record Small(byte a, short b) {}
+
+  @Test
+  void smallNumbersThatAreMarkedAreShownAndReadAsUnsigned() {
+    Schema schema = new Schema.Parser().parse(Codecs.of(Small.class).schema().toString());
+    schema.getFields().forEach(it -> it.schema().addProp(Shape.UNSIGNED, true));
+    Shape shape = Shape.of(schema);
+    byte[] stored = Samples.encode(Small.class, new Small((byte) 200, (short) -1));
+    var shown = new ByteWriter();
+    AvroToJson.print(shape, new ByteReader(stored), shown, 0);
+    assertThat(new String(shown.toArray(), UTF_8)).isEqualTo("{\"a\":200,\"b\":65535}");
+
+    var read = new ByteWriter();
+    Shape a = shape.member(0).shape();
+    Shape b = shape.member(1).shape();
+    JsonToAvro.copyText(a, JsonToAvro.of(a, FieldDefaults.NONE), "200", read, Rule.CURRENT);
+    JsonToAvro.copyText(b, JsonToAvro.of(b, FieldDefaults.NONE), "65535", read, Rule.CURRENT);
+    assertThat(read.toArray()).isEqualTo(stored);
+  }
+
   @Test
   void objectsPrintAsTheirBytesDo() {
     Shape shape = Shape.of(Codecs.of(Everything.class).schema());

@@ -4,13 +4,18 @@ import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 
-/** Knows the fields in which Kotlin keeps unsigned numbers, as signed primitives. */
+/** Knows the fields in which Kotlin keeps unsigned numbers, as signed primitives or arrays. */
 public final class KotlinUnsigned {
   private KotlinUnsigned() {}
 
   public static boolean isIn(Field field) {
     Class<?> owner = field.getDeclaringClass();
-    return field.getType().isPrimitive()
+    Class<?> type = field.getType();
+    // Bytes are Base64, which has no sign.
+    return (type.isPrimitive()
+            || type == short[].class
+            || type == int[].class
+            || type == long[].class)
         && isIn(ClassDesc.ofDescriptor(owner.descriptorString()), field.getName(), owner);
   }
 
@@ -31,6 +36,6 @@ public final class KotlinUnsigned {
   }
 
   private static boolean isUnsigned(ClassDesc type) {
-    return type.descriptorString().matches("Lkotlin/U(Byte|Short|Int|Long);");
+    return type.descriptorString().matches("Lkotlin/U(Byte|Short|Int|Long)(Array)?;");
   }
 }
