@@ -26,7 +26,7 @@ Now large objects and `transient` fields are shared again, and a fork remembers 
 
 **Tests.** In `ForkedPartsTest`, `aMemoInACatalogueCostsNoRecordsEntryItsIdentity` and `norDoesOneInTheEntry` failed with the attempt in place. The tests of what was undone went with it.
 
-The JDK's iterators are shared too, as `iterator-is-shared.sh` shows. No mend of that was tried.
+The JDK's iterators were shared too, [until landing 4](iterator-is-shared.md). That landing tried nothing more for large parts. A record's own object is also large if it points to a table or to a cache that has grown, so with a cache a replay can differ.
 
 **What stays.** A `Matcher` is copied, and a later branch gets copies of only the objects that changed and of their holders. What changed is copied twice, which was not measured.
 

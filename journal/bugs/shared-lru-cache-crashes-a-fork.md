@@ -11,6 +11,6 @@ The walks that measure take any exception to mean that the object can't be walke
 
 **Test.** In `ForkedPartsTest`, `theOwnerOfACacheThatChangesWhileItIsCopiedIsShared`, `andTheRestOfTheRecordIsStillCopied` and `aCacheThatGrowsWhileItIsMeasuredIsShared` failed first.
 
-**Limits.** Whether such an object is shared or copied depends on timing. That matters if a branch changes it, or another part of the same inner object, other than to fill a cache.
+**Limits.** Whether such an object is shared or copied depends on timing. That matters if a branch changes it, or another part of the same inner object, other than to fill a cache. [Landing 4](race-decides-what-a-fork-shares.md) took that up.
 
 **Cost.** A record that meets a race is walked again. It was not measured.

@@ -13,7 +13,7 @@
 **Set aside.** To share every large collection would bring back the wrong answer for a record's own long list. To remember what earlier records brought [broke replay](large-part-is-shared.md).
 To read the static fields of the classes that a function names would initialize them before the code does.
 
-**What is left,** in `static-table-is-copied-for-each-record.sh`. A table that is loaded later, or is a static field of a class other than the record's or the outermost one around that, is still copied. The answers are right, but slow.
+**What was left** until [landing 4](static-table-is-copied-for-each-record.md). A table that is loaded later, or is a static field of a class other than the record's or the outermost one around that, is still copied. The answers are right, but slow.
 A tester's `captured-array-or-nested-table-is-copied.sh` shows a relative, which is open too: a captured map of small maps, array of numbers, or map in an `AtomicReference`.
 
 **Cost.** To define a fork looks at up to 20,000 objects. It was not measured. A branch that changes a captured table changes it for the others, as it would a constant.

@@ -45,7 +45,39 @@ final class ClosedFields {
         }
       };
 
+  /** Is loaded only once a pipeline has static fields to look into. */
+  private static final class Initialization {
+    static final MethodHandle IS_DUE = find();
+
+    private static MethodHandle find() {
+      try {
+        Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
+        return MethodHandles.foldArguments(
+            trusted()
+                .findVirtual(
+                    unsafe,
+                    "shouldBeInitialized",
+                    MethodType.methodType(boolean.class, Class.class)),
+            trusted().findStatic(unsafe, "getUnsafe", MethodType.methodType(unsafe)));
+      } catch (ReflectiveOperationException | UnsupportedOperationException _) {
+        return MethodHandles.dropArguments(
+            MethodHandles.constant(boolean.class, true), 0, Class.class);
+      }
+    }
+  }
+
   private ClosedFields() {}
+
+  /** Whether its static fields can be read without running any code. */
+  static boolean isInitialized(Class<?> type) {
+    try {
+      return !(boolean) Initialization.IS_DUE.invokeExact(type);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new LinkageError("can't tell whether a class is initialized", e);
+    }
+  }
 
   @SuppressWarnings("removal")
   private static MethodHandles.Lookup trusted() throws ReflectiveOperationException {

@@ -1,8 +1,9 @@
 package dev.reprise.types;
 
 import dev.reprise.types.compiled.KotlinObjects;
-import dev.reprise.types.forks.CapturedTables;
 import dev.reprise.types.forks.Changes;
+import dev.reprise.types.forks.HeldByCode;
+import dev.reprise.types.forks.Locks;
 import java.io.Closeable;
 import java.io.Flushable;
 import java.io.InputStream;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +83,9 @@ public final class DeepCopy {
     private final Object original;
     private final Object copy;
 
-    /** The tables are those that {@link #tablesOf} found in the code that made the value. */
-    public Kept(Object original, Set<Object> tables) {
-      made.tables = tables;
+    /** The code is that which made the value. */
+    public Kept(Object original, HeldByCode code) {
+      made.code = code;
       this.original = original;
       this.copy = made.whole(original);
     }
@@ -135,10 +137,10 @@ public final class DeepCopy {
   /** The object whose parts are being copied. */
   private @Nullable Object holder;
 
-  /** What to share if the walk fails now. A small object goes whole, with the lock on its parts. */
-  private @Nullable Object walked;
+  /** The objects from the root to the one in hand. It stays as it is if the walk fails. */
+  private final List<Object> path = new ArrayList<>();
 
-  private Set<Object> tables = Set.of();
+  private HeldByCode code = HeldByCode.NOTHING;
   private boolean stored;
   private Object root = "";
 
@@ -160,9 +162,9 @@ public final class DeepCopy {
     return AS_MADE.get(type);
   }
 
-  /** The large collections that functions have captured by now, which are reference data. */
-  public static Set<Object> tablesOf(List<?> code) {
-    return CapturedTables.in(code, MOST_VALUES);
+  /** What functions have captured by now, and their static fields. */
+  public static HeldByCode heldBy(List<?> code) {
+    return new HeldByCode(code, MOST_VALUES, ClosedFields::isInitialized);
   }
 
   /** For a value of a type that is stored, and so has no reference data in it. */
@@ -199,15 +201,32 @@ public final class DeepCopy {
     try {
       return attempt(value);
     } catch (RuntimeException e) {
-      if (stored || walked == null || !ObjectParts.mayBeRace(e)) {
+      if (stored || path.isEmpty() || !ObjectParts.mayBeRace(e)) {
         throw e;
       }
       copies.clear();
       copies.putAll(settled);
-      copies.put(walked, walked);
+      Object cache = cacheInPath();
+      copies.put(cache, cache);
       forgetAttempt();
       return whole(value);
     }
+  }
+
+  /**
+   * What other tasks share, with the lock on its parts. The record's own objects around it are
+   * copied as if there had been no race.
+   */
+  private Object cacheInPath() {
+    List<Object> inner = path.subList(1, path.size());
+    return Stream.of(
+            path.stream().filter(code::contains),
+            inner.stream().filter(it -> Locks.guard(it.getClass())),
+            inner.reversed().stream().filter(it -> !isContainer(it)),
+            inner.reversed().stream())
+        .flatMap(it -> it)
+        .findFirst()
+        .orElse(root);
   }
 
   private void forgetAttempt() {
@@ -216,7 +235,7 @@ public final class DeepCopy {
     fillings.clear();
     changes = new Changes();
     holder = null;
-    walked = null;
+    path.clear();
     cyclic = false;
     small = false;
   }
@@ -243,10 +262,9 @@ public final class DeepCopy {
     cyclic |= open.contains(value);
     Object made = copies.get(value);
     if (made == null) {
-      Object outer = walked;
-      walked = small ? outer : value;
+      path.add(value);
       made = open.size() >= MOST_DEPTH ? value : copyFirst(value);
-      walked = outer;
+      path.removeLast();
     }
     if (made == value) {
       shared.add(value);
@@ -262,7 +280,7 @@ public final class DeepCopy {
     boolean measured = inner && !small && mayBeShared.test(value);
     boolean constant =
         !stored
-            && ((!tables.isEmpty() && tables.contains(value))
+            && (code.isReferenceData(value, small)
                 || ObjectParts.isConstant(value, value.getClass())
                 || ObjectParts.isConstant(value, root.getClass()));
     boolean large =
@@ -359,10 +377,40 @@ public final class DeepCopy {
           it.position() == its.position()
               && it.limit() == its.limit()
               && it.duplicate().clear().equals(its.duplicate().clear());
+      case Object _ when ObjectParts.isCursor(value) -> areAtOnePlace(value, copy);
       case Object _ when Accumulators.copy(value) != null ->
           value.toString().equals(copy.toString());
       default -> Objects.deepEquals(value, copy);
     };
+  }
+
+  private static boolean areAtOnePlace(Object cursor, Object copy) {
+    for (Field field : ClosedFields.all(cursor.getClass())) {
+      Object held = ClosedFields.get(field, cursor);
+      Object its = ClosedFields.get(field, copy);
+      if (held != null
+          && its != null
+          && held.getClass() == its.getClass()
+          && ObjectParts.isCursor(held)) {
+        if (!areAtOnePlace(held, its)) {
+          return false;
+        }
+      } else if (!isSame(its, held)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** It goes on from the same place in the same collection. */
+  private static Object cursor(Object value) throws ReflectiveOperationException {
+    Object made = ClassStructure.unsafe().allocateInstance(value.getClass());
+    for (Field field : ClosedFields.all(value.getClass())) {
+      Object held = ClosedFields.get(field, value);
+      ClosedFields.set(
+          field, made, held != null && ObjectParts.isCursor(held) ? cursor(held) : held);
+    }
+    return made;
   }
 
   private Object make(Object value) throws ReflectiveOperationException {
@@ -373,6 +421,7 @@ public final class DeepCopy {
       case Object _ when type.isArray() -> array(value);
       case Object _ when !ObjectParts.fields(type).isEmpty() ->
           type.isRecord() ? record(value) : object(value);
+      case Object _ when ObjectParts.isCursor(value) -> cursor(value);
       case Optional<?> it -> Optional.ofNullable(copy(it.orElse(null)));
       case Collection<?> it -> collection(it);
       case Map<?, ?> it -> map(it);

@@ -24,9 +24,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.EnumMap;
+import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -45,6 +47,7 @@ import java.util.StringTokenizer;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -179,7 +182,26 @@ final class ObjectParts {
         }
       };
 
+  /** The iterators of the JDK's collections, whose fields say only where they are. */
+  private static final ClassValue<Boolean> CURSOR =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          Class<?> host = type.getNestHost();
+          return CompiledClasses.isJdks(type)
+              && (Iterator.class.isAssignableFrom(type) || Enumeration.class.isAssignableFrom(type))
+              && host != ArrayBlockingQueue.class // It keeps a list of its iterators.
+              && (Collection.class.isAssignableFrom(host)
+                  || Map.class.isAssignableFrom(host)
+                  || host.getName().matches("java\\.util\\.(Arrays|(Immutable)?Collections)"));
+        }
+      };
+
   private ObjectParts() {}
+
+  static boolean isCursor(Object value) {
+    return CURSOR.get(value.getClass());
+  }
 
   /** Empty for a class whose fields can't all be reached. */
   static List<Field> fields(Class<?> type) {
@@ -260,7 +282,7 @@ final class ObjectParts {
     while (!waiting.isEmpty()) {
       Object next = waiting.remove();
       int size = sizeOf(next);
-      List<@Nullable Object> held = size > most ? null : of(next);
+      List<@Nullable Object> held = size > most ? null : ofOrBlanks(next, size);
       count += held == null ? size : held.size();
       if (count > most) {
         return true;
@@ -273,6 +295,18 @@ final class ObjectParts {
       }
     }
     return false;
+  }
+
+  /** A race must not make a record's own object count as large, and so be shared. */
+  private static @Nullable List<@Nullable Object> ofOrBlanks(Object value, int size) {
+    try {
+      return of(value);
+    } catch (RuntimeException e) {
+      if (!mayBeRace(e)) {
+        throw e;
+      }
+      return Collections.nCopies(value instanceof Map ? 2 * size : size, null);
+    }
   }
 
   private static int sizeOf(Object value) {

@@ -1,8 +1,8 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.types.DeepCopy;
+import dev.reprise.types.forks.HeldByCode;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -19,8 +19,8 @@ public record OwnCopy(UnaryOperator<Object> step) implements Function<Object, Ob
 
   /** Comes before one fork, whose branches start with the two above. */
   static OwnCopy kept(Stage stage) {
-    Set<Object> tables = DeepCopy.tablesOf(List.of(stage.logic(), stage.steps()));
-    return new OwnCopy(it -> new DeepCopy.Kept(it, tables));
+    HeldByCode code = DeepCopy.heldBy(List.of(stage.logic(), stage.steps()));
+    return new OwnCopy(it -> new DeepCopy.Kept(it, code));
   }
 
   @Override

@@ -5,21 +5,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.api.Flow;
 import dev.reprise.junit.TestPipeline;
 import java.util.AbstractQueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The branches of a fork each have a record's own parts, and share its reference data. */
@@ -305,5 +318,144 @@ class ForkedPartsTest {
     }
     var cache = new Growing();
     assertThat(thrice(1, _ -> cache, it -> ++it.hits)).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  /** A record's own, but for what it points to. */
+  static final class Parcel {
+    final Object service;
+    long stamps;
+
+    Parcel(Object service) {
+      this.service = service;
+    }
+  }
+
+  @Test
+  void aRaceInACacheDoesNotMakeBranchesShareWhatPointsToIt() {
+    var geocoder = new Geocoder();
+    assertThat(thrice(1, _ -> new Parcel(geocoder), it -> ++it.stamps)).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void norDoesOneWhileThatIsMeasured() {
+    class Changing extends ArrayList<Long> {
+      private static final long serialVersionUID = 1;
+
+      @Override
+      public Object[] toArray() {
+        throw new ConcurrentModificationException();
+      }
+    }
+    var cache = new Changing();
+    assertThat(thrice(1, _ -> new Parcel(cache), it -> ++it.stamps)).containsExactly(1L, 1L, 1L);
+  }
+
+  static final class Memo {
+    private final Map<Long, Long> known = new HashMap<>();
+
+    synchronized long twice(long n) {
+      return known.computeIfAbsent(n, it -> 2 * it);
+    }
+  }
+
+  @Test
+  void aCacheWithALockIsTheSameObjectWhetherItHitsOrMisses() {
+    var memo = new Memo();
+    assertThat(
+            thrice(
+                2,
+                _ -> new Parcel(memo),
+                it -> Set.of(memo).contains(it.service) ? memo.twice(5) + ++it.stamps : 0))
+        .containsOnly(11L);
+    assertThat(
+            thrice(
+                2,
+                _ -> StaticTables.MEMO,
+                it -> Set.of(StaticTables.MEMO).contains(it) ? it.twice(5) : 0))
+        .containsOnly(10L);
+  }
+
+  @Test
+  void aRecordsOwnObjectWithALockIsStillCopied() {
+    assertThat(thrice(1, _ -> new Memo(), it -> it.twice(it.known.size()))).containsOnly(0L);
+  }
+
+  /** Whether a change by the first branch, which only a shared object shows, reached the others. */
+  private boolean isShared(IntFunction<Object> table, Function<Object, long[]> cell) {
+    return Set.copyOf(thrice(1, table, it -> ++cell.apply(it)[0])).size() == 3;
+  }
+
+  private static long[] firstCell(Object table) {
+    return table instanceof Map<?, ?> it ? firstCell(it.get(0)) : (long[]) table;
+  }
+
+  @Test
+  void aTableInAStaticFieldOfAnotherClassIsShared() {
+    assertThat(isShared(_ -> StaticTables.FLAT, ForkedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> StaticTables.BY_COUNTRY.get("de"), ForkedPartsTest::firstCell))
+        .isTrue();
+    assertThat(isShared(_ -> StaticTables.loadedLater(), ForkedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> StaticTables.table(2000), ForkedPartsTest::firstCell)).isFalse();
+  }
+
+  @Test
+  void lookingForTablesInitializesNoClass() {
+    assertThat(
+            isShared(
+                n -> n < 0 ? StaticTables.Unused.TABLE : StaticTables.table(2000),
+                ForkedPartsTest::firstCell))
+        .isFalse();
+    assertThat(StaticTables.UNUSED_WAS_INITIALIZED).isFalse();
+  }
+
+  @Test
+  void soIsACapturedArrayOrNestedTable() {
+    long[] numbers = LongStream.range(0, 100_000).toArray();
+    Map<Integer, Object> nested = new HashMap<>();
+    IntStream.range(0, 100).forEach(n -> nested.put(n, StaticTables.table(100)));
+    var held = new AtomicReference<>(StaticTables.table(2000));
+    assertThat(isShared(_ -> numbers, ForkedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> nested, ForkedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> held.get(), ForkedPartsTest::firstCell)).isTrue();
+  }
+
+  @Test
+  void aBlankBufferIsNoTable() {
+    long[] buffer = new long[100_000];
+    assertThat(isShared(_ -> buffer, ForkedPartsTest::firstCell)).isFalse();
+  }
+
+  @Test
+  @SuppressWarnings("JdkObsolete")
+  void eachBranchHasItsOwnPlaceInACollection() {
+    List<Long> all = List.of(1L, 2L, 3L, 4L);
+    List<Iterable<Long>> kinds =
+        List.of(
+            all,
+            all.reversed(),
+            Set.of(1L),
+            Set.copyOf(all),
+            Collections.singleton(1L),
+            Arrays.asList(1L, 2L, 3L),
+            new ArrayList<>(all),
+            new ArrayList<>(all).subList(1, 4),
+            new LinkedList<>(all),
+            new ArrayDeque<>(all),
+            new PriorityQueue<>(all),
+            new HashSet<>(all),
+            new LinkedHashSet<>(all),
+            new TreeSet<>(all).descendingSet(),
+            new CopyOnWriteArrayList<>(all),
+            Map.of(1, 1L, 2, 2L, 3, 3L).values(),
+            new ConcurrentHashMap<>(Map.of(1, 1L, 2, 2L, 3, 3L)).values(),
+            Collections.unmodifiableCollection(new ArrayList<>(all)));
+    for (Iterable<Long> kind : kinds) {
+      assertThat(thrice(1, _ -> kind.iterator(), Iterator::next))
+          .as(kind.getClass().getName())
+          .hasSize(3)
+          .containsOnly(kind.iterator().next());
+    }
+    assertThat(thrice(1, _ -> Collections.enumeration(all), Enumeration::nextElement))
+        .containsExactly(1L, 1L, 1L);
   }
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A record holds an iterator over two items, and each branch of a fork takes the next one.
-# The JDK's iterators are not copied, so the second branch gets the second item. Right: both get the first.
+# A record holds the iterator of a stream of two items, and each branch of a fork takes the next one.
+# It can't be copied, so the second branch gets the second item. Right: both get the first.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 cat > Cursors.java <<'EOF'
 package com.example;
@@ -10,7 +10,7 @@ public final class Cursors implements PipelineDefinition {
   public record Item(long n) {}
   public record Cursor(Iterator<Long> items) {}
   public void define(Pipeline p) {
-    var cursors = p.read("in", Item.class).untimed().map(Cursor.class, it -> new Cursor(new ArrayList<>(List.of(it.n(), it.n() + 1)).iterator()));
+    var cursors = p.read("in", Item.class).untimed().map(Cursor.class, it -> new Cursor(List.of(it.n(), it.n() + 1).stream().iterator()));
     for (int i = 0; i < 2; i++) cursors.map(Item.class, it -> new Item(it.items().next())).writeTo("out");
   }
 }

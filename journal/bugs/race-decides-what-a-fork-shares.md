@@ -1,0 +1,19 @@
+# A race decided what the branches of a fork shared
+
+**Found by** the lead, a model, from the limits of [an earlier fix](shared-lru-cache-crashes-a-fork.md). It had no script. Tests that stage the race showed it.
+
+**How it showed.** A record's own parcel pointed to a cache that tasks share. If another task changed the cache during the copy, three branches counted 1, 2 and 3 stamps on the parcel. Otherwise, and so in a replay, each counted 1.
+Also, a later branch got a clone of a synchronized cache after a miss, and the cache itself after a hit.
+
+**Cause.** After a race the copy shared the outermost inner object, and a race while measuring made that object count as large. Nothing told a cache from a record's own map.
+
+**Fix.** An object that the code holds (`HeldByCode`) and whose class is made for several threads (`Locks`) is always shared, with all in it, so the copy does not enter it.
+If some other collection races, the copy shares the outermost object around it that the code holds, or else that has a lock, or else its nearest owner. A collection that races while it is measured counts by its size.
+
+**Test.** In `ForkedPartsTest`, `aRaceInACacheDoesNotMakeBranchesShareWhatPointsToIt` and `norDoesOneWhileThatIsMeasured` failed first with `[1L, 2L, 3L]`, and `aCacheWithALockIsTheSameObjectWhetherItHitsOrMisses` with two zeros.
+
+**Set aside.** To copy under the objects' locks could deadlock. To share all that has a lock would share a record's own synchronized object. To leave caches out of their holders' sizes would clone the products of a catalogue that has a lock.
+
+**Limits.** A cache that is locked from outside its class is still shared or copied by timing. What points to a cache of over 1,000 values [counts as large](large-part-is-shared.md), and near that size a race can tip the count.
+
+**Cost.** A record's own object with a lock is looked for behind the static fields, at each fork. It was not measured.

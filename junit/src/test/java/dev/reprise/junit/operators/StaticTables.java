@@ -1,0 +1,41 @@
+package dev.reprise.junit.operators;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/** Reference data for {@link ForkedPartsTest}, outside the class of any record. */
+final class StaticTables {
+  static final Map<Integer, long[]> FLAT = table(2000);
+  static final Map<String, Map<Integer, long[]>> BY_COUNTRY = Map.of("de", table(2000));
+  static final ForkedPartsTest.Memo MEMO = new ForkedPartsTest.Memo();
+  static final AtomicBoolean UNUSED_WAS_INITIALIZED = new AtomicBoolean();
+
+  private static Map<Integer, long[]> later;
+
+  static final class Unused {
+    static final Map<Integer, long[]> TABLE = table(1);
+
+    static {
+      UNUSED_WAS_INITIALIZED.set(true);
+    }
+
+    private Unused() {}
+  }
+
+  private StaticTables() {}
+
+  static Map<Integer, long[]> table(int size) {
+    Map<Integer, long[]> made = new HashMap<>();
+    IntStream.range(0, size).forEach(n -> made.put(n, new long[1]));
+    return made;
+  }
+
+  static synchronized Map<Integer, long[]> loadedLater() {
+    if (later == null) {
+      later = table(2000);
+    }
+    return later;
+  }
+}
