@@ -31,3 +31,8 @@ The leader did the same in both up to its death, so nothing that it could write 
 
 We tried asking in both, by never trusting another leader's upload that has gone. All three runs of `PublishingTest.eachFileAppearsOnceWhereverALeaderStalls` then failed with "can't tell whether", on a plain change of leader.
 A receipt for each file would not help, since the gap is the whole request and the receipt's, in every epoch. That would trade a loss which needs a death and an abort of just one upload for an ordinary failover that needs an operator, so we undid it.
+
+## A receipt, weighed again in landing 4
+
+A tester, a model, held that a receipt after each completion would do. We read the code again, and ran nothing new. In the twin the leader is dead before the server answers, so it writes no receipt, and the two histories still look the same.
+A receipt would end the loss only by asking in both. The twin is just a kill and a reader that moves files, so that would stop a healthy output, as [the directory's receipt did](kill-as-files-appear-stops-the-output.md). Both cases stay open.
