@@ -43,3 +43,19 @@ Its test came in the second landing: with that taken out, `UploadQueueTest.aComm
 **What failed on the way.** Our first guess was that a busy node leaves its logs uncompressed, and so starts more of them. The log showed only one a node. With the mend of checkups alone, and a build running on the same cores, two runs of five still waited over 7 s.
 
 **Cost.** A log to a directory takes one call for each 256 KiB, and where `O_DIRECT` is refused, one sync too. After an abort, a capture may be listed up to 32 s later. Neither was measured. No real network mount was tried.
+
+## It missed again in landing 3
+
+**How it showed.** The last run of the starred scripts had 7.6 s against a limit of 7.1. In landing 4 we had the proxy log its requests again, and one run of two missed, with 8.1 s.
+
+**Cause.** Nodes tried their logs again a second after the abort, and each try put another 230 to 500 KB in the network's buffers. An abort wiped what the node knew of the link's speed.
+So only a node whose checkpoint landed after the abort knew that a try was hopeless. One whose checkpoint had landed just before, beside the log, did not.
+
+**Fix.** `Congestion` keeps the speed of the last upload that landed while the log was running.
+
+**Test.** `CongestionTest.aCheckpointThatLandedBesideTheLogBeforeItsAbortShowsThatToo`, which failed first.
+
+**What remains.** Of eight runs after the fix, on three or four cores, seven were right, and **one missed, with 8.4 s against 8.2.** That run had no log. The four that had one showed no second try,
+but 0.7 to 2.3 MB that the proxy had accepted before the abort, which took up to 22 s to drain. A sender can't take that back. So the script stays as an open case, marked as a race.
+
+**Cost.** After an abort, a capture waits up to 32 s more often, unless a later checkpoint shows that the link has recovered.

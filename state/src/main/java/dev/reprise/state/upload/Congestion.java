@@ -39,9 +39,13 @@ final class Congestion {
   /** An upload of this size says something of a link that is narrow. */
   private static final long TELLING_BYTES = 16 << 10;
 
-  /** How long the aborted log would take at the best speed seen since, or 0 if none has been. */
+  /** How long the aborted log would take at the best speed seen with or after it, or else 0. */
   private double retryNanos;
 
+  /** When the last telling upload landed, and at what speed. */
+  private long toldAt;
+
+  private double toldNanosPerByte;
   private long abortedBytes;
   private long holdNanos;
   private long abortedAt;
@@ -81,7 +85,9 @@ final class Congestion {
       narrowedAt = now;
     }
     if (bytes >= TELLING_BYTES) {
-      double atThisSpeed = (double) abortedBytes / bytes * Math.max(1, now - start);
+      toldAt = now;
+      toldNanosPerByte = (double) Math.max(1, now - start) / bytes;
+      double atThisSpeed = abortedBytes * toldNanosPerByte;
       retryNanos = retryNanos == 0 ? atThisSpeed : Math.min(retryNanos, atThisSpeed);
     }
     if (bytes >= SMALL_BYTES) {
@@ -107,9 +113,9 @@ final class Congestion {
   }
 
   /** Captures were in a checkpoint's way. They wait, and start again one at a time. */
-  void capturesAborted(long bytes, long now) {
+  void capturesAborted(long bytes, long start, long now) {
     abortedBytes = bytes;
-    retryNanos = 0;
+    retryNanos = toldAt - start > 0 ? bytes * toldNanosPerByte : 0;
     holdNanos = Math.clamp(4 * holdNanos, FIRST_HOLD_NANOS, LONGEST_HOLD_NANOS);
     abortedAt = now;
     window = 1;

@@ -364,7 +364,7 @@ public final class UploadQueue implements AutoCloseable {
     }
     if (!late.isEmpty()) {
       brisk = null;
-      congestion.capturesAborted(slow.getFirst().bytes, now);
+      congestion.capturesAborted(slow.getFirst().bytes, slow.getFirst().startedAt, now);
       slow.forEach(upload -> upload.abort.now());
     }
   }

@@ -85,12 +85,29 @@ class CongestionTest {
 
   @Test
   void anAbortedLogIsNotTriedAgainWhileCheckpointsShowThatItCannotLand() {
-    congestion.capturesAborted(BYTES, 0);
+    congestion.capturesAborted(BYTES, 0, 0);
     congestion.landed(40_000, 0, 800 * MILLI, 0);
     assertThat(congestion.holdsCaptures(5_000 * MILLI)).isTrue();
     assertThat(congestion.holdsCaptures(32_000 * MILLI)).isFalse();
 
     congestion.landed(40_000, 6_000 * MILLI, 6_020 * MILLI, 0);
     assertThat(congestion.holdsCaptures(6_020 * MILLI)).isFalse();
+  }
+
+  @Test
+  void aCheckpointThatLandedBesideTheLogBeforeItsAbortShowsThatToo() {
+    congestion.landed(40_000, 0, 900 * MILLI, 1);
+    congestion.capturesAborted(BYTES, 0, 1_100 * MILLI);
+    assertThat(congestion.holdsCaptures(5_000 * MILLI)).isTrue();
+
+    congestion.landed(40_000, 6_000 * MILLI, 6_020 * MILLI, 0);
+    assertThat(congestion.holdsCaptures(6_020 * MILLI)).isFalse();
+  }
+
+  @Test
+  void oneThatLandedBeforeTheLogBeganShowsNothing() {
+    congestion.landed(40_000, 0, 900 * MILLI, 0);
+    congestion.capturesAborted(BYTES, 1_000 * MILLI, 2_100 * MILLI);
+    assertThat(congestion.holdsCaptures(3_200 * MILLI)).isFalse();
   }
 }
