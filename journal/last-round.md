@@ -689,8 +689,8 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `kept-tests-share-a-zone` | open: [case](../faults/known/node-fixes/kept-tests-share-a-zone.sh), [journal](bugs/kept-tests-share-a-zone.md) |
 | Found in landing 3 | | `calendar-zone-of-shell-is-stored` | mended, or narrowed to another case: [journal](bugs/calendar-zone-of-shell-is-stored.md) |
 | Found in landing 3 | | `idle-window-holds-a-reader-with-its-own-input` | open: [case](../faults/known/time-fixes/idle-window-holds-a-reader-with-its-own-input.sh), [journal](bugs/idle-window-holds-a-reader-with-its-own-input.md) |
-| Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | open: [case](../faults/known/time-fixes/step-of-its-own-makes-timers-depend-on-speed.sh), [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
-| Found in landing 3 | | `try-of-a-shorter-lag-gives-an-old-watermark` | open: [case](../faults/known/time-fixes/try-of-a-shorter-lag-gives-an-old-watermark.sh), [journal](bugs/try-of-a-shorter-lag-gives-an-old-watermark.md) |
+| Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | mended in landing 4, or narrowed to another case: [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
+| Found in landing 3 | | `try-of-a-shorter-lag-gives-an-old-watermark` | mended in landing 4, or narrowed to another case: [journal](bugs/try-of-a-shorter-lag-gives-an-old-watermark.md) |
 | Found in landing 3 | | `digest-is-ignored-once-the-name-is-reused` | open: [case](../faults/known/inputs/digest-is-ignored-once-the-name-is-reused.sh), [journal](bugs/digest-is-ignored-once-the-name-is-reused.md) |
 | Found in landing 3 | | `forgotten-file-copied-back-is-read-twice` | open: [case](../faults/known/inputs/forgotten-file-copied-back-is-read-twice.sh), [journal](bugs/forgotten-file-copied-back-is-read-twice.md) |
 | Found in landing 3 | | `repair-brings-the-old-jar-back` | mended, or narrowed to another case: [journal](bugs/repair-brings-the-old-jar-back.md) |
@@ -708,8 +708,8 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `hot-exception-fails-a-test` | mended, or narrowed to another case: [journal](bugs/hot-exception-fails-a-test.md) |
 | Found in landing 3 | | `repair-behind-a-join-misses-timers` | mended, or narrowed to another case: [journal](bugs/repair-behind-a-join-misses-timers.md) |
 | Found in landing 3 | | `timers-before-a-window-hold-the-epoch` | open: [case](../faults/known/load/timers-before-a-window-hold-the-epoch.sh), [journal](bugs/timers-before-a-window-hold-the-epoch.md) |
-| Found in landing 3 | | `shorter-daily-file-is-lost` | open: [case](../faults/known/inputs/shorter-daily-file-is-lost.sh), [journal](bugs/shorter-daily-file-is-lost.md) |
+| Found in landing 3 | | `shorter-daily-file-is-lost` | mended in landing 4, or narrowed to another case: [journal](bugs/shorter-daily-file-is-lost.md) |
 | Found in landing 3 | | `process-that-reads-its-watermark-drops-all` | mended, or narrowed to another case: [journal](bugs/process-that-reads-its-watermark-drops-all.md) |
-| Found in landing 3 | | `same-backup-twice-with-a-late-node-skips-input` | open: [case](../faults/known/restores/same-backup-twice-with-a-late-node-skips-input.sh), [journal](bugs/same-backup-twice-with-a-late-node-skips-input.md) |
-| Found in landing 3 | | `settled-restore-refuses-a-new-output` | open: [case](../faults/known/restores/settled-restore-refuses-a-new-output.sh), [journal](bugs/settled-restore-refuses-a-new-output.md) |
-| Found in landing 3 | | `never-restored-pipeline-is-refused-a-new-output` | open: [case](../faults/known/restores/never-restored-pipeline-is-refused-a-new-output.sh), [journal](bugs/never-restored-pipeline-is-refused-a-new-output.md) |
+| Found in landing 3 | | `same-backup-twice-with-a-late-node-skips-input` | mended in landing 4, or narrowed to another case: [journal](bugs/same-backup-twice-with-a-late-node-skips-input.md) |
+| Found in landing 3 | | `settled-restore-refuses-a-new-output` | mended in landing 4, or narrowed to another case: [journal](bugs/settled-restore-refuses-a-new-output.md) |
+| Found in landing 3 | | `never-restored-pipeline-is-refused-a-new-output` | mended in landing 4, or narrowed to another case: [journal](bugs/never-restored-pipeline-is-refused-a-new-output.md) |
