@@ -11,6 +11,9 @@ Only initialized classes are asked, so no code runs early, and a table that is l
 
 **Test.** In `ForkedPartsTest`, `aTableInAStaticFieldOfAnotherClassIsShared` and `soIsACapturedArrayOrNestedTable` failed first. `lookingForTablesInitializesNoClass` and `aBlankBufferIsNoTable` hold the other side.
 
+A tester of clients, a model, found two relatives: `table-of-numbers-is-copied-for-each-record.sh` and `process-copies-a-captured-table.sh`. So very long arrays and buffers that the code holds are tables even if blank, and results of `process` share tables too.
+The tests are `soAreAModelsWeights` and `SharedObjectsTest.aCapturedTableInAResultIsNotCopied`. To count numbers in every inner object would have shared a record's own payload.
+
 **Set aside.** To search the fields only now and then, and remember the finds, would be cheaper. But a replay starts without that memory.
 
 **Limits.** A captured table that is filled after `define`, or one that lies over 300 objects behind a static field, is still copied. The answers are right, but slow.

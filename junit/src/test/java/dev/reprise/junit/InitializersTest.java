@@ -16,6 +16,7 @@ import dev.reprise.formats.Formats;
 import dev.reprise.types.DeepCopy;
 import dev.reprise.types.RulesInForce;
 import dev.reprise.types.StandIn;
+import dev.reprise.types.forks.HeldByCode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectInputStream;
@@ -314,7 +315,10 @@ class InitializersTest {
   @Test
   void theEntriesOfADecodedTableAreCopiedAsAnyOthers() {
     Due due = decodedDue();
-    DeepCopy.apartFrom(Due.class, due.parcels.entrySet()).iterator().next().setValue(0L);
+    DeepCopy.apartFrom(Due.class, () -> null, HeldByCode.NOTHING, due.parcels.entrySet())
+        .iterator()
+        .next()
+        .setValue(0L);
     assertThat(due.parcels).containsEntry(1L, 10L);
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.types.compiled.CompiledClasses;
 import dev.reprise.types.compiled.KotlinObjects;
 import dev.reprise.types.forks.Changes;
 import dev.reprise.types.forks.HeldByCode;
@@ -13,6 +14,7 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.AbstractMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Checksum;
@@ -179,16 +182,71 @@ public final class DeepCopy {
 
   /**
    * The value, with copies of all in it that could change and that a value of the type {@code
-   * stored} could hold too, at any depth.
+   * stored} could hold too, at any depth. A value that a copy would tear apart stays as it is,
+   * unless the state has one of those parts now.
    */
-  public static <T extends @Nullable Object> T apartFrom(Class<?> stored, T value) {
+  @SuppressWarnings("ReferenceEquality")
+  public static <T extends @Nullable Object> T apartFrom(
+      Class<?> stored, Supplier<? extends @Nullable Object> state, HeldByCode code, T value) {
     if (isFixed(value)) {
       return value;
     }
     Set<Class<?>> classes = CLASSES.get(stored);
     Predicate<Object> storable =
         it -> classes.stream().anyMatch(type -> type.isInstance(it) || EmptyLike.mayShow(it, type));
-    return new DeepCopy(storable, storable.negate()).whole(value);
+    var made = new DeepCopy(storable, storable.negate());
+    made.code = code;
+    T copy = made.whole(value);
+    if (copy == null || copy == value || !made.isTorn(copy)) {
+      return copy;
+    }
+    Object held = state.get();
+    Set<Object> shown = made.behindViews();
+    Predicate<Object> reached = it -> made.wasCopied(it) || shown.contains(it);
+    return held != null
+            && (reached.test(held)
+                || ObjectParts.leadTo(reached, held, Integer.MAX_VALUE, DeepCopy::isFixed))
+        ? copy
+        : value;
+  }
+
+  /** What the views that were copied point to, also through other views. */
+  private Set<Object> behindViews() {
+    Set<Object> behind = Collections.newSetFromMap(new IdentityHashMap<>());
+    var waiting = new ArrayDeque<>(copies.keySet().stream().filter(this::wasCopied).toList());
+    while (!waiting.isEmpty()) {
+      Object next = waiting.remove();
+      if (ObjectParts.isView(next)) {
+        ObjectParts.ties(next, MOST_VALUES).stream()
+            .filter(it -> !isFixed(it) && behind.add(it))
+            .forEach(waiting::add);
+      }
+    }
+    return behind;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean wasCopied(Object value) {
+    return copies.getOrDefault(value, value) != value;
+  }
+
+  /** Whether an inner object, a lambda, a transient field or a view is tied to an original. */
+  private boolean isTorn(Object copy) {
+    var waiting = new ArrayDeque<>(List.of(copy));
+    behindViews().stream()
+        .filter(it -> wasCopied(it) && !ObjectParts.isView(it))
+        .forEach(waiting::add);
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    while (!waiting.isEmpty() && seen.size() < MOST_VALUES) {
+      Object next = waiting.remove();
+      if (wasCopied(next)) {
+        return true;
+      }
+      if (!isFixed(next) && seen.add(next)) {
+        waiting.addAll(ObjectParts.ties(next, MOST_VALUES));
+      }
+    }
+    return false;
   }
 
   private static boolean isFixed(@Nullable Object value) {
@@ -368,7 +426,12 @@ public final class DeepCopy {
 
   @SuppressWarnings("ReferenceEquality")
   private static boolean isSame(@Nullable Object before, @Nullable Object now) {
-    return now == before || (isFixed(now) && Objects.equals(now, before));
+    // A field's number is boxed anew. The pipeline's own equals may overlook a difference.
+    return now == before
+        || (now != null
+            && CompiledClasses.isJdks(now.getClass())
+            && isFixed(now)
+            && now.equals(before));
   }
 
   private static boolean areEqual(Object value, Object copy) {

@@ -229,6 +229,36 @@ final class ObjectParts {
     return false;
   }
 
+  /** Whether it is one of the JDK's collections that may only show another. */
+  static boolean isView(Object value) {
+    Class<?> type = value.getClass();
+    return (value instanceof Collection || value instanceof Map)
+        && type.getPackageName().equals("java.util")
+        && !Modifier.isPublic(type.getModifiers())
+        && !type.getName().matches(".*(Immutable|Singleton|Copies|Arrays).*");
+  }
+
+  /** All that an object points to, also by the fields that a copy passes over. */
+  static List<Object> ties(Object value, int most) {
+    if (value instanceof CopyOfView it) {
+      return ties(new ArrayList<>(it.values()), most); // It keeps its original only to find keys.
+    }
+    Class<?> type = value.getClass();
+    try {
+      List<Field> fields = isView(value) ? ClosedFields.all(type) : fields(type);
+      if (type.isHidden()) {
+        fields = ClosedFields.declared(type).filter(Field::trySetAccessible).toList();
+      }
+      Stream<?> held =
+          fields.isEmpty()
+              ? sampleOrNone(value, most).stream()
+              : fields.stream().map(it -> ClosedFields.get(it, value));
+      return held.filter(Objects::nonNull).map(Object.class::cast).toList();
+    } catch (RuntimeException | LinkageError _) {
+      return List.of();
+    }
+  }
+
   /** What an object holds directly, or null if it holds no objects. */
   static @Nullable List<@Nullable Object> of(Object value) {
     List<Field> fields = fields(value.getClass());

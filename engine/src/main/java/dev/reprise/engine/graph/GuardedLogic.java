@@ -12,6 +12,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
 import dev.reprise.types.DeepCopy;
 import dev.reprise.types.StandIn;
+import dev.reprise.types.forks.HeldByCode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -50,6 +51,8 @@ record GuardedLogic(LogHeader start) {
             ? savingChanges(Codecs.of(it.stateType()))
             : GuardedLogic::savingAlways;
     KeyedFlow.OnTimer<K, S, R> onEnd = it.onEnd();
+    HeldByCode code =
+        start.follows(Rule.COPIES) ? DeepCopy.heldBy(List.of(it)) : HeldByCode.NOTHING;
     return new Logic.Processed<K, T, S, R>(
         it.keyType(),
         it.input(),
@@ -59,20 +62,24 @@ record GuardedLogic(LogHeader start) {
         it.outOfOrder(),
         (record, state, out) ->
             call.accept(
-                state, () -> it.onRecord().handle(record, state, apart(it.stateType(), out))),
+                state,
+                () -> it.onRecord().handle(record, state, apart(it.stateType(), state, code, out))),
         it.hasTimerFunction()
             ? (key, state, out) ->
                 call.accept(
-                    state, () -> it.onTimer().handle(key, state, apart(it.stateType(), out)))
+                    state,
+                    () -> it.onTimer().handle(key, state, apart(it.stateType(), state, code, out)))
             : it.onTimer(),
         onEnd != null
-            ? (key, state, out) -> onEnd.handle(key, state, apart(it.stateType(), out))
+            ? (key, state, out) -> onEnd.handle(key, state, apart(it.stateType(), state, code, out))
             : null);
   }
 
   /** The steps behind an operator must not reach its state through what it emits. */
-  private <R> Emitter<R> apart(Class<?> type, Emitter<R> out) {
-    return start.follows(Rule.COPIES) ? result -> out.emit(DeepCopy.apartFrom(type, result)) : out;
+  private <R> Emitter<R> apart(Class<?> type, KeyState<?> state, HeldByCode code, Emitter<R> out) {
+    return start.follows(Rule.COPIES)
+        ? result -> out.emit(DeepCopy.apartFrom(type, state::get, code, result))
+        : out;
   }
 
   private static <S> void savingAlways(KeyState<S> state, Runnable function) {

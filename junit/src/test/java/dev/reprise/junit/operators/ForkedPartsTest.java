@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
 import dev.reprise.junit.TestPipeline;
+import java.nio.LongBuffer;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -417,6 +418,39 @@ class ForkedPartsTest {
     assertThat(isShared(_ -> numbers, ForkedPartsTest::firstCell)).isTrue();
     assertThat(isShared(_ -> nested, ForkedPartsTest::firstCell)).isTrue();
     assertThat(isShared(_ -> held.get(), ForkedPartsTest::firstCell)).isTrue();
+  }
+
+  @Test
+  void soAreAModelsWeights() {
+    class Model {
+      final long[] weights = new long[1 << 20];
+      final LongBuffer more = LongBuffer.allocate(1 << 20);
+    }
+    var model = new Model();
+    assertThat(isShared(_ -> model, it -> ((Model) it).weights)).isTrue();
+    assertThat(isShared(_ -> model, it -> ((Model) it).more.array())).isTrue();
+  }
+
+  record Priced(String name, long cents) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Priced it && it.name.equals(name);
+    }
+
+    @Override
+    public int hashCode() {
+      return name.hashCode();
+    }
+  }
+
+  @Test
+  void aChangeThatEqualsOverlooksIsAChange() {
+    assertThat(
+            thrice(
+                1,
+                _ -> new ArrayList<>(List.of(new Priced("tea", 400))),
+                it -> it.set(0, new Priced("tea", 200)).cents))
+        .containsExactly(400L, 400L, 400L);
   }
 
   @Test

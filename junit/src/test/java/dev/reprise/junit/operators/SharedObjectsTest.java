@@ -678,6 +678,51 @@ class SharedObjectsTest {
         .containsExactly(11L);
   }
 
+  static final class Bill {
+    final List<Long> fees = new ArrayList<>();
+    Supplier<Integer> count = () -> 0;
+    List<Long> view = List.of();
+
+    final class Line implements Supplier<Integer> {
+      @Override
+      public Integer get() {
+        return fees.size();
+      }
+    }
+  }
+
+  @Test
+  void aResultThatStateDoesNotHoldIsNotTornApart() {
+    List<Consumer<Bill>> ties =
+        List.of(
+            it -> it.count = it.new Line(),
+            it -> it.count = () -> it.fees.size(),
+            it -> it.view = Collections.unmodifiableList(it.fees));
+    for (Consumer<Bill> tie : ties) {
+      Supplier<Bill> bill =
+          () -> {
+            var made = new Bill();
+            tie.accept(made);
+            return made;
+          };
+      assertThat(
+              behindAList(
+                  Bill.class, bill, it -> it.fees.add(5L) ? it.count.get() + it.view.size() : 0, 1))
+          .containsExactly(1L);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("ReferenceEquality")
+  void aCapturedTableInAResultIsNotCopied() {
+    record Routed(List<String> routes) {}
+    List<String> routes = new ArrayList<>(Collections.nCopies(2000, "A1"));
+    assertThat(
+            behindAList(
+                Routed.class, () -> new Routed(routes), it -> it.routes == routes ? 1 : 0, 1))
+        .containsExactly(1L);
+  }
+
   @Test
   void aLargeTableInAResultIsNotWalked() {
     record Priced(Map<Long, Long> rates) {}

@@ -4,6 +4,7 @@ import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.Buffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,9 @@ public final class HeldByCode {
 
   /** So many numbers in an array cost as much to copy as one other value. */
   private static final int NUMBERS_PER_VALUE = 16;
+
+  /** A longer array is taken for a table even if it is blank. */
+  private static final int LONGEST_BUFFER = 1 << 18;
 
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
@@ -91,7 +95,7 @@ public final class HeldByCode {
   /** Whether it is a table, or a cache or service that is made for several threads. */
   public boolean isReferenceData(Object value, boolean inSmallObject) {
     // An object's size leaves out the numbers in its arrays.
-    boolean mayBeLarge = !inSmallObject || value.getClass().isArray();
+    boolean mayBeLarge = !inSmallObject || value.getClass().isArray() || value instanceof Buffer;
     return tables.contains(value)
         || (Locks.guard(value.getClass()) && contains(value))
         || (mayBeLarge && !statics.isEmpty() && isLarge(value) && isStatic(value));
@@ -134,6 +138,9 @@ public final class HeldByCode {
   }
 
   private boolean isLarge(Object value) {
+    if (value instanceof Buffer it) {
+      return it.capacity() > LONGEST_BUFFER;
+    }
     if (!(value instanceof Collection || value instanceof Map || value.getClass().isArray())) {
       return false;
     }
@@ -164,12 +171,14 @@ public final class HeldByCode {
           .allMatch(it -> it == null || (!(it instanceof Object[]) && isBlank(it)));
     }
     return element != null
+        && Array.getLength(value) <= LONGEST_BUFFER
         && Objects.deepEquals(value, Array.newInstance(element, Array.getLength(value)));
   }
 
   private static boolean mayHold(Object value) {
     return value instanceof Collection
         || value instanceof Map
+        || value instanceof Buffer
         || value instanceof Optional
         || value instanceof AtomicReference
         || value.getClass().isArray()
