@@ -8,7 +8,7 @@
 - **Fix.** The pipeline keeps a digest of each forgotten file, which has the hash of its name. The node now asks for the files whose names are neither remembered nor among the digests (`ReadByAnother.neverHad`).
   If the oldest deleted file of its note is one of them, it asks for the lost history's forgotten files too.
 - **Tests.** `RestoredInputsTest.aLateNodeTellsAForgottenFileFromOneThatWasNeverRead` first failed with "the condition never came to hold". Its other shape checks that a file which was read and forgotten is not asked for.
-- **Cost.** Such a node reads the input's digests once. It also asks for a file that the restored pipeline read only under another name, or that had only a header, and the operator must give that one up. Not measured.
+- **Cost.** Such a node reads the input's digests once. It also asks for a file that the restored pipeline read only under another name, and the operator must give that one up. Not measured.
 
 **What is left.** If the restored pipeline has forgotten files and has had one of the same name, the node still says nothing ([case](../../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh)).
 Nor does it once the epochs from around the restore have expired. Comparing the digests' bytes was set aside without code: the lost history may have read only the start of a file that the restored one read to its end,

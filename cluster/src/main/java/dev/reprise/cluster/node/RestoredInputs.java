@@ -88,7 +88,8 @@ final class RestoredInputs {
           // It must not be asked for files that it has read too, and forgotten.
           var tasks = history.snapshots().stream().filter(it -> it.operator().equals(input));
           var forgotten = ForgottenFiles.names(store, tasks.toList());
-          further = ReadByAnother.neverHad(others, own.getValue(), forgotten);
+          var encoding = history.version().plan().operator(input).encoding();
+          further = ReadByAnother.neverHad(others, own.getValue(), forgotten, encoding);
         } else {
           continue;
         }

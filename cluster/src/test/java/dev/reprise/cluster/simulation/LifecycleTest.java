@@ -8,6 +8,7 @@ import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -169,6 +170,21 @@ class LifecycleTest {
     rig.time.run(50_000);
     assertThat(rig.world.shared.has(jar)).isTrue();
     rig.timeUntil(() -> !rig.world.shared.has(jar));
+  }
+
+  @Test
+  void theMarksOfARestoreGoWithTheJar() throws IOException {
+    var minute = new Retention(60_000, Retention.NO_BUDGET);
+    String told = Layout.told("p", 7, 1);
+    rig.status(World.submission("p", 1, Rig.ENDLESS, 600_000, World.OPERATORS, minute));
+    rig.world.shared.put(told, new byte[0]);
+    rig.time.run(120_000);
+    rig.status(new Request.Cancel("p"));
+
+    rig.time.run(50_000);
+    assertThat(rig.world.shared.has(told)).isTrue();
+    // The last sweep may wait until the leader has had a rest.
+    assertThat(rig.time.runUntil(() -> !rig.world.shared.has(told), 7_200_000)).isTrue();
   }
 
   @Test

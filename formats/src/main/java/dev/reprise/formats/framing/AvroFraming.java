@@ -76,6 +76,11 @@ final class AvroFraming implements Framing {
   }
 
   @Override
+  public int bytesBeforeBlocks() {
+    return header.length;
+  }
+
+  @Override
   public int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) {
     if (schema == null) {
       UnreadableLine.write(

@@ -51,6 +51,11 @@ public interface Framing {
     return false;
   }
 
+  /** The length of the header that comes before the blocks, once it has been read, or else 0. */
+  default int bytesBeforeBlocks() {
+    return 0;
+  }
+
   /** Whether a record starts after any line feed, so that one which is too long can be passed. */
   default boolean isLines() {
     return false;

@@ -251,6 +251,10 @@ public final class FolderSource implements Source {
   }
 
   boolean hasHeaders() {
+    return hasHeaders(encoding);
+  }
+
+  static boolean hasHeaders(@Nullable Encoding encoding) {
     return encoding instanceof Encoding.Csv csv && csv.header() != null;
   }
 

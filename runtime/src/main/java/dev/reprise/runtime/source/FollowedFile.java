@@ -199,6 +199,11 @@ final class FollowedFile extends FileReader {
       int crc = Checked.concatenate(before, Checked.crc32c(buffer, START, length), length);
       traits = traits.plus(new FileTraits.Start((int) from + length, crc));
     }
+    // However long a header is, the marker at its end is what tells most files apart.
+    int header = framed == null ? 0 : framed.framing.bytesBeforeBlocks();
+    if (read.offset() == header && read.from() == 0 && traits.startsEnd() < header) {
+      traits = traits.plus(new FileTraits.Start(header, read.crc32c()));
+    }
     read =
         read.with(
             traits.with(traits.milestones().plus(from, before, buffer, START, end, isText())));

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.source;
 
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares what two histories of one pipeline have read of a followed folder. */
 public final class ReadByAnother {
@@ -92,17 +94,24 @@ public final class ReadByAnother {
    * @param forgotten whether one of its forgotten files may have had a name
    */
   public static List<FileRead> neverHad(
-      List<FileRead> others, List<FileRead> own, Predicate<String> forgotten) {
+      List<FileRead> others,
+      List<FileRead> own,
+      Predicate<String> forgotten,
+      @Nullable Encoding encoding) {
+    // A file that gave no record leaves no digest, so its name may have been had.
+    int headers = FolderSource.hasHeaders(encoding) ? 1 : 0;
+    List<FileRead> withRecords = others.stream().filter(it -> it.lines() > headers).toList();
     Set<String> names = own.stream().map(FileRead::name).collect(Collectors.toSet());
     List<FileRead> files =
-        remembered(others, own.stream().filter(it -> !it.standsForForgotten()).toList()).stream()
+        remembered(withRecords, own.stream().filter(it -> !it.standsForForgotten()).toList())
+            .stream()
             // A file whose start release 0.1.0 read leaves no digest.
             .filter(it -> ReadSoFar.of(it).from() == 0)
             .filter(it -> !names.contains(it.name()) && !forgotten.test(it.name()))
             .collect(Collectors.toCollection(ArrayList::new));
     if (forgottenUntil(others) > 0
-        && others.stream()
-            .filter(it -> !it.standsForForgotten() && it.goneMillis() > 0)
+        && withRecords.stream()
+            .filter(it -> it.goneMillis() > 0)
             .min(Comparator.comparingLong(FileRead::goneMillis))
             .filter(files::contains)
             .isPresent()) {

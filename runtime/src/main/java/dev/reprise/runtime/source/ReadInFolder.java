@@ -21,6 +21,7 @@ public final class ReadInFolder {
   private final Map<String, FileRead> owed = new TreeMap<>();
   private Map<String, FileRead> partitions = new HashMap<>();
   private Set<String> deleted = new HashSet<>();
+  private List<FileRead> waiting = List.of();
 
   /** The snapshots here and below are this input's. */
   public ReadInFolder(String input, List<TaskSnapshot> start) {
@@ -63,6 +64,7 @@ public final class ReadInFolder {
     }
     partitions = now;
     deleted = gone;
+    waiting = tasks.stream().flatMap(it -> it.deleted().stream()).filter(FileRead::waits).toList();
     return records;
   }
 
@@ -101,12 +103,17 @@ public final class ReadInFolder {
         demand(file);
       }
     }
+    waiting.forEach(this::demand);
     return List.copyOf(owed.values());
   }
 
   /** The names that are owed, and that the last commit no longer followed. */
   public Stream<String> goneNames() {
-    return owed().stream().map(FileRead::name).filter(it -> !partitions.containsKey(it)).distinct();
+    return owed().stream()
+        .filter(it -> !waiting.contains(it))
+        .map(FileRead::name)
+        .filter(it -> !partitions.containsKey(it))
+        .distinct();
   }
 
   private static String place(FileRead file) {

@@ -1,5 +1,7 @@
 package dev.reprise.runtime.source;
 
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.framing.Framing;
 import dev.reprise.runtime.forgotten.Milestones;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Checked;
@@ -79,6 +81,9 @@ enum ReturnedFile {
         same = each.length();
       }
     }
+    if (got == length && endsBeforeBlocks(source.framing(), new Bytes(start.array(), 0, got))) {
+      return EMPTY;
+    }
     if (traits.starts().isEmpty() || (same < got && (source.remote || !source.isText()))) {
       return same > 0 && !source.isText() ? PART : NEW;
     }
@@ -89,5 +94,11 @@ enum ReturnedFile {
     }
     int header = source.hasHeaders() ? traits.starts().getFirst().length() : 0;
     return same > header ? PART : EMPTY;
+  }
+
+  private static boolean endsBeforeBlocks(@Nullable Framing framing, Bytes file) {
+    return framing != null
+        && framing.hasBlocks()
+        && (!framing.readHeader(file, false) || framing.bytesBeforeBlocks() == file.length());
   }
 }

@@ -12,6 +12,7 @@ import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Proxy;
@@ -19,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +32,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read keeps to its limit though a block has more, and the next may be another attempt's. */
@@ -120,6 +123,67 @@ class AvroBlocksTest {
   private static long number(Bytes line) {
     Bytes value = new MessageLines.Reader().read(new ByteReader(line.toArray())).value();
     return new ByteReader(value.toArray()).readZigzag();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "6000, 0, 2, 1000",
+    "6000, 1, 2, 1000",
+    "6000, 1, 2, 1",
+    "90000, 1, 2, 1000",
+    "6000, 0, 1, 1000",
+    "100, 0, 1, 1000"
+  })
+  void aDailyFileWithFewRecordsOrNoneMayComeAndGo(int padding, int records, int marker, int limit)
+      throws IOException {
+    try (var run = new Followers(in + "?follow=true")) {
+      run.encoding = AVRO;
+      comeAndGo(run, daily(padding, 90, 1), limit);
+      comeAndGo(run, daily(padding, records, marker), limit);
+      comeAndGo(run, daily(padding, 60, 3), limit);
+      assertThat(run.committed).hasSize(150 + records);
+      assertThat(run.problem()).isEmpty();
+    }
+  }
+
+  @Test
+  void aCopyWithALongHeaderIsNotReadAgainWhereverItPauses() throws IOException {
+    byte[] whole = daily(6000, 90, 1);
+    int header = daily(6000, 0, 1).length;
+    try (var run = new Followers(in + "?follow=true")) {
+      run.encoding = AVRO;
+      comeAndGo(run, whole, 1000);
+      for (int length : List.of(2, 100, 4096, header - 1, header, header + 1, whole.length)) {
+        Files.write(in.resolve("daily"), Arrays.copyOf(whole, length));
+        run.readAll().commit().start(1);
+      }
+      assertThat(run.committed).hasSize(90);
+    }
+  }
+
+  private static byte[] daily(int padding, int records, int marker) throws IOException {
+    var file = new ByteArrayOutputStream();
+    byte[] sync = new byte[16];
+    Arrays.fill(sync, (byte) ('a' + marker));
+    try (var blocks = new DataFileWriter<Long>(new GenericDatumWriter<>(LONG))) {
+      blocks.setMeta("padding", "x".repeat(padding)).create(LONG, file, sync);
+      for (long n : ALL.subList(0, records)) {
+        blocks.append(n);
+      }
+    }
+    return file.toByteArray();
+  }
+
+  private void comeAndGo(Followers run, byte[] bytes, int limit) throws IOException {
+    Path file = Files.write(in.resolve("daily"), bytes);
+    Followers.Task task = run.start(1).tasks.getFirst();
+    task.look();
+    for (int partition : task.partitions()) {
+      while (task.read(partition, limit) == Source.Status.MORE) {}
+    }
+    run.commit();
+    Files.delete(file);
+    run.commit();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.reprise.runtime.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
@@ -31,12 +32,24 @@ class ReadByAnotherTest {
   void aHistoryThatHasForgottenFilesIsAskedOnlyForNamesThatItNeverHad() {
     List<FileRead> others = List.of(FileRead.forgotten(1, 5), read("a", 10), read("b", 20));
     List<FileRead> own = List.of(FileRead.forgotten(1, 99));
-    assertThat(ReadByAnother.neverHad(others, own, "a"::equals))
+    assertThat(ReadByAnother.neverHad(others, own, "a"::equals, null))
         .extracting(FileRead::name)
         .containsExactly("b");
-    assertThat(ReadByAnother.neverHad(others, own, "b"::equals))
+    assertThat(ReadByAnother.neverHad(others, own, "b"::equals, null))
         .extracting(FileRead::name)
         .containsExactly("a", ".forgotten-5");
+  }
+
+  @Test
+  void aFileThatGaveNoRecordIsNotAskedForAndHidesNoOthers() {
+    var row = new FileRead("row", 4, "0 9 4 9 0 1", 2, 20);
+    List<FileRead> others = List.of(FileRead.forgotten(1, 5), read("header", 10), row);
+    List<FileRead> own = List.of(FileRead.forgotten(1, 99));
+    var csv = new Encoding.Csv(',', "n");
+    assertThat(ReadByAnother.neverHad(others, own, "row"::equals, csv)).isEmpty();
+    assertThat(ReadByAnother.neverHad(others, own, _ -> false, csv))
+        .extracting(FileRead::name)
+        .containsExactly("row", ".forgotten-5");
   }
 
   private static FileRead read(String name, long goneMillis) {

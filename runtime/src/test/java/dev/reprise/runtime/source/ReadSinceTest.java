@@ -137,6 +137,29 @@ class ReadSinceTest {
     assertThat(owed(stepBack())).containsExactly("seen");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatWaitsIsOwed(boolean deleted) throws IOException {
+    Path file = Files.write(in.resolve("a"), List.of("1", "2", "3"));
+    commit();
+    Files.delete(file);
+    commit();
+    List<TaskSnapshot> fourth = run.snapshots;
+    Files.write(file, List.of("1", "2"));
+    commit();
+    commit();
+    var bounded = Map.of("in", in.toString());
+    assertThat(ReadSince.addTo(fourth, history.version(), bounded, 4, run.store, history))
+        .isEqualTo(fourth);
+    run.snapshots = ReadSince.addTo(fourth, history.version(), inputs, 4, run.store, history);
+    if (deleted) {
+      Files.delete(file);
+      assertThatThrownBy(() -> run.start(2).commit()).hasMessageContaining("lost=a ");
+      run.url += "&lost=a";
+    }
+    assertThat(run.start(2).readAll().commit().committed).hasSize(3);
+  }
+
   @Test
   void theLeaderAddsWhatWasCommittedAfterTheClientLooked() throws IOException {
     comeAndGo("a");

@@ -44,9 +44,14 @@ public final class Layout {
     return pipeline(pipeline) + "forks/";
   }
 
+  /** Holds the marks that nodes have left after restores. */
+  public static String told(String pipeline) {
+    return pipeline(pipeline) + "told/";
+  }
+
   /** Says that a node has told this store, after a restore, what a lost epoch had read. */
   public static String told(String pipeline, long epoch, long committedMillis) {
-    return pipeline(pipeline) + "told/" + epoch + "-" + committedMillis;
+    return told(pipeline) + epoch + "-" + committedMillis;
   }
 
   /** Padding, which a leader deletes to get a change into a full store. */
