@@ -14,6 +14,7 @@ If some other collection races, the copy shares the outermost object around it t
 
 **Set aside.** To copy under the objects' locks could deadlock. To share all that has a lock would share a record's own synchronized object. To leave caches out of their holders' sizes would clone the products of a catalogue that has a lock.
 
-**Limits.** A cache that is locked from outside its class is still shared or copied by timing. What points to a cache of over 1,000 values [counts as large](large-part-is-shared.md), and near that size a race can tip the count.
+**Limits.** A cache in a static field that is not final, such as a singleton that is made on first use, is still copied without its lock, and the copy can be torn (`late-cache-is-copied-without-its-lock.sh`).
+A cache that is locked from outside its class is still shared or copied by timing. What points to a cache of over 1,000 values [counts as large](large-part-is-shared.md), and near that size a race can tip the count.
 
-**Cost.** A record's own object with a lock is looked for behind the static fields, at each fork. It was not measured.
+**Cost.** It was not measured.

@@ -395,8 +395,24 @@ class ForkedPartsTest {
     assertThat(isShared(_ -> StaticTables.FLAT, ForkedPartsTest::firstCell)).isTrue();
     assertThat(isShared(_ -> StaticTables.BY_COUNTRY.get("de"), ForkedPartsTest::firstCell))
         .isTrue();
-    assertThat(isShared(_ -> StaticTables.loadedLater(), ForkedPartsTest::firstCell)).isTrue();
     assertThat(isShared(_ -> StaticTables.table(2000), ForkedPartsTest::firstCell)).isFalse();
+  }
+
+  @Test
+  void aRecordsOwnTableIsStillCopiedIfAStaticFieldKeepsIt() {
+    IntFunction<Object> kept =
+        _ -> {
+          StaticTables.sample = StaticTables.table(2000);
+          StaticTables.RECENT.add(StaticTables.sample);
+          return StaticTables.sample;
+        };
+    assertThat(isShared(kept, ForkedPartsTest::firstCell)).isFalse();
+  }
+
+  @Test
+  void norIsABlankImageATable() {
+    long[][][] image = new long[64][64][3];
+    assertThat(isShared(_ -> image, it -> ((long[][][]) it)[0][0])).isFalse();
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.reprise.junit.operators;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -12,7 +14,9 @@ final class StaticTables {
   static final ForkedPartsTest.Memo MEMO = new ForkedPartsTest.Memo();
   static final AtomicBoolean UNUSED_WAS_INITIALIZED = new AtomicBoolean();
 
-  private static Map<Integer, long[]> later;
+  static final List<Object> RECENT = new ArrayList<>();
+
+  static Object sample;
 
   static final class Unused {
     static final Map<Integer, long[]> TABLE = table(1);
@@ -30,12 +34,5 @@ final class StaticTables {
     Map<Integer, long[]> made = new HashMap<>();
     IntStream.range(0, size).forEach(n -> made.put(n, new long[1]));
     return made;
-  }
-
-  static synchronized Map<Integer, long[]> loadedLater() {
-    if (later == null) {
-      later = table(2000);
-    }
-    return later;
   }
 }

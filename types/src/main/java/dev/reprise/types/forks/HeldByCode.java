@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The objects that are the code's, and so no record's own: those that its functions hold while the
- * pipeline is being defined, and those in its static fields. Nothing is learnt from records, since
- * a replay starts without the earlier ones.
+ * pipeline is being defined, and those in its static final fields. Nothing is learnt from records,
+ * since a replay starts without the earlier ones.
  */
 public final class HeldByCode {
   public static final HeldByCode NOTHING = new HeldByCode(List.of(), 0, _ -> false);
@@ -35,7 +36,7 @@ public final class HeldByCode {
   /** Of those, only so many are measured in depth. */
   private static final int MOST_MEASURED = 2000;
 
-  /** Static fields are searched for each record that has something large, so less far. */
+  /** There may be many constants, so each is followed less far. */
   private static final int MOST_BEHIND_A_FIELD = 300;
 
   /** So many numbers in an array cost as much to copy as one other value. */
@@ -62,7 +63,9 @@ public final class HeldByCode {
 
   private final Set<Object> captured = identities();
   private final Set<Object> tables = identities();
-  private final List<Field> statics;
+  private final Set<Object> constants = identities();
+  private final Map<Class<?>, List<Field>> unread = new HashMap<>();
+  private final boolean hasStatics;
   private final int most;
   private final Predicate<Class<?>> isInitialized;
 
@@ -89,7 +92,10 @@ public final class HeldByCode {
             .forEach((wide ? inTables : near)::add);
       }
     }
-    statics = StaticFields.near(classes);
+    StaticFields.near(classes)
+        .forEach(
+            it -> unread.computeIfAbsent(it.getDeclaringClass(), _ -> new ArrayList<>()).add(it));
+    hasStatics = !unread.isEmpty();
   }
 
   /** Whether it is a table, or a cache or service that is made for several threads. */
@@ -98,43 +104,40 @@ public final class HeldByCode {
     boolean mayBeLarge = !inSmallObject || value.getClass().isArray() || value instanceof Buffer;
     return tables.contains(value)
         || (Locks.guard(value.getClass()) && contains(value))
-        || (mayBeLarge && !statics.isEmpty() && isLarge(value) && isStatic(value));
+        || (mayBeLarge && hasStatics && isLarge(value) && isStatic(value));
   }
 
   public boolean contains(Object value) {
-    return captured.contains(value) || isStatic(value);
+    return captured.contains(value) || (hasStatics && isStatic(value));
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isStatic(Object value) {
-    List<Object> roots = new ArrayList<>();
-    for (Field field : statics) {
-      // To read a field of any other class would initialize that before the code does.
-      Object root = isInitialized.test(field.getDeclaringClass()) ? read(field, null) : null;
-      if (root == value) {
-        return true;
-      } else if (root != null && mayHold(root)) {
-        roots.add(root);
+  private synchronized boolean isStatic(Object value) {
+    // To read a field of any other class would initialize that before the code does.
+    for (var each = unread.entrySet().iterator(); each.hasNext(); ) {
+      var fields = each.next();
+      if (isInitialized.test(fields.getKey())) {
+        fields.getValue().forEach(it -> addConstants(read(it, null)));
+        each.remove();
       }
     }
-    return roots.stream().anyMatch(it -> leadsTo(it, value));
+    return constants.contains(value);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean leadsTo(Object root, Object value) {
-    var waiting = new ArrayDeque<>(List.of(root));
-    for (int left = MOST_BEHIND_A_FIELD; left > 0 && !waiting.isEmpty(); ) {
+  /** Follows only what can't change, so it finds the same whenever it looks. */
+  private void addConstants(@Nullable Object root) {
+    var waiting = new ArrayDeque<>(Stream.ofNullable(root).filter(HeldByCode::mayHold).toList());
+    for (int left = MOST_BEHIND_A_FIELD; left > 0 && !waiting.isEmpty(); left--) {
       Object next = waiting.remove();
-      for (Object it : entries(next) > left ? List.of() : heldBy(next, left)) {
-        left--;
-        if (it == value) {
-          return true;
-        } else if (mayHold(it)) {
-          waiting.add(it);
-        }
-      }
+      constants.add(next);
+      Stream<?> held =
+          next.getClass().getName().startsWith("java.util.ImmutableCollections$")
+                  && entries(next) < left
+              ? heldBy(next, left).stream()
+              : FIELDS.get(next.getClass()).stream()
+                  .filter(it -> Modifier.isFinal(it.getModifiers()))
+                  .map(it -> read(it, next));
+      held.filter(it -> it != null && mayHold(it)).forEach(waiting::add);
     }
-    return false;
   }
 
   private boolean isLarge(Object value) {
@@ -167,8 +170,9 @@ public final class HeldByCode {
   private static boolean isBlank(Object value) {
     Class<?> element = value.getClass().componentType();
     if (value instanceof Object[] rows) {
+      // Only an array of objects could hold itself.
       return Stream.of(rows)
-          .allMatch(it -> it == null || (!(it instanceof Object[]) && isBlank(it)));
+          .allMatch(it -> it == null || (element != null && element.isArray() && isBlank(it)));
     }
     return element != null
         && Array.getLength(value) <= LONGEST_BUFFER

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the static fields that a pipeline's functions may read, and initializes no class. */
+/** Finds the static final fields that a pipeline's functions may read, and initializes no class. */
 final class StaticFields {
   private static final int MOST_CLASSES = 300;
 
@@ -99,7 +99,8 @@ final class StaticFields {
   private static Stream<Field> of(Class<?> type) {
     try {
       return Stream.of(type.getDeclaredFields())
-          .filter(it -> Modifier.isStatic(it.getModifiers()) && !it.isSynthetic())
+          .filter(it -> Modifier.isStatic(it.getModifiers()) && Modifier.isFinal(it.getModifiers()))
+          .filter(it -> !it.isSynthetic())
           .filter(it -> !it.getType().isPrimitive() && it.getType() != String.class)
           .filter(Field::trySetAccessible);
     } catch (LinkageError _) {
