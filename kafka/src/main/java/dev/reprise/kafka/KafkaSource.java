@@ -22,6 +22,10 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +55,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   private final boolean bounded;
   private final boolean skipsLosses;
   private final IsolationLevel isolation;
-  private final ConsumerGroup group;
+  private final String group;
   private final BrokerFetcher fetcher;
   private final Topics topics;
   private final Leaders leaders;
@@ -67,12 +71,14 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     skipsLosses = settings.choice("auto.offset.reset", "none", "earliest").equals("earliest");
     String level = settings.choice("isolation.level", "read_committed", "read_uncommitted");
     isolation = IsolationLevel.valueOf(level.toUpperCase(Locale.ROOT));
+    group = group(settings, address);
     fetcher = new BrokerFetcher(settings, isolation);
     topics = new Topics(settings);
     leaders = new Leaders(settings);
-    group = new ConsumerGroup(topics, group(settings, address));
     var writer =
-        new OffsetWriter(group::ask, at -> topics.setOffsets(group.name, at).toCompletionStage());
+        new OffsetWriter(
+            () -> topics.askOffsetsOf(group).toCompletionStage(),
+            at -> topics.setOffsets(group, at).toCompletionStage());
     groupOffsets = new GroupOffsets(writer::write);
     try {
       places = topics.await(topics.partitions());
@@ -100,10 +106,9 @@ final class KafkaSource implements Source, PartitionReader.Owner {
           && !topics.canHaveGroups()) {
         return;
       }
-      var consumers = new ConsumerGroup(topics, group);
-      GroupState known;
+      Map<TopicPartition, OffsetAndMetadata> known;
       try {
-        known = consumers.read();
+        known = topics.offsetsOf(group);
       } catch (IOException e) {
         // Being asked has made the broker set its groups up, if it can.
         if (!topics.lacksGroups() || topics.canHaveGroups()) {
@@ -112,18 +117,31 @@ final class KafkaSource implements Source, PartitionReader.Owner {
         LOG.warn("Kafka has no consumer groups, so none has the offsets of {}", address.pipeline());
         return;
       }
-      Map<String, Cursor> own = new HashMap<>(cursors);
-      own.entrySet()
-          .removeIf(
-              at -> !isOf(CursorNote.of(at.getValue()).topicId(), places.get(parse(at.getKey()))));
-      consumers.end(offsets(own), known);
+      Map<String, Cursor> ahead = new HashMap<>();
+      cursors.forEach((name, at) -> {
+        OffsetAndMetadata had = known.get(parse(name));
+        if (isOf(CursorNote.of(at).topicId(), places.get(parse(name)))
+            && (had == null || had.offset() < at.offset())) {
+          ahead.put(name, at);
+        }
+      });
+      if (!ahead.isEmpty()) {
+        topics.await(topics.setOffsets(group, offsets(ahead)));
+      }
     } catch (IOException e) {
       Throwable cause = e.getCause();
-      if (cause == null || !ConsumerGroup.isRefusal(cause)) {
+      if (cause == null || !isRefusal(cause)) {
         throw e;
       }
       LOG.warn("Kafka refused the last offsets of {}: {}", address.pipeline(), cause.getClass());
     }
+  }
+
+  /** Whether asking again would not help. A login may fail only because its issuer is down. */
+  private static boolean isRefusal(Throwable cause) {
+    return cause instanceof UnknownTopicOrPartitionException
+        || (cause instanceof ApiException
+            && !(cause instanceof RetriableException || cause instanceof AuthenticationException));
   }
 
   @Override
@@ -161,14 +179,13 @@ final class KafkaSource implements Source, PartitionReader.Owner {
 
   private Map<TopicPartition, Offset> offsetsOfGroup() throws IOException {
     Map<TopicPartition, Offset> offsets = new HashMap<>();
-    group
-        .stablePositions(places.keySet())
+    topics
+        .stableOffsetsOf(group, places.keySet())
         .forEach((partition, at) ->
             offsets.put(partition, new Offset(at.offset(), at.leaderEpoch().orElse(-1))));
     if (offsets.isEmpty()) {
       throw new IllegalArgumentException(
-          "start=group, but the group %s has no offsets in %s"
-              .formatted(group.name, settings.topics));
+          "start=group, but the group %s has no offsets in %s".formatted(group, settings.topics));
     }
     return offsets;
   }

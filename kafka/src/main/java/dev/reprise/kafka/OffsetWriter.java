@@ -15,17 +15,14 @@ import org.jspecify.annotations.Nullable;
  * first offsets are always written, as its pipeline may have stepped back.
  */
 final class OffsetWriter {
-  private final Supplier<CompletionStage<GroupState>> read;
+  private final Supplier<CompletionStage<Map<TopicPartition, OffsetAndMetadata>>> read;
   private final Function<Map<TopicPartition, OffsetAndMetadata>, CompletionStage<Void>> write;
 
   /** Null if the next are to be written whatever the group has. */
   private volatile @Nullable Map<TopicPartition, OffsetAndMetadata> written;
 
-  /** The group's when offsets were last held back. A further commit shows the task live in it. */
-  private volatile long heldIn;
-
   OffsetWriter(
-      Supplier<CompletionStage<GroupState>> read,
+      Supplier<CompletionStage<Map<TopicPartition, OffsetAndMetadata>>> read,
       Function<Map<TopicPartition, OffsetAndMetadata>, CompletionStage<Void>> write) {
     this.read = read;
     this.write = write;
@@ -34,17 +31,22 @@ final class OffsetWriter {
   /** The call before must have ended. */
   CompletionStage<Void> write(Map<TopicPartition, OffsetAndMetadata> offsets) {
     Map<TopicPartition, OffsetAndMetadata> own = written;
+    if (own == null) {
+      return send(offsets);
+    }
     return read.get()
         .thenCompose(group -> {
-          if (own == null
-              || group.positions().entrySet().stream()
-                  .noneMatch(at -> isBeyond(at, offsets) && isBeyond(at, own))) {
-            return write.apply(group.stamp(offsets, heldIn)).thenRun(() -> written = offsets);
+          if (group.entrySet().stream()
+              .noneMatch(at -> isBeyond(at, offsets) && isBeyond(at, own))) {
+            return send(offsets);
           }
           written = null;
-          heldIn = group.generation();
           return CompletableFuture.completedFuture(null);
         });
+  }
+
+  private CompletionStage<Void> send(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    return write.apply(offsets).thenRun(() -> written = offsets);
   }
 
   private static boolean isBeyond(

@@ -13,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -210,12 +208,7 @@ final class Topics implements AutoCloseable {
     return admin.alterConsumerGroupOffsets(group, offsets).all();
   }
 
-  <T> T await(CompletionStage<T> answer) throws IOException {
-    Future<T> future = answer.toCompletableFuture();
-    return await(future);
-  }
-
-  <T> T await(Future<T> answer) throws IOException {
+  <T> T await(KafkaFuture<T> answer) throws IOException {
     try {
       return answer.get();
     } catch (InterruptedException e) {

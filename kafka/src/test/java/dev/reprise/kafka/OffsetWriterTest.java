@@ -11,13 +11,12 @@ import org.junit.jupiter.api.Test;
 class OffsetWriterTest {
   private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
 
-  private Map<TopicPartition, OffsetAndMetadata> group = at(100);
-  private Map<TopicPartition, OffsetAndMetadata> ends = Map.of();
+  private long group = 100;
   private final OffsetWriter writer =
       new OffsetWriter(
-          () -> completedFuture(new GroupState(group, ends)),
+          () -> completedFuture(at(group)),
           offsets -> {
-            group = offsets;
+            group = offsets.get(PARTITION).offset();
             return completedFuture(null);
           });
 
@@ -30,24 +29,14 @@ class OffsetWriterTest {
   @Test
   void anothersOffsetsStandUntilASecondCommit() {
     after(10);
-    group = at(100);
+    group = 100;
     assertThat(after(20)).isEqualTo(100);
     assertThat(after(30)).isEqualTo(30);
-  }
-
-  @Test
-  void onlyATaskThatProvesLiveGoesBackFromAnEnd() {
-    group = Map.of(PARTITION, GroupState.stamped(new OffsetAndMetadata(100), 0));
-    ends = Map.of(PARTITION, GroupState.stamped(new OffsetAndMetadata(100), 1));
-    assertThat(after(10)).isEqualTo(100);
-    assertThat(after(20)).isEqualTo(100);
-    assertThat(after(30)).isEqualTo(30);
-    assertThat(after(40)).isEqualTo(40);
   }
 
   private long after(long offset) {
     writer.write(at(offset));
-    return new GroupState(group, ends).positions().get(PARTITION).offset();
+    return group;
   }
 
   private static Map<TopicPartition, OffsetAndMetadata> at(long offset) {

@@ -244,41 +244,6 @@ class KafkaIT {
     assertThat(offsetOf("woken", "woken-in")).isEqualTo(9);
   }
 
-  @Test
-  void aWriteThatArrivesAfterAJobsEndDoesNotMoveTheNextJobsStart() throws Exception {
-    rig.topics("late", 1);
-    var connector = new KafkaConnector();
-    var options = Map.of("group", "late", "start", "group");
-    var address = new Address(rig.broker.address() + "/late-in", options, "test", "in");
-    var admin = rig.kafka.admin();
-    tell(address, 3);
-    var write = admin.listConsumerGroupOffsets("late").partitionsToOffsetAndMetadata().get();
-    connector.settle(address, Map.of("late-in-0", new Cursor(9, "")));
-    admin.alterConsumerGroupOffsets("late", write).all().get();
-    assertThat(plan("late-in", options).start().offset()).isEqualTo(9);
-
-    connector.settle(address, Map.of("late-in-0", new Cursor(12, "")));
-    tell(address, 4);
-    assertThat(plan("late-in", options).start().offset()).as("a task began late").isEqualTo(12);
-
-    var reset = Map.of(partition("late-in"), new OffsetAndMetadata(1));
-    admin.alterConsumerGroupOffsets("late", reset).all().get();
-    assertThat(plan("late-in", options).start().offset()).as("after a reset").isEqualTo(1);
-    tell(address, 2);
-    assertThat(plan("late-in", options).start().offset()).as("a job read on").isEqualTo(2);
-    connector.settle(address, Map.of("late-in-0", new Cursor(5, "")));
-    admin.alterConsumerGroupOffsets("late", write).all().get();
-    assertThat(plan("late-in", options).start().offset()).as("it ended sooner").isEqualTo(5);
-  }
-
-  /** As a task does when it starts. */
-  private static void tell(Address address, long offset) throws Exception {
-    try (var task = new KafkaConnector().source(address)) {
-      task.committed(Map.of("late-in-0", new Cursor(offset, "")));
-      eventually(() -> offsetOf("late", "late-in") == offset);
-    }
-  }
-
   private static long offsetOf(String group, String topic) {
     var offsets = rig.kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
     var at = offsets.toCompletionStage().toCompletableFuture().join().get(partition(topic));
