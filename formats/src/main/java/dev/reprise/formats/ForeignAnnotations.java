@@ -115,7 +115,7 @@ public final class ForeignAnnotations {
         String usual = type.type().isEnum() ? member.name() : Schemas.snakeCase(member.name());
         String jsonName = Objects.requireNonNullElse(member.jsonName(), usual);
         String place = name + "." + member.name();
-        Property property = annotations.property(member.name());
+        Property property = annotations.property(member.name(), output);
         List<Annotation> own =
             withBundled(
                 annotations,

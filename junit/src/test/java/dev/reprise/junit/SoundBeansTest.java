@@ -107,6 +107,56 @@ class SoundBeansTest {
         .hasMessageContaining("Session.token has @JsonIgnore");
   }
 
+  static final class Contact {
+    private String eMail = "v";
+
+    public String geteMail() {
+      return eMail;
+    }
+
+    @JsonIgnore
+    public String getUsername() {
+      return eMail;
+    }
+  }
+
+  static final class Account {
+    private String email = "";
+
+    public String email() {
+      return email;
+    }
+
+    public void setEmail(String email) {
+      this.email = email;
+    }
+
+    @JsonIgnore
+    public String getUsername() {
+      return email;
+    }
+  }
+
+  @Test
+  void aGetterMayGoOnInLowerCase() {
+    assertThat(published(Contact.class, _ -> new Contact())).containsExactly("{\"e_mail\":\"v\"}");
+  }
+
+  @Test
+  void whatIsOnlyReadNeedsNoGetterThatJacksonSees() {
+    try (var test =
+        TestPipeline.of(() ->
+            pipeline ->
+                pipeline
+                    .read("in", Account.class)
+                    .untimed()
+                    .map(String.class, Account::email)
+                    .writeTo("out"))) {
+      assertThat(test.sendLines("in", "{\"email\":\"v\"}").run().lines("out"))
+          .containsExactly("\"v\"");
+    }
+  }
+
   @Test
   void aRecordsAccessorIsItsGetter() {
     assertThat(published(Picture.class, Picture::new)).containsExactly("{\"image_url\":\"v\"}");

@@ -58,8 +58,8 @@ public final class Annotations {
         .toList();
   }
 
-  public Property property(String field) {
-    return Property.of(field, files);
+  public Property property(String field, boolean output) {
+    return Property.of(field, files, output);
   }
 
   static List<String> usualMethods(String field) {

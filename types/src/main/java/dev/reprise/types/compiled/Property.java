@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 public record Property(List<FieldModel> fields, List<MethodModel> methods) {
   private static final Pattern ACCESSOR = Pattern.compile("(?:get|set|is)(\\p{Lu}*)(.*)");
 
-  static Property of(String name, List<ClassModel> files) {
+  static Property of(String name, List<ClassModel> files, boolean output) {
     List<FieldModel> all = files.stream().flatMap(it -> it.fields().stream()).toList();
     List<FieldModel> own = all.stream().filter(it -> it.fieldName().equalsString(name)).toList();
     List<MethodModel> methods = files.stream().flatMap(it -> it.methods().stream()).toList();
@@ -32,7 +32,8 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
             all.stream()
                 .filter(it -> !it.flags().has(AccessFlag.STATIC))
                 .anyMatch(it -> isExactlyOf(it.fieldName().stringValue(), method));
-    boolean hasGetter = methods.stream().anyMatch(it -> isBeanGetter(it) && isExactlyOf(name, it));
+    boolean hasGetter =
+        methods.stream().anyMatch(it -> isBeanGetter(name, it) && isExactlyOf(name, it));
     Predicate<MethodModel> spelt = it -> hasGetter ? isAlsoOf(name, it) : isLooselyOf(name, it);
     List<MethodModel> named =
         methods.stream()
@@ -41,7 +42,7 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
     Optional<AutoDetection> detection =
         AutoDetection.among(files.stream().flatMap(Annotations::of).toList());
     boolean known =
-        named.stream().anyMatch(it -> isSeenGetter(it, detection))
+        named.stream().anyMatch(it -> output ? isSeenGetter(name, it, detection) : isGetter(it))
             || own.stream()
                 .anyMatch(it ->
                     it.flags().has(AccessFlag.PUBLIC)
@@ -65,16 +66,18 @@ public record Property(List<FieldModel> fields, List<MethodModel> methods) {
   }
 
   /** Jackson passes over a fluent accessor, unless it is a record's. */
-  private static boolean isBeanGetter(MethodModel method) {
+  private static boolean isBeanGetter(String field, MethodModel method) {
     return isGetter(method)
-        && (AutoDetection.isAccessor(method)
+        && (!method.methodName().equalsString(field)
+            || AutoDetection.isAccessor(method)
             || method.methodName().stringValue().matches("(get|is)\\P{Ll}.*"));
   }
 
-  private static boolean isSeenGetter(MethodModel method, Optional<AutoDetection> detection) {
+  private static boolean isSeenGetter(
+      String field, MethodModel method, Optional<AutoDetection> detection) {
     boolean visible =
         detection.map(by -> by.detects(method, true)).orElse(method.flags().has(AccessFlag.PUBLIC));
-    return (isBeanGetter(method) && visible)
+    return (isBeanGetter(field, method) && visible)
         || (isGetter(method) && Annotations.of(method).anyMatch(Property::shows));
   }
 
