@@ -93,6 +93,11 @@ public final class Worker implements AutoCloseable {
     return uploads.bytesUnderWay(mostOfEach);
   }
 
+  /** As {@link UploadQueue#leaving}. */
+  public void leaving() {
+    uploads.leaving();
+  }
+
   /** As {@link UploadQueue#congested}. */
   public boolean congested() {
     return uploads.congested();

@@ -49,6 +49,7 @@ final class Congestion {
   private long abortedBytes;
   private long holdNanos;
   private long abortedAt;
+  private boolean leaving;
   private double window = FIRST_CAPTURES;
 
   /** How many captures may run while they start again, one more for each that lands. */
@@ -121,9 +122,14 @@ final class Congestion {
     window = 1;
   }
 
+  /** A long hold would outlast the node, and its logs with it. */
+  void leaving() {
+    leaving = true;
+  }
+
   boolean holdsCaptures(long now) {
-    return holdNanos > 0
-        && now - abortedAt < (retryNanos > HOPELESS_NANOS ? LONGEST_HOLD_NANOS : holdNanos);
+    long usual = retryNanos > HOPELESS_NANOS ? LONGEST_HOLD_NANOS : holdNanos;
+    return holdNanos > 0 && now - abortedAt < (leaving ? FIRST_HOLD_NANOS : usual);
   }
 
   boolean lastCaptureWasAborted() {

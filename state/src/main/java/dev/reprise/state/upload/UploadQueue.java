@@ -267,6 +267,11 @@ public final class UploadQueue implements AutoCloseable {
     return new Session(pipeline, Math.max(Congestion.GRACE_NANOS, epoch.toNanos() / 2));
   }
 
+  /** Says that the node is about to stop, so that logs can't wait for a better link. */
+  public synchronized void leaving() {
+    congestion.leaving();
+  }
+
   /** Whether the store has just refused a write for lack of space. */
   public synchronized boolean storeFull() {
     return System.nanoTime() - fullAt < FULL_NANOS;

@@ -105,6 +105,18 @@ class CongestionTest {
   }
 
   @Test
+  void aNodeThatIsLeavingHoldsItsLogsOnlyBriefly() {
+    congestion.capturesAborted(BYTES, 0, 0);
+    congestion.landed(40_000, 0, 800 * MILLI, 0);
+    congestion.leaving();
+    assertThat(congestion.holdsCaptures(900 * MILLI)).isTrue();
+    assertThat(congestion.holdsCaptures(1_000 * MILLI)).isFalse();
+
+    congestion.capturesAborted(BYTES, 1_000 * MILLI, 3_000 * MILLI);
+    assertThat(congestion.holdsCaptures(4_000 * MILLI)).isFalse();
+  }
+
+  @Test
   void oneThatLandedBeforeTheLogBeganShowsNothing() {
     congestion.landed(40_000, 0, 900 * MILLI, 0);
     congestion.capturesAborted(BYTES, 1_000 * MILLI, 2_100 * MILLI);
