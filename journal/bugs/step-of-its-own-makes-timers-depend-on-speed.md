@@ -1,6 +1,6 @@
 # A step of its own makes timers depend on the speed of reading
 
-**Fixed** in landing 4.
+**Open.** Its case is in `faults/known/time-fixes`.
 
 **Found by** a tester of the core, a model, in landing 3.
 
@@ -10,7 +10,7 @@
 
 **Whether it is promised.** The manual of 0.3.0 says that "where partitions or tasks merge", a timer may fire after later records, and the step's two tasks do merge. But the source's tasks merge too, and there the promise holds. A reader could fairly expect it, so it counts as a bug.
 
-**Designs.** Landing 3 had no time to build any. The fix is close to the last.
+**Designs.** Landing 3 had no time to build any. Landing 4 built the last, and undid it.
 
 | Design | What is against it |
 |---|---|
@@ -19,12 +19,19 @@
 | Let each task of the step hear only its own sender | An empty one ends early, and upgrades take a snapshot with an ended task for an ended input. |
 | Let a task of the step say that it is idle while its own sender is idle or has ended | It looks sound. But a keyed operator's channels count as idle only together, in `Watermarks` and in a trial's `RecordedMerge`. The step must also be paced, and say nothing until its sender has spoken. |
 
-**Its case.** With ten payments it stopped showing the bug a few commits later, for a reason that was not traced, and so failed `.ci/run`. With 300 it showed it in three runs of three, now at the slower speed. It was marked as a race.
+**Its case.** With ten payments it stopped showing the bug a few commits later, for a reason that was not traced, and so failed `.ci/run`. With 300 it showed it in three runs of three, now at the slower speed. It is marked as a race.
 
-**Fix.** `RelayingSteps` are the steps between an input that had at most one partition at submission and a process that is paced. Such a step is paced too. Each of its tasks says nothing until its own sender has spoken, and then says that it is idle or has ended just when that sender does (`Relay`). Consumers treat its channels as a source's, and so does a trial. Only what the step says has changed: its own watermark is still that of all its channels, so snapshots, logs and grants are as they were, and no rule is needed.
+**The attempt that failed.** In d20b1399, each task of a step between an input of at most one partition at submission and a paced process said that it was idle, or had ended, just when its own sender did. That mended the case. But a followed input gains partitions, and a tester of fixes, a model, then found two faults:
 
-**What failed on the way.** An empty task that said "idle" for an ended sender would have had to wake in order to end, and the last records would then not have been alone. So it ends. A trial that added or removed the step gave the first records no watermark, since it waited for the empty task as production had not. `cutsFinerThan` now counts another source as a reason not to.
+- Of two idle files, one woke with a backlog and the other 3.5 s later, well within the grace. A window behind the step dropped 10,000 records as late. The second file's word of waking was held behind a barrier in the step, which went on saying that it was idle until its readers' grace had ended.
+- A trial that added a step to a capture of 0.3.0 took it for a merge, though a real run did not, and so withdrew right results.
 
-**Tests.** `SameResultsTest.aStepOfItsOwnMakesNoMergeOfOneFile` follows a file, so that the empty tasks never end, and fails without the fix. That class's other tests now have two steps in line, and `RealRunTest` has fixes with steps.
+**Why it was undone.** Both have small fixes, but the first is one of a kind. The step's readers had to work out the grace from words that reach them by separate ways, each with its own delay. Reading the code showed three more ways to lose it, none of which was run:
 
-**Cost.** Such a step handles each event time as a cause of its own, as it already did at parallelism 1. That was not measured. A trial of a capture from 0.3.0 still takes the step for a merge, as that release did.
+- A task with a backlog passes on an old "idle" after its sender has woken.
+- A task handles "idle" and "awake" between two flushes. Its readers then never see all channels idle, and give no grace.
+- One task finishes its backlog, and says that it is idle, only after another has woken. Again there is no grace.
+
+Without the attempt, a task of the step is idle only when all its senders are, so no reader can pass it. Dropping records is worse than this bug. A later attempt should keep to inputs that can never gain a partition, which the plan does not record.
+
+**What was kept.** `WakingBehindAStepTest` has a file wake while the step aligns its barriers. With the attempt, a record was late in two runs of six. No hook tells when a source has passed a barrier, so the test is repeated ten times.

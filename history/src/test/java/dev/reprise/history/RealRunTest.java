@@ -49,15 +49,6 @@ class RealRunTest {
                 "a=thin 3 > a=quiet 15",
                 "a=thin 3,b=quiet 40,c=quiet 40,lag=7,least=90 > a=thin 5,b=quiet 40,c=quiet"
                     + " 40,least=90",
-                "a=thin 3,b=quiet 40,c=quiet 40,lag=7,least=90 > a=thin 5,b=quiet 40,c=quiet"
-                    + " 40,least=90",
-                "a=step,b=quiet 15 > a=step,b=quiet 40",
-                "a=step,b=quiet 15,lag=7,least=30 > a=step,b=quiet 15",
-                "a=step,b=quiet 15 > a=step,b=quiet 15,lag=300",
-                "a=step,b=window 25 > a=step,b=quiet 15",
-                "a=step > a=step,b=step,c=quiet 15",
-                "b=quiet 15 > a=step,b=quiet 15",
-                "a=step,b=quiet 15 > b=quiet 40",
                 "a=quiet 15,lag=7 > a=quiet 15,b=quiet 40,lag=7",
                 "a=thin 3,b=quiet 40,lag=7 > a=quiet 15,b=quiet 40,lag=7",
                 "a=quiet 15,lag=7,least=30 > a=quiet 15",
@@ -82,7 +73,7 @@ class RealRunTest {
                 "a=shared 25,b=quiet 15,least=30 > a=shared 25,b=quiet 15")
             .flatMap(it ->
                 Stream.of(1, 2)
-                    .filter(width -> width == 1 || !it.contains("b=") || it.contains("step"))
+                    .filter(width -> width == 1 || !it.contains("b="))
                     .map(width -> Arguments.of(it, width)));
     return Stream.concat(
         known,

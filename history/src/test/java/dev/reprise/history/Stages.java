@@ -42,7 +42,6 @@ public class Stages extends Bank {
   private static Flow<Payment> stage(Flow<Payment> flow, String name, String kind, long number) {
     return switch (kind) {
       case "none" -> flow;
-      case "step" -> flow.operator(name);
       case "thin" ->
           flow.keyBy(Payment::account)
               .process(

@@ -6,7 +6,6 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.RelayingSteps;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
@@ -14,7 +13,6 @@ import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Inbox;
-import dev.reprise.runtime.exchange.Relay;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateSpec;
 import dev.reprise.store.manifest.Layout;
@@ -38,7 +36,6 @@ final class KeyedRunner extends TaskRunner {
   private final Inbox inbox;
   private @Nullable KeyedState state;
   private @Nullable ClockTimerIndex clockTimerIndex;
-  private @Nullable Relay relay;
 
   /** A batch whose next piece waits for timers, and the lookups that were started for it. */
   private Inbox.@Nullable Arrival current;
@@ -98,9 +95,6 @@ final class KeyedRunner extends TaskRunner {
     if (source != null) {
       inbox.awaitTasksOf(source);
     }
-    relay =
-        RelayingSteps.includes(dataflow, plan, self.operator()) ? new Relay(self.index()) : null;
-    RelayingSteps.channels(dataflow, plan, self).forEach(inbox::noteIndependent);
     TableCopies.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
     WaitingConsumers.fixedChannels(dataflow, plan, self).forEach(inbox::noteFixed);
     WaitingConsumers.leadingChannels(dataflow, plan, self).forEach(inbox::noteLeading);
@@ -150,9 +144,6 @@ final class KeyedRunner extends TaskRunner {
       return 0;
     }
     current = null;
-    if (relay != null) {
-      relay.handled(arrival);
-    }
     Batch batch = arrival.batch();
     batch.release();
     Barrier barrier = batch.barrier();
@@ -168,7 +159,7 @@ final class KeyedRunner extends TaskRunner {
 
   private Inbox.@Nullable Arrival poll() {
     Inbox.Arrival polled = inbox.poll();
-    if (relay == null ? !inbox.idle() : polled != null && relay.wakesWith(polled)) {
+    if (!inbox.idle()) {
       shipper.sayAwake();
     }
     Inbox.Arrival arrival = polled == null && idle() ? moveOn() : polled;
@@ -222,11 +213,6 @@ final class KeyedRunner extends TaskRunner {
     if (clockTimerIndex != null) {
       clockTimerIndex.update(task);
     }
-  }
-
-  @Override
-  @Nullable Relay relay() {
-    return relay;
   }
 
   @Override

@@ -16,7 +16,6 @@ import dev.reprise.runtime.exchange.EarnedCredit;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
 import dev.reprise.runtime.exchange.Peer;
-import dev.reprise.runtime.exchange.Relay;
 import dev.reprise.runtime.sink.AtLeastOnceSender;
 import dev.reprise.runtime.sink.Interleaving;
 import dev.reprise.runtime.sink.Stager;
@@ -55,7 +54,6 @@ final class Shipper {
 
   private final TaskRunner runner;
   private final Task task;
-  private final @Nullable Relay relay;
   private final Outbox outbox;
   private final List<Edge> edges = new ArrayList<>();
   private final TaskOutput output;
@@ -80,7 +78,6 @@ final class Shipper {
   Shipper(TaskRunner runner, Task task) throws IOException {
     this.runner = runner;
     this.task = task;
-    this.relay = runner.relay();
     this.outbox = task.outbox();
     Plan plan = runner.owner.assignment.plan();
     if (!describe(outbox.routes()).equals(describe(plan.routes(runner.self)))) {
@@ -195,8 +192,8 @@ final class Shipper {
     long idleness = records.length() == 0 ? idleness() : Idleness.AWAKE;
     allKnowAwake &= idleness == Idleness.AWAKE;
     long watermark = edge.outlet.toSay(watermark(), idleness);
-    if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(lastWatermark())) {
-      edge.outlet.send(Batch.copyOf(records, lastWatermark(), null));
+    if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(runner.lastWatermark())) {
+      edge.outlet.send(Batch.copyOf(records, runner.lastWatermark(), null));
       records = Bytes.EMPTY;
     }
     edge.outlet.send(Batch.copyOf(records, watermark, barrier));
@@ -211,12 +208,7 @@ final class Shipper {
   }
 
   private long watermark() {
-    long own = Math.max(task.emittedWatermark(), leastWatermark);
-    return relay == null ? own : relay.watermark(own);
-  }
-
-  private long lastWatermark() {
-    return relay == null ? runner.lastWatermark() : relay.lastWatermark();
+    return Math.max(task.emittedWatermark(), leastWatermark);
   }
 
   /** Has consumers told this watermark from now on, until the task's own is higher. */
@@ -225,9 +217,6 @@ final class Shipper {
   }
 
   private long idleness() {
-    if (relay != null) {
-      return relay.idleness();
-    }
     return runner.idle() ? Idleness.upTo(runner.owedAfter()) : Idleness.AWAKE;
   }
 
@@ -302,7 +291,7 @@ final class Shipper {
   }
 
   private boolean hasNews(Edge edge) {
-    return (relay == null || relay.hasSpoken()) && edge.outlet.isNews(watermark(), idleness());
+    return edge.outlet.isNews(watermark(), idleness());
   }
 
   void flushIfOverdue(long now) {

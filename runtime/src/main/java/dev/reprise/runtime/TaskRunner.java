@@ -21,7 +21,6 @@ import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Relay;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.upload.Uploads;
@@ -120,11 +119,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Whether all its input is idle, so that its consumers should not wait for its watermark. */
   abstract boolean idle();
-
-  /** Not null if the task, once open, speaks for one sender. */
-  @Nullable Relay relay() {
-    return null;
-  }
 
   /** While it is idle, the time after which it may still emit though no input comes. */
   long owedAfter() {

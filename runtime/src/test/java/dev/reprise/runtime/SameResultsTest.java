@@ -64,9 +64,6 @@ class SameResultsTest {
       Flow<Event> kept = keep("kept", events.keyBy(Event::key));
       tick("ticks", events.keyBy(Event::key).reading(table));
       tick("merged", events.union(kept).keyBy(Event::key).inTimeOrder("late"));
-      Flow<Event> stepped = events.operator("step");
-      watch("alertsAfterStep", stepped.keyBy(Event::key));
-      keep("afterSteps", stepped.operator("nextStep").keyBy(Event::key));
       flush(pipeline, events.keyBy(Event::key));
       gather(events, kept);
       see(
@@ -160,7 +157,7 @@ class SameResultsTest {
     }
 
     private static String keyOf(Event event, String operator) {
-      return operator.startsWith("alerts") ? event.key() : "" + event.time() % 3;
+      return operator.equals("alerts") ? event.key() : "" + event.time() % 3;
     }
 
     private Flow<Event> keep(String name, KeyedFlow<String, Event> keyed) {
@@ -434,21 +431,5 @@ class SameResultsTest {
           .extracting(TaskSnapshot::index)
           .containsExactly(0);
     }
-  }
-
-  /** The input does not end, so the step's tasks that have no records never get out of the way. */
-  @Test
-  void aStepOfItsOwnMakesNoMergeOfOneFile() throws Exception {
-    var random = new Random(1);
-    Code code = code(random, false);
-    Path in = write("in", lines(random));
-    List<Map<String, List<String>>> results = new ArrayList<>();
-    for (int tasks : List.of(1, 3)) {
-      try (var run = pipeline(code, in + "?follow=true&idle=50ms").start(tasks)) {
-        settle(run, RECORDS);
-        results.add(byKey(run));
-      }
-    }
-    assertSame(results.getLast(), results.getFirst());
   }
 }

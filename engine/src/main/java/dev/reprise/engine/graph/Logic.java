@@ -129,7 +129,7 @@ public sealed interface Logic {
       return !KeyedFlow.OnTimer.none().equals(onTimer);
     }
 
-    public boolean onlyPasses() {
+    boolean onlyPasses() {
       return onRecord instanceof PassOn;
     }
 

@@ -56,9 +56,7 @@ public final class InputPacer {
   /** Whether its results are the ordered input of another operator, which sees all keys' order. */
   private final boolean keepsOrder;
 
-  /**
-   * Whether one task has all its records, and the next operator can tell when it gave each result.
-   */
+  /** Whether it has one task, and the next operator can tell when it gave each result. */
   private final boolean chained;
 
   /** Whether a record can wait in its key's state for that key's timers, unseen by any process. */
@@ -91,10 +89,7 @@ public final class InputPacer {
     this.mixesTimes =
         feedsAPacedOne(dataflow, plan, operator) && timesAreMixed(dataflow, plan, operator);
     this.source =
-        delay != NEVER
-                && feeder != null
-                && (feeder.kind() == Plan.Kind.SOURCE
-                    || RelayingSteps.includes(dataflow, plan, feeder))
+        delay != NEVER && feeder != null && feeder.kind() == Plan.Kind.SOURCE
             ? feeder.name()
             : null;
   }
@@ -118,10 +113,8 @@ public final class InputPacer {
 
   /** Even a window sees whether a timer's result came before a record's, as it merges in order. */
   private static boolean isChained(Dataflow dataflow, Plan plan, Plan.Operator operator) {
-    if (operator.parallelism() > 1) {
-      return RelayingSteps.includes(dataflow, plan, operator);
-    }
-    return (operator.kind() == Plan.Kind.PROCESS || operator.kind() == Plan.Kind.JOIN)
+    return operator.parallelism() == 1
+        && (operator.kind() == Plan.Kind.PROCESS || operator.kind() == Plan.Kind.JOIN)
         && (feedsAPacedOne(dataflow, plan, operator)
             || (emitsBetweenRecords(dataflow.stage(operator.name()).logic())
                 && !operator.ports().stream().allMatch(Plan.Port::sink)));
@@ -176,9 +169,8 @@ public final class InputPacer {
   }
 
   /**
-   * The source whose records are paced, or the step that relays them, if any. While it may have a
-   * single partition, they must wait until its other tasks are known to have none, since those hold
-   * the watermark until then.
+   * The source whose records are paced, if any. While it may have a single partition, they must
+   * wait until its other tasks are known to have none, since those hold the watermark until then.
    */
   public @Nullable String source() {
     return source;
@@ -193,7 +185,6 @@ public final class InputPacer {
   public boolean cutsFinerThan(InputPacer other) {
     return cuts()
         && (delay != other.delay
-            || (source != null && !source.equals(other.source))
             || lifetime != other.lifetime
             || (hasTimers && !other.hasTimers)
             || (everyTime && !other.everyTime)

@@ -59,9 +59,6 @@ final class Inlet {
    */
   boolean understated;
 
-  /** Whether its sender is a source's task, or speaks for one. */
-  boolean fromSource;
-
   /** Whether the watermark never passes it, even if it owes nothing. */
   boolean leading;
 
@@ -96,7 +93,6 @@ final class Inlet {
     this.was = was;
     this.is = is;
     this.stand = Stand.awake(was, is);
-    this.fromSource = channel.producer().operator().kind() == Plan.Kind.SOURCE;
   }
 
   /** Takes an epoch's passages, and says whether any has no place in production's log. */
@@ -259,12 +255,6 @@ final class Inlet {
     boolean own = hasOwnTime() || (overstated && waiting.peek() instanceof Sent);
     is = Math.max(is, Math.max(own ? stand.is() : said, implied));
     last = Math.max(last, EndOfInput.last(is));
-  }
-
-  /** How its sender stands, if that is run, and is idle or has ended. */
-  @Nullable Stand resting() {
-    Stand known = silent && waiting.peek() instanceof Stand next ? next : stand;
-    return known.idle() || known.is() == Long.MAX_VALUE ? known : null;
   }
 
   /** Whether its sender has had no time at all, as a source's task that has no partition. */

@@ -16,7 +16,6 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.RelayingSteps;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.history.flow.Passage.Course;
@@ -65,9 +64,6 @@ final class KeyedRun extends TaskRun {
   private @Nullable Asking asking;
   private @Nullable Readers readers;
   private boolean goesFirst;
-
-  /** Whether it is one of the {@link RelayingSteps}, and production did not speak otherwise. */
-  private boolean relays;
 
   /** Whether production's log may say other things of what it owes, whatever its state. */
   private boolean unguided;
@@ -166,11 +162,6 @@ final class KeyedRun extends TaskRun {
       if (setting.rules(production) == LogHeader.RULES) {
         WaitingConsumers.leadingChannels(dataflow, wiring.is, self).forEach(merge::noteLeading);
       }
-      boolean relaying = production.rules() == LogHeader.RULES;
-      relays = relaying && RelayingSteps.includes(dataflow, wiring.is, self.operator());
-      if (relaying) {
-        RelayingSteps.channels(dataflow, wiring.is, self).forEach(merge::noteRelayed);
-      }
       clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
     }
     merge.beginEpoch(run.traffic(), departures().clock);
@@ -181,7 +172,7 @@ final class KeyedRun extends TaskRun {
     clockVisits = null;
     // One task's results are in order of time if its input is, and so imply its watermark.
     departures().alone =
-        setting.isOtherCode() && pacer != null && (self.operator().parallelism() == 1 || relays);
+        setting.isOtherCode() && pacer != null && self.operator().parallelism() == 1;
     departures().delay = departures().alone ? 1 : 0;
     departures().tellsEach = departures().alone && requireNonNull(pacer).tellsEachWatermark();
     ring(departures().clock);
@@ -509,16 +500,6 @@ final class KeyedRun extends TaskRun {
         task().timersDue() && (timer = played(() -> player().fireFirst(upTo, 0))) != null; ) {
       changed = true;
       departures().add(fired(timer), _ -> -1);
-    }
-  }
-
-  @Override
-  void stand() throws IOException {
-    Passage.Stand sender = relays ? merge().resting(self.index()) : null;
-    if (sender == null) {
-      super.stand();
-    } else {
-      departures().stand(sender.at(departures().clock));
     }
   }
 

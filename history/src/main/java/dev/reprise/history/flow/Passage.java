@@ -49,9 +49,5 @@ sealed interface Passage {
       return new Stand(
           was, is, false, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Course.RECORDED);
     }
-
-    Stand at(long otherClock) {
-      return new Stand(was, is, idle, owedAfter, last, otherClock, course);
-    }
   }
 }

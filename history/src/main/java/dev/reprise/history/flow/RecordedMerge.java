@@ -130,20 +130,6 @@ final class RecordedMerge {
     timed.forEach(it -> it.leading |= it.number == channel);
   }
 
-  /** Notes a channel that comes from a step which speaks for a source's task. */
-  void noteRelayed(int channel) {
-    timed.forEach(it -> it.fromSource |= it.number == channel);
-  }
-
-  /** How a channel's sender stands, if it is idle or has ended. */
-  Passage.@Nullable Stand resting(int channel) {
-    return inlets.stream()
-        .filter(it -> it.number == channel)
-        .findFirst()
-        .map(Inlet::resting)
-        .orElse(null);
-  }
-
   /** The task needs finer cuts than production's, and so watermarks that its log may lack. */
   void noteFinerCuts() {
     inlets.forEach(
@@ -332,7 +318,8 @@ final class RecordedMerge {
 
   /** An idle keyed operator may be at production's watermark merely because it was moved there. */
   private boolean couldHold(Inlet inlet, long production) {
-    return (inlet.was == production && (inlet.fromSource || holdsAsNew(inlet)))
+    boolean isSource = inlet.channel.producer().operator().kind() == Plan.Kind.SOURCE;
+    return (inlet.was == production && (isSource || holdsAsNew(inlet)))
         || (!inlet.idle && !inlet.passedBy);
   }
 
@@ -346,7 +333,7 @@ final class RecordedMerge {
       return true;
     }
     Plan.Operator sender = inlet.channel.producer().operator();
-    return !inlet.fromSource
+    return sender.kind() != Plan.Kind.SOURCE
         && timed.stream()
             .filter(it -> it.channel.producer().operator().name().equals(sender.name()))
             .anyMatch(it -> !it.idle && it.is != Long.MAX_VALUE);

@@ -265,7 +265,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   }
 
   /** Tells the task's consumers how it stands. */
-  void stand() throws IOException {
+  final void stand() throws IOException {
     boolean idle = isIdle();
     departures()
         .stand(

@@ -93,11 +93,6 @@ public final class Inbox {
     tablesBehind.clear(channel);
   }
 
-  /** Notes that a channel is idle whenever it says so, as a source's is. */
-  public void noteIndependent(int channel) {
-    watermarks.noteIndependent(channel);
-  }
-
   /** Notes that a channel is never to be passed, so its producer must be moved on first. */
   public void noteLeading(int channel) {
     watermarks.noteLeading(channel);

@@ -75,10 +75,6 @@ final class Watermarks {
     tables.set(channel);
   }
 
-  void noteIndependent(int channel) {
-    groups[channel] = channel;
-  }
-
   void noteLeading(int channel) {
     leading.set(channel);
   }
