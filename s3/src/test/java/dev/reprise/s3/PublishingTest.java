@@ -393,6 +393,29 @@ class PublishingTest {
     }
   }
 
+  @Test
+  void aLeaderThatRepeatsTheEpochBeforeKeepsWhatThatSaysOfTheReader() throws IOException {
+    try (var folder = claimed(newFolder())) {
+      publish(folder, 1);
+      takeFiles(folder);
+      Interruption deathOnceAllAreShown =
+          _ -> {
+            if (folder.list("p-2", "").size() == 2) {
+              throw new IOException("died");
+            }
+          };
+      assertThatIOException()
+          .isThrownBy(() -> publish(interrupted(folder, deathOnceAllAreShown), 2));
+      takeFiles(folder);
+
+      publish(folder, 1);
+      publish(folder, 2);
+      takeFiles(folder);
+      assertThat(taken).hasSize(4).doesNotHaveDuplicates();
+      assertThat(folder.has(".reprise/p/out/.0000000001")).isFalse();
+    }
+  }
+
   private void takeFiles(Store folder) throws IOException {
     for (Store.Listed file : folder.list("p-", "")) {
       assertThat(folder.read(file.name())).asString(UTF_8).isEqualTo(file.name());

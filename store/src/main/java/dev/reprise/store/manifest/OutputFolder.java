@@ -256,7 +256,8 @@ public final class OutputFolder {
     }
     boolean wasAlone = alone;
     alone = false;
-    if (newest.compareTo(mark) > 0 && !notes.contains(mark)) {
+    boolean repeated = newest.compareTo(mark) > 0;
+    if (repeated && !notes.contains(mark)) {
       return;
     }
     MarksUnderWay.OfMark memory = underWay.of(folder.url() + marks, mark + " " + committed);
@@ -313,7 +314,9 @@ public final class OutputFolder {
     }
     Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
     for (String name : notes) {
-      if (name.compareTo(newest) < 0 || (isNoteOf(mark, name) && !used.contains(name))) {
+      // The later epoch may be half shown, and then needs this mark to tell what a reader does.
+      boolean outdated = name.compareTo(newest) < 0 && !(repeated && name.equals(mark));
+      if (outdated || (isNoteOf(mark, name) && !used.contains(name))) {
         folder.delete(name);
       }
     }
