@@ -17,4 +17,8 @@ If some other collection races, the copy shares the outermost object around it t
 **Limits.** A cache in a static field that is not final, such as a singleton that is made on first use, is still copied without its lock, and the copy can be torn (`late-cache-is-copied-without-its-lock.sh`).
 A cache that is locked from outside its class is still shared or copied by timing. What points to a cache of over 1,000 values [counts as large](large-part-is-shared.md), and near that size a race can tip the count.
 
+**Tried for the torn copy, in landing 4.** The copy held the monitor of the outermost object whose class synchronizes. That was not landed, for two reasons that a small program showed.
+A function may emit while it holds a lock of its own. If another task is in the helper and waits for that lock, the copy deadlocks, where the same program ends without the change.
+Also, the copy of a changed helper keeps the original's unchanged map, so two monitors would still guard one map.
+
 **Cost.** It was not measured.

@@ -230,20 +230,29 @@ public final class DeepCopy {
     return copies.getOrDefault(value, value) != value;
   }
 
-  /** Whether an inner object, a lambda, a transient field or a view is tied to an original. */
+  /**
+   * Whether an inner object, a lambda, a transient field or a view is tied to an original. What the
+   * copy shares has one allowance of values, beyond which a table is judged by its first entry.
+   */
   private boolean isTorn(Object copy) {
     var waiting = new ArrayDeque<>(List.of(copy));
     behindViews().stream()
         .filter(it -> wasCopied(it) && !ObjectParts.isView(it))
         .forEach(waiting::add);
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>());
+    copies.keySet().stream().filter(this::wasCopied).map(copies::get).forEach(own::add);
+    int left = MOST_VALUES;
     while (!waiting.isEmpty() && seen.size() < MOST_VALUES) {
       Object next = waiting.remove();
       if (wasCopied(next)) {
         return true;
       }
       if (!isFixed(next) && seen.add(next)) {
-        waiting.addAll(ObjectParts.ties(next, MOST_VALUES));
+        boolean isOwn = own.contains(next);
+        List<Object> ties = ObjectParts.ties(next, isOwn ? MOST_VALUES : Math.max(left, 1));
+        left -= isOwn ? 0 : ties.size();
+        waiting.addAll(ties);
       }
     }
     return false;

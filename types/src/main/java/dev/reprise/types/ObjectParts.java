@@ -243,6 +243,9 @@ final class ObjectParts {
     if (value instanceof CopyOfView it) {
       return ties(new ArrayList<>(it.values()), most); // It keeps its original only to find keys.
     }
+    if (value instanceof Object[] it) {
+      return Stream.of(it).limit(most).filter(Objects::nonNull).toList();
+    }
     Class<?> type = value.getClass();
     try {
       List<Field> fields = isView(value) ? ClosedFields.all(type) : fields(type);

@@ -43,6 +43,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -721,6 +722,39 @@ class SharedObjectsTest {
             behindAList(
                 Routed.class, () -> new Routed(routes), it -> it.routes == routes ? 1 : 0, 1))
         .containsExactly(1L);
+  }
+
+  /** Its transient field makes a walk go by its elements. */
+  static final class Row extends AbstractList<Long> {
+    private final transient AtomicLong read;
+
+    Row(AtomicLong read) {
+      this.read = read;
+    }
+
+    @Override
+    public int size() {
+      return 300;
+    }
+
+    @Override
+    public Long get(int index) {
+      return read.incrementAndGet();
+    }
+  }
+
+  @Test
+  void aTableOfSmallRowsIsNotWalkedForTies() {
+    record Tariff(List<List<Long>> rows) {}
+    record Quote(List<Long> stops, Tariff tariff) {}
+    var read = new AtomicLong();
+    var tariff = new Tariff(Stream.<List<Long>>generate(() -> new Row(read)).limit(300).toList());
+    Supplier<Quote> quote =
+        () -> {
+          read.set(0);
+          return new Quote(new ArrayList<>(), tariff);
+        };
+    assertThat(behindAList(Quote.class, quote, _ -> read.get(), 1).getFirst()).isLessThan(5000);
   }
 
   @Test
