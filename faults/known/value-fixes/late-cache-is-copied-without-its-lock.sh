@@ -2,6 +2,7 @@
 # Records point to one thread-safe helper in a static field that is not final, whose synchronized method remembers its last question and answer. Both branches of a fork call it, and only fill its cache, as types.md allows.
 # The fork copies the helper without its lock while another task is in it, so the second branch gets one question's key with another's answer, and publishes that.
 # Right: every line has its own depot's name, and the audit is identical. With CONTROL=1, the parallelism is 1.
+# Marks: race
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 cat >Depots.java <<'J'
 package com.example;
