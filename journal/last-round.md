@@ -1,21 +1,42 @@
 # The last round
 
-This page is the state of the round, which is for correctness alone. **This is landing 3 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
+This page is the state of the round, which is for correctness alone. **This is landing 4 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
 [faults/known](../faults/known) each open bug's case.
 
 ## Where it stands
 
-Landing 3 was made in two parts, since the machine of the first was shut down. The first part ends at d623b9bf. Its testers' scripts and its last logs were lost, so its results below come from notes.
-
-- Of the 321 listed scripts, three still show their bugs: `ignored-field-still-published`, `backup-of-a-running-store-cannot-run` and `one-keys-timers-hold-the-epoch`. That is from each one's last run; they have not all run on one commit since landing 2.
-- The first part's testers found about 59 bugs, and the second part's 50. **Many came from this round's own fixes.**
-- There are 30 open cases, in the README's known issues. Most are narrower forms of bugs that were mended.
-- Four fixes were undone, as each caused something worse: ed3461db, b1d4c39b, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77.
-- **Six open cases are regressions from 0.3.0,** and come first: `shorter-daily-file-is-lost`, which loses records, `static-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops`, `settled-restore-refuses-a-new-output` and `never-restored-pipeline-is-refused-a-new-output`.
-- **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's.** [Performance](../docs/performance.md#what-the-fixes-of-040-cost) has every run.
+- Of the 321 listed scripts, three are known still to show their bugs: `ignored-field-still-published` (B), `backup-of-a-running-store-cannot-run` and `one-keys-timers-hold-the-epoch` (C). The starred `capture-delays-records` [misses now and then](bugs/capture-delays-records.md).
+- Landing 4's testers reported 39 finds, of which one is no bug. **Most came from this round's own fixes.** Landing 3's found about 109.
+- There are 36 open cases, in the README's known issues: 22 of class A, 1 of B, 7 of C and 6 of D. Most are narrower forms of bugs that were mended.
+- **Six of them are regressions from 0.3.0.** `late-cache-is-copied-without-its-lock` and `cache-in-a-static-final-map-is-torn` give wrong answers. The others are `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output`.
+- Six fixes were undone, as each caused something worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
+- **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's,** as measured in landing 3. [Performance](../docs/performance.md#what-the-fixes-of-040-cost) has every run.
   On 3M events and shared cores, order-ledger took 60 s of CPU, 23 and 26 s in a build without the copies at forks, and 20 s on 0.3.0. With kernels on it took 92 s. Nothing was tuned.
 
+| The open cases of class A | Which |
+|---|---|
+| A real attempt failed | `late-write-moves-the-group-back`, `step-of-its-own-makes-timers-depend-on-speed`, `digest-is-ignored-once-the-name-is-reused`, `forgotten-file-copied-back-is-read-twice`, `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn`, `step-changes-state-that-is-set-after-the-emit` |
+| What is left of a bug that was mended | `large-part-is-shared`, `iterator-of-a-stream-is-shared`, `fork-cuts-a-view-from-its-collection`, `made-key-hides-dropped-lines`, `late-node-skips-a-file-whose-name-was-used-again`, `aborted-upload-behind-a-reader`, `destroyed-copy-at-the-instant-of-its-rename` |
+| No fix is possible, as a second model agreed | `slow-s3-rename`, `restore-without-any-note-skips-deleted-input` |
+| Found in landing 4, and no code was tried | `fast-broker-clock-doubles-an-epoch`, `overdue-timer-makes-windows-depend-on-speed`, `step-changes-state-through-a-list`, `fork-shares-a-builder-in-a-char-sequence`, `delimited-copy-that-pauses-early-is-read-twice`, `file-of-0.3.0-copied-back-is-read-twice` |
+
 "Right" in the last table means that the script passed once after its fix, unless its journal file says more.
+
+## Checks of landing 4
+
+| Check | On | Result |
+|---|---|---|
+| The check of promises, seed 7351, with Kafka | 6cf0b458 | 18 of 20 held, on cores that the tester's own cases shared. **`operators-history` broke** `ANSWERS` and `RECOVERS`, and timed out before its output was checked. **`operators-partly-recorded` broke** `RECOVERS` and `FEW_GAPS`. To find the cause, each ran once more: the second held, and the first **broke `RECOVERS` again**, with 96 s, and had the right output. |
+| The 147 promises, by that tester | 6cf0b458 | 143 were exercised, many in part. P10, P20, P123 and P126 were not. Known issues and its own finds broke 14. |
+| Three testers for an hour: the core, clients, the operator's tools | 6cf0b458 | 5, 7 and 2 finds. The third lost 40 minutes to an outage, so another took its part for 35 minutes on adce61a1, and found 4. They also took the fixes that landing 3 had left untested. |
+| Four testers of the fixes, about half an hour each | As batches landed | 5, 2, 8 and 5 bugs |
+| Changed tests, read by those testers | Up to 3576ea03 | `TornIT`, Kafka's `Pipelines` and `ForeignFieldsTest` are as strict as they were. `ForkedPartsTest` lost an assertion, on a table that is loaded late, along with that part of the fix; it is now an open case. |
+| The README's commands in a fresh clone, and parcel-eta from the release archive | adce61a1 | All worked, with checked output and an identical audit. |
+| 0.3.0 killed under load on a directory and on S3, and 0.2.0 on a directory | adce61a1 | Output was right, and audits and old bundles were identical. Two of the finds above came of it. |
+| `.ci/run`, on 18 shared cores | adce61a1 | Passed, in 32 minutes. All 23 cases showed their bugs. |
+@@ROWS@@
+
+The checks that ran after this page was last changed are in the landing's closing note.
 
 ## Checks of landing 3
 
@@ -38,8 +59,14 @@ Landing 3 was made in two parts, since the machine of the first was shut down. T
 | `.ci/run`, on 16 shared cores | 36c9d425 | **Failed,** as [one case](bugs/step-of-its-own-makes-timers-depend-on-speed.md) no longer showed its bug. Its Maven build, run apart, **failed** only [`RedirectsTest`](bugs/hot-exception-fails-a-test.md). c1fb63fa mends both. |
 | `ChangedSpreadingTest`, which failed once in the first part | d623b9bf | 24 of 24 passed under load. A second build in the same checkout [gives the same failure](bugs/replay-fails-during-a-rebuild.md). |
 | The release archive, the demo and `reprise new` | a842c9e9 | All worked. |
+| `.ci/run`, unpinned | 6cf0b458 | Passed in 18 minutes. Of 30 cases, one that is marked as a race did not show its bug. |
+| The lanes of starred scripts, Time and State | 6cf0b458 | 130 of 132 right. **The starred `capture-delays-records` missed,** and `one-keys-timers-hold-the-epoch` is open. |
+| The lanes Verdicts, Leaks and Commands | 6cf0b458 | The runner counted 101 of 101 right, though `ignored-field-still-published` is open. |
+| `faults/kafka/run faults` | 6cf0b458 | Passed, with 24 attempts, and 3 gaps in 166 epochs. |
 
-**Not run:** the whole of `faults/run`, `faults/run pressure`, `faults/kafka/run`, the other lanes of scripts, Flink, and the check of promises on the mended code.
+Landing 3 was made in two parts, since the machine of the first was shut down. The first ends at d623b9bf, and its results come from notes.
+
+**Not run then:** the whole of `faults/run`, `faults/run pressure`, the other lanes of scripts, Flink, and the check of promises on the mended code.
 
 ## Checks of landing 2
 
@@ -95,27 +122,29 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 
 ## What falls short of the round's rules
 
-- **These have had no tester,** and need one first: 7eb16696, the undoing of b1d4c39b, 55ca27db, and the fixes of `process-that-reads-its-watermark-drops-all` and of the fluent accessor.
-  986965d8, 62e96586 and the casts of 64e929ee were only read.
-- b1d4c39b, 8965072a and fe1118e8 changed a format or a query before `faults/run` had run on them. It ran afterwards.
-- A tester rejected the argument that `aborted-upload-behind-a-reader` can't be mended: a receipt would do, at the cost of false stops. The like arguments for `slow-s3-rename` and `restore-without-any-note-skips-deleted-input` have not been checked.
+- b1d4c39b, 8965072a and fe1118e8 changed a format or a query before `faults/run` had run on them, and so did landing 4's fdaf8fbd, 84fb0abe, d3607e77 and ce4a08e1. It ran afterwards.
+- A tester rejected the argument that `aborted-upload-behind-a-reader` can't be mended: a receipt would do, at the cost of false stops. In landing 4 that was weighed again, on paper only.
   Another agreed that an envelope under no usual name is no bug, but noted that Stripe's `data.object` could be caught.
-- No code was tried for `shorter-daily-file-is-lost`, `step-of-its-own-makes-timers-depend-on-speed`, `try-of-a-shorter-lag-gives-an-old-watermark`, `late-write-moves-the-group-back`, `same-backup-twice-with-a-late-node-skips-input`, `iterator-is-shared` or Kotlin's unsigned arrays, which all give wrong answers.
+- Six wrong answers that landing 4 found had no real attempt. The table above names them.
+- 84fb0abe has a price. If no node tells a restored store, and its outputs stay quiet past the retention, a new `--out` is accepted where it was rightly refused.
+- `WakingBehindAStepTest` and one case of `RealRunTest` do not stage their races, and so catch their bugs only in some runs.
 - **Many tests of landing 1 were not seen to fail first,** and some of later landings. Their journal files say so.
 - These limits have no case: a record that comes before its task hears of a future watermark; a late node after the epochs around a restore have expired; a small object with a memo that is not `transient`, at a fork; and defaults on Kotlin's `@JvmRecord`.
 - `brake-holds-records`, which is starred, was right once, and often can't set itself up. A stricter form of it is right here, and wrong on 0.3.0.
 - Most scripts that stage a race ran once or twice, and not three times.
-- The samples of this release are still to be recorded, after the last change of a rule. The results in `docs/guarantees.md` are still those of 0.3.0.
 
 ## Leads
 
-- A timer that is set for the past may make a later window's lateness depend on speed. A restart starts the grace of idle partitions afresh.
+- A restart starts the grace of idle partitions afresh.
 - Watermarks may starve while barriers wait for equal S3 objects one after another. A task was busy all the time after 4,000 objects were put back.
 - `try --set` with an unused parameter says "diverged" on captures of 0.3.0 that have timers behind a join. Those logs also have no clock for a partition that falls idle.
 - `keep` refused four of 53 random pipelines. `repair --stop` can run its whole range again. Long idle spells may reach a trial's refusal after 20 passes.
 - A Kotlin `object` that inherits a mutable collection may be shared across keys. fastjson's `naming` and `deserializeUsing`, and `@Serializable(with)` on a type's use, may be ignored.
 - A late node that joins while a cleaner deletes fast may stop a restored pipeline for nothing. Only one node is asked for a calendar's zone.
-- A new followed file that starts like a forgotten one of its name waits, and may then be deleted unread, as in `shorter-daily-file-is-lost`.
+- On S3, an equal object beside a file that waits may make that file's deletion pass for a rename. With only a waiting file, an empty mount point and a rescale reported it as deleted, once.
+- A cache that is locked from outside its class is shared or copied at a fork by timing. The search of constants stops after 300 objects, in an order that may differ between JVMs.
+- A later branch's copy loses a `ByteBuffer`'s mark. A `filter` that changes an emitted object altered what its `process` stored, once.
+- A cancelled pipeline's last sweep came an hour late in the simulation. Under overload, one kill cost four gaps. `try --code` once reported a difference of state at the first upgrade of a pipeline of 0.2.0.
 
 ## Each bug
 
@@ -689,7 +718,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `kept-tests-share-a-zone` | open: [case](../faults/known/node-fixes/kept-tests-share-a-zone.sh), [journal](bugs/kept-tests-share-a-zone.md) |
 | Found in landing 3 | | `calendar-zone-of-shell-is-stored` | mended, or narrowed to another case: [journal](bugs/calendar-zone-of-shell-is-stored.md) |
 | Found in landing 3 | | `idle-window-holds-a-reader-with-its-own-input` | open: [case](../faults/known/time-fixes/idle-window-holds-a-reader-with-its-own-input.sh), [journal](bugs/idle-window-holds-a-reader-with-its-own-input.md) |
-| Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | mended in landing 4, or narrowed to another case: [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
+| Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | open, as its fix was undone: [case](../faults/known/time-fixes/step-of-its-own-makes-timers-depend-on-speed.sh), [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
 | Found in landing 3 | | `try-of-a-shorter-lag-gives-an-old-watermark` | mended in landing 4, or narrowed to another case: [journal](bugs/try-of-a-shorter-lag-gives-an-old-watermark.md) |
 | Found in landing 3 | | `digest-is-ignored-once-the-name-is-reused` | open: [case](../faults/known/inputs/digest-is-ignored-once-the-name-is-reused.sh), [journal](bugs/digest-is-ignored-once-the-name-is-reused.md) |
 | Found in landing 3 | | `forgotten-file-copied-back-is-read-twice` | open: [case](../faults/known/inputs/forgotten-file-copied-back-is-read-twice.sh), [journal](bugs/forgotten-file-copied-back-is-read-twice.md) |
@@ -713,3 +742,44 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `same-backup-twice-with-a-late-node-skips-input` | mended in landing 4, or narrowed to another case: [journal](bugs/same-backup-twice-with-a-late-node-skips-input.md) |
 | Found in landing 3 | | `settled-restore-refuses-a-new-output` | mended in landing 4, or narrowed to another case: [journal](bugs/settled-restore-refuses-a-new-output.md) |
 | Found in landing 3 | | `never-restored-pipeline-is-refused-a-new-output` | mended in landing 4, or narrowed to another case: [journal](bugs/never-restored-pipeline-is-refused-a-new-output.md) |
+| Found or mended in landing 4 | | `avro-copy-that-pauses-early-is-read-twice` | mended, or narrowed to another case: [journal](bugs/avro-copy-that-pauses-early-is-read-twice.md) |
+| Found or mended in landing 4 | | `copy-tears-a-result-apart` | mended, or narrowed to another case: [journal](bugs/copy-tears-a-result-apart.md) |
+| Found or mended in landing 4 | | `delimited-copy-that-pauses-early-is-read-twice` | open: [case](../faults/known/inputs/delimited-copy-that-pauses-early-is-read-twice.sh), [journal](bugs/delimited-copy-that-pauses-early-is-read-twice.md) |
+| Found or mended in landing 4 | | `empty-daily-avro-file-stops-the-pipeline` | mended, or narrowed to another case: [journal](bugs/empty-daily-avro-file-stops-the-pipeline.md) |
+| Found or mended in landing 4 | | `empty-enum-set-default-makes-a-bad-record` | mended, or narrowed to another case: [journal](bugs/empty-enum-set-default-makes-a-bad-record.md) |
+| Found or mended in landing 4 | | `fast-broker-clock-doubles-an-epoch` | open: [case](../faults/known/brokers/fast-broker-clock-doubles-an-epoch.sh), [journal](bugs/fast-broker-clock-doubles-an-epoch.md) |
+| Found or mended in landing 4 | | `file-of-0.3.0-copied-back-is-read-twice` | open: [case](../faults/known/inputs/file-of-0.3.0-copied-back-is-read-twice.sh), [journal](bugs/file-of-0.3.0-copied-back-is-read-twice.md) |
+| Found or mended in landing 4 | | `fluent-accessor-unhides-an-ignored-getter` | mended, or narrowed to another case: [journal](bugs/fluent-accessor-unhides-an-ignored-getter.md) |
+| Found or mended in landing 4 | | `fork-misses-a-change-that-is-equal` | mended, or narrowed to another case: [journal](bugs/fork-misses-a-change-that-is-equal.md) |
+| Found or mended in landing 4 | | `iterator-is-shared` | mended, or narrowed to another case: [journal](bugs/iterator-is-shared.md) |
+| Found or mended in landing 4 | | `late-node-after-forgetting-skips-deleted-input` | mended, or narrowed to another case: [journal](bugs/late-node-after-forgetting-skips-deleted-input.md) |
+| Found or mended in landing 4 | | `late-node-asks-for-a-header-only-file` | mended, or narrowed to another case: [journal](bugs/late-node-asks-for-a-header-only-file.md) |
+| Found or mended in landing 4 | | `late-write-moves-the-group-back` | open: [case](../faults/known/brokers/late-write-moves-the-group-back.sh), [journal](bugs/late-write-moves-the-group-back.md) |
+| Found or mended in landing 4 | | `overdue-timer-makes-windows-depend-on-speed` | open: [case](../faults/known/time-fixes/overdue-timer-makes-windows-depend-on-speed.sh), [journal](bugs/overdue-timer-makes-windows-depend-on-speed.md) |
+| Found or mended in landing 4 | | `race-decides-what-a-fork-shares` | mended, or narrowed to another case: [journal](bugs/race-decides-what-a-fork-shares.md) |
+| Found or mended in landing 4 | | `redirect-hides-earlier-gaps-from-find` | open: [case](../faults/known/admin/redirect-hides-earlier-gaps-from-find.sh), [journal](bugs/redirect-hides-earlier-gaps-from-find.md) |
+| Found or mended in landing 4 | | `restart-stops-a-moved-output` | mended, or narrowed to another case: [journal](bugs/restart-stops-a-moved-output.md) |
+| Found or mended in landing 4 | | `result-walks-its-catalogue-for-each-record` | mended, or narrowed to another case: [journal](bugs/result-walks-its-catalogue-for-each-record.md) |
+| Found or mended in landing 4 | | `sigterm-waits-out-held-logs` | mended, or narrowed to another case: [journal](bugs/sigterm-waits-out-held-logs.md) |
+| Found or mended in landing 4 | | `silent-caller-is-kept-for-20-s` | no bug: [journal](bugs/silent-caller-is-kept-for-20-s.md) |
+| Found or mended in landing 4 | | `static-table-is-copied-for-each-record` | mended, or narrowed to another case: [journal](bugs/static-table-is-copied-for-each-record.md) |
+| Found or mended in landing 4 | | `step-back-forgets-a-waiting-file` | mended, or narrowed to another case: [journal](bugs/step-back-forgets-a-waiting-file.md) |
+| Found or mended in landing 4 | | `step-changes-state-that-is-set-after-the-emit` | open: [case](../faults/known/value-fixes/step-changes-state-that-is-set-after-the-emit.sh), [journal](bugs/step-changes-state-that-is-set-after-the-emit.md) |
+| Found or mended in landing 4 | | `told-mark-outlives-the-pipeline` | mended, or narrowed to another case: [journal](bugs/told-mark-outlives-the-pipeline.md) |
+| Found or mended in landing 4 | | `unsigned-arrays-and-bytes-are-signed` | mended, or narrowed to another case: [journal](bugs/unsigned-arrays-and-bytes-are-signed.md) |
+| Found or mended in landing 4 | | `upgrade-from-0.3.0-stops-a-moved-output` | open: [case](../faults/known/restores/upgrade-from-0.3.0-stops-a-moved-output.sh), [journal](bugs/upgrade-from-0.3.0-stops-a-moved-output.md) |
+| What a fix left | | `aborted-upload-behind-a-reader` | open: [case](../faults/known/restores/aborted-upload-behind-a-reader.sh) |
+| What a fix left | | `accepted-logs-delay-records` | open: [case](../faults/known/load/accepted-logs-delay-records.sh) |
+| What a fix left | | `cache-in-a-static-final-map-is-torn` | open: [case](../faults/known/value-fixes/cache-in-a-static-final-map-is-torn.sh) |
+| What a fix left | | `destroyed-copy-at-the-instant-of-its-rename` | open: [case](../faults/known/restores/destroyed-copy-at-the-instant-of-its-rename.sh) |
+| What a fix left | | `fork-cuts-a-view-from-its-collection` | open: [case](../faults/known/value-fixes/fork-cuts-a-view-from-its-collection.sh) |
+| What a fix left | | `fork-shares-a-builder-in-a-char-sequence` | open: [case](../faults/known/value-fixes/fork-shares-a-builder-in-a-char-sequence.sh) |
+| What a fix left | | `iterator-of-a-stream-is-shared` | open: [case](../faults/known/value-fixes/iterator-of-a-stream-is-shared.sh) |
+| What a fix left | | `late-cache-is-copied-without-its-lock` | open: [case](../faults/known/value-fixes/late-cache-is-copied-without-its-lock.sh) |
+| What a fix left | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
+| What a fix left | | `late-table-is-copied-for-each-record` | open: [case](../faults/known/value-fixes/late-table-is-copied-for-each-record.sh) |
+| What a fix left | | `made-key-hides-dropped-lines` | open: [case](../faults/known/value-fixes/made-key-hides-dropped-lines.sh) |
+| What a fix left | | `other-writers-batch-outgrows-the-quota` | open: [case](../faults/known/brokers/other-writers-batch-outgrows-the-quota.sh) |
+| What a fix left | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
+| What a fix left | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
+| What a fix left | | `step-changes-state-through-a-list` | open: [case](../faults/known/value-fixes/step-changes-state-through-a-list.sh) |

@@ -8,5 +8,5 @@ This also covers `record-with-an-ignored-helper-is-refused`.
 - **Fix.** There is one: a record's accessor, or a method in `get` or `is`. It shows the field only if Jackson would see it, so one that is not public does not.
 - **Test.** `SoundBeansTest.aGetterThatJacksonDoesNotSeeLeavesTheFieldToTheIgnoredOne` and `aRecordsAccessorIsItsGetter`, which both failed first. Both scripts exit 0.
 - **What failed on the way.** `ForeignFieldsTest` then failed, since its `Login` had a getter that was not public, which Jackson would not see. That getter is now public, and the assertions are the same.
-  The next tester showed that the fix refused `geteMail()`, which Jackson sees, and a type that is only read. Two more tests of `SoundBeansTest` failed first, and both types are taken again.
+  The next tester showed, with `getter-that-jackson-sees-is-not-counted`, that the fix refused `geteMail()`, which Jackson sees, and a type that is only read. Two more tests of `SoundBeansTest` failed first, and both types are taken again.
 - **Cost.** A class whose only public getter of a field is ignored is refused as an output.

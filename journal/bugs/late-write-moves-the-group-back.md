@@ -20,8 +20,9 @@ and of an earlier generation. An offset with no stamp was reset or is another pr
 | Join the group, so that the broker refuses an old member | Each join of an empty group waits 3 s by default, a dead task holds the others up, and a late task can still join. |
 | Write in a transaction, behind a fence | Every input would need transactional ids and their ACLs, and a killed node would leave the group's offsets unreadable until they time out. |
 
-**Why it was undone.** A tester of fixes, a model, showed three bugs with it. The first two skip records, which is worse than reading them again.
+**Why it was undone.** A tester of fixes, a model, showed four bugs with it. The first three skip records, which is worse than reading them again.
 
-- Offsets that an operator saved and put back kept their stamp, so the reset passed for a late write. That takes no fault.
-- A second job on the group that went back, committed and then crashed again and again never earned the new generation, so the next job began at the old end.
-- A replaced task's queued commit passed for proof that it was live, so the first bug still showed.
+- Offsets that an operator saved and put back kept their stamp, so the reset passed for a late write. That takes no fault (`restored-offsets-are-overruled`).
+- A second job on the group that went back, committed and then crashed again and again never earned the new generation, so the next job began at the old end (`crashing-rerun-leaves-the-old-end`).
+- Once an ACL refused the second group, its old end won (`refused-end-leaves-an-old-one`).
+- A replaced task's queued commit passed for proof that it was live, so the first bug still showed (`queued-commit-undoes-the-end`).

@@ -14,7 +14,7 @@ If some other collection races, the copy shares the outermost object around it t
 
 **Set aside.** To copy under the objects' locks could deadlock. To share all that has a lock would share a record's own synchronized object. To leave caches out of their holders' sizes would clone the products of a catalogue that has a lock.
 
-**Limits.** A cache in a static field that is not final, such as a singleton that is made on first use, is still copied without its lock, and the copy can be torn (`late-cache-is-copied-without-its-lock.sh`).
+**Limits.** A cache in a static field that is not final, such as a singleton that is made on first use, is still copied without its lock, and the copy can be torn (`late-cache-is-copied-without-its-lock.sh`). So is one in a `HashMap` that is itself final (`cache-in-a-static-final-map-is-torn.sh`). Both are regressions from 0.3.0.
 A cache that is locked from outside its class is still shared or copied by timing. What points to a cache of over 1,000 values [counts as large](large-part-is-shared.md), and near that size a race can tip the count.
 
 **Tried for the torn copy, in landing 4.** The copy held the monitor of the outermost object whose class synchronizes. That was not landed, for two reasons that a small program showed.

@@ -18,6 +18,8 @@ The tests are `soAreAModelsWeights` and `SharedObjectsTest.aCapturedTableInAResu
 and that the search was slow behind a large enum. It was taken out, with its test's line for a late table. The tester also showed that a blank array of three dimensions was shared, and that the check for blanks doubled a huge array in memory.
 `aRecordsOwnTableIsStillCopiedIfAStaticFieldKeepsIt` and `norIsABlankImageATable` failed first.
 
+Its scripts were `record-kept-in-a-static-field-diverges`, `fork-searches-static-fields-for-each-record`, `blank-buffer-of-three-dimensions-is-shared` and `captured-array-is-doubled-in-define`.
+
 **Limits.** A captured table that is filled after `define` is still copied, and so is one behind a field or a map that can change, as `late-table-is-copied-for-each-record.sh` shows. The answers are right, but slow.
 
 **Cost.** To define a fork reads up to 300 class files. If those have static objects, each collection in a record is measured. It was not measured.

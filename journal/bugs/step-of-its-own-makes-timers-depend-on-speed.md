@@ -21,7 +21,7 @@
 
 **Its case.** With ten payments it stopped showing the bug a few commits later, for a reason that was not traced, and so failed `.ci/run`. With 300 it showed it in three runs of three, now at the slower speed. It is marked as a race.
 
-**The attempt that failed.** In d20b1399, each task of a step between an input of at most one partition at submission and a paced process said that it was idle, or had ended, just when its own sender did. That mended the case. But a followed input gains partitions, and a tester of fixes, a model, then found two faults:
+**The attempt that failed.** In d20b1399, each task of a step between an input of at most one partition at submission and a paced process said that it was idle, or had ended, just when its own sender did. That mended the case. But a followed input gains partitions, and a tester of fixes, a model, then found two faults, `step-hides-a-partition-that-woke-in-time` and `try-of-0.3.0-captures-takes-a-step-for-a-merge`:
 
 - Of two idle files, one woke with a backlog and the other 3.5 s later, well within the grace. A window behind the step dropped 10,000 records as late. The second file's word of waking was held behind a barrier in the step, which went on saying that it was idle until its readers' grace had ended.
 - A trial that added a step to a capture of 0.3.0 took it for a merge, though a real run did not, and so withdrew right results.
