@@ -6,7 +6,7 @@ This page is the state of the round, which is for correctness alone. **This is l
 ## Where it stands
 
 - Of the 321 listed scripts, three are known still to show their bugs: `ignored-field-still-published` (B), `backup-of-a-running-store-cannot-run` and `one-keys-timers-hold-the-epoch` (C). The starred `capture-delays-records` [misses now and then](bugs/capture-delays-records.md).
-- Landing 4's testers reported 39 finds, of which one is no bug. **Most came from this round's own fixes.** Landing 3's found about 109.
+- Landing 4's testers reported 38 finds, of which one is no bug. **Most came from this round's own fixes.** Landing 3's found about 109.
 - There are 36 open cases, in the README's known issues: 22 of class A, 1 of B, 7 of C and 6 of D. Most are narrower forms of bugs that were mended.
 - **Six of them are regressions from 0.3.0.** `late-cache-is-copied-without-its-lock` and `cache-in-a-static-final-map-is-torn` give wrong answers. The others are `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output`.
 - Six fixes were undone, as each caused something worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
@@ -768,18 +768,18 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found or mended in landing 4 | | `told-mark-outlives-the-pipeline` | mended, or narrowed to another case: [journal](bugs/told-mark-outlives-the-pipeline.md) |
 | Found or mended in landing 4 | | `unsigned-arrays-and-bytes-are-signed` | mended, or narrowed to another case: [journal](bugs/unsigned-arrays-and-bytes-are-signed.md) |
 | Found or mended in landing 4 | | `upgrade-from-0.3.0-stops-a-moved-output` | open: [case](../faults/known/restores/upgrade-from-0.3.0-stops-a-moved-output.sh), [journal](bugs/upgrade-from-0.3.0-stops-a-moved-output.md) |
-| What a fix left | | `aborted-upload-behind-a-reader` | open: [case](../faults/known/restores/aborted-upload-behind-a-reader.sh) |
-| What a fix left | | `accepted-logs-delay-records` | open: [case](../faults/known/load/accepted-logs-delay-records.sh) |
-| What a fix left | | `cache-in-a-static-final-map-is-torn` | open: [case](../faults/known/value-fixes/cache-in-a-static-final-map-is-torn.sh) |
-| What a fix left | | `destroyed-copy-at-the-instant-of-its-rename` | open: [case](../faults/known/restores/destroyed-copy-at-the-instant-of-its-rename.sh) |
-| What a fix left | | `fork-cuts-a-view-from-its-collection` | open: [case](../faults/known/value-fixes/fork-cuts-a-view-from-its-collection.sh) |
-| What a fix left | | `fork-shares-a-builder-in-a-char-sequence` | open: [case](../faults/known/value-fixes/fork-shares-a-builder-in-a-char-sequence.sh) |
-| What a fix left | | `iterator-of-a-stream-is-shared` | open: [case](../faults/known/value-fixes/iterator-of-a-stream-is-shared.sh) |
-| What a fix left | | `late-cache-is-copied-without-its-lock` | open: [case](../faults/known/value-fixes/late-cache-is-copied-without-its-lock.sh) |
-| What a fix left | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
-| What a fix left | | `late-table-is-copied-for-each-record` | open: [case](../faults/known/value-fixes/late-table-is-copied-for-each-record.sh) |
-| What a fix left | | `made-key-hides-dropped-lines` | open: [case](../faults/known/value-fixes/made-key-hides-dropped-lines.sh) |
-| What a fix left | | `other-writers-batch-outgrows-the-quota` | open: [case](../faults/known/brokers/other-writers-batch-outgrows-the-quota.sh) |
-| What a fix left | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
-| What a fix left | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
-| What a fix left | | `step-changes-state-through-a-list` | open: [case](../faults/known/value-fixes/step-changes-state-through-a-list.sh) |
+| Found during the round | | `aborted-upload-behind-a-reader` | open: [case](../faults/known/restores/aborted-upload-behind-a-reader.sh) |
+| Found during the round | | `accepted-logs-delay-records` | open: [case](../faults/known/load/accepted-logs-delay-records.sh) |
+| Found during the round | | `cache-in-a-static-final-map-is-torn` | open: [case](../faults/known/value-fixes/cache-in-a-static-final-map-is-torn.sh) |
+| Found during the round | | `destroyed-copy-at-the-instant-of-its-rename` | open: [case](../faults/known/restores/destroyed-copy-at-the-instant-of-its-rename.sh) |
+| Found during the round | | `fork-cuts-a-view-from-its-collection` | open: [case](../faults/known/value-fixes/fork-cuts-a-view-from-its-collection.sh) |
+| Found during the round | | `fork-shares-a-builder-in-a-char-sequence` | open: [case](../faults/known/value-fixes/fork-shares-a-builder-in-a-char-sequence.sh) |
+| Found during the round | | `iterator-of-a-stream-is-shared` | open: [case](../faults/known/value-fixes/iterator-of-a-stream-is-shared.sh) |
+| Found during the round | | `late-cache-is-copied-without-its-lock` | open: [case](../faults/known/value-fixes/late-cache-is-copied-without-its-lock.sh) |
+| Found during the round | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
+| Found during the round | | `late-table-is-copied-for-each-record` | open: [case](../faults/known/value-fixes/late-table-is-copied-for-each-record.sh) |
+| Found during the round | | `made-key-hides-dropped-lines` | open: [case](../faults/known/value-fixes/made-key-hides-dropped-lines.sh) |
+| Found during the round | | `other-writers-batch-outgrows-the-quota` | open: [case](../faults/known/brokers/other-writers-batch-outgrows-the-quota.sh) |
+| Found during the round | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
+| Found during the round | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
+| Found during the round | | `step-changes-state-through-a-list` | open: [case](../faults/known/value-fixes/step-changes-state-through-a-list.sh) |
