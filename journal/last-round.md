@@ -6,16 +6,16 @@ This page is the state of the round, which is for correctness alone. **This is l
 ## Where it stands
 
 - Of the 321 listed scripts, three are known still to show their bugs: `ignored-field-still-published` (B), `backup-of-a-running-store-cannot-run` and `one-keys-timers-hold-the-epoch` (C). The starred `capture-delays-records` [misses now and then](bugs/capture-delays-records.md).
-- Landing 4's testers reported 38 finds, of which one is no bug. **Most came from this round's own fixes.** Landing 3's found about 109.
-- There are 36 open cases, in the README's known issues: 22 of class A, 1 of B, 7 of C and 6 of D. Most are narrower forms of bugs that were mended.
-- **Six of them are regressions from 0.3.0.** `late-cache-is-copied-without-its-lock` and `cache-in-a-static-final-map-is-torn` give wrong answers. The others are `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output`.
-- Six fixes were undone, as each caused something worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
+- Landing 4's testers reported 43 finds, of which one is no bug. **Most came from this round's own fixes.** Landing 3's found about 109.
+- There are 39 open cases, in the README's known issues: 25 of class A, 1 of B, 7 of C and 6 of D. Most are narrower forms of bugs that were mended.
+- **Nine of them are regressions from 0.3.0.** `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn` and [three of ties in a result](bugs/table-hides-a-results-tie.md) give wrong answers. The others are `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output`.
+- Seven fixes were undone, as each caused something as bad or worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, 925a78a6, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
 - **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's,** as measured in landing 3. [Performance](../docs/performance.md#what-the-fixes-of-040-cost) has every run.
   On 3M events and shared cores, order-ledger took 60 s of CPU, 23 and 26 s in a build without the copies at forks, and 20 s on 0.3.0. With kernels on it took 92 s. Nothing was tuned.
 
 | The open cases of class A | Which |
 |---|---|
-| A real attempt failed | `late-write-moves-the-group-back`, `step-of-its-own-makes-timers-depend-on-speed`, `digest-is-ignored-once-the-name-is-reused`, `forgotten-file-copied-back-is-read-twice`, `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn`, `step-changes-state-that-is-set-after-the-emit` |
+| A real attempt failed | `late-write-moves-the-group-back`, `step-of-its-own-makes-timers-depend-on-speed`, `digest-is-ignored-once-the-name-is-reused`, `forgotten-file-copied-back-is-read-twice`, `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn`, `step-changes-state-that-is-set-after-the-emit`, `tie-behind-a-table-is-cut`, `array-in-a-result-hides-a-tie`, `long-result-hides-a-tie` |
 | What is left of a bug that was mended | `large-part-is-shared`, `iterator-of-a-stream-is-shared`, `fork-cuts-a-view-from-its-collection`, `made-key-hides-dropped-lines`, `late-node-skips-a-file-whose-name-was-used-again`, `aborted-upload-behind-a-reader`, `destroyed-copy-at-the-instant-of-its-rename` |
 | No fix is possible, as a second model agreed | `slow-s3-rename`, `restore-without-any-note-skips-deleted-input` |
 | Found in landing 4, and no code was tried | `fast-broker-clock-doubles-an-epoch`, `overdue-timer-makes-windows-depend-on-speed`, `step-changes-state-through-a-list`, `fork-shares-a-builder-in-a-char-sequence`, `delimited-copy-that-pauses-early-is-read-twice`, `file-of-0.3.0-copied-back-is-read-twice` |
@@ -29,14 +29,20 @@ This page is the state of the round, which is for correctness alone. **This is l
 | The check of promises, seed 7351, with Kafka | 6cf0b458 | 18 of 20 held, on cores that the tester's own cases shared. **`operators-history` broke** `ANSWERS` and `RECOVERS`, and timed out before its output was checked. **`operators-partly-recorded` broke** `RECOVERS` and `FEW_GAPS`. To find the cause, each ran once more: the second held, and the first **broke `RECOVERS` again**, with 96 s, and had the right output. |
 | The 147 promises, by that tester | 6cf0b458 | 143 were exercised, many in part. P10, P20, P123 and P126 were not. Known issues and its own finds broke 14. |
 | Three testers for an hour: the core, clients, the operator's tools | 6cf0b458 | 5, 7 and 2 finds. The third lost 40 minutes to an outage, so another took its part for 35 minutes on adce61a1, and found 4. They also took the fixes that landing 3 had left untested. |
-| Four testers of the fixes, about half an hour each | As batches landed | 5, 2, 8 and 5 bugs |
+| Six testers of the fixes: four for 20 to 30 minutes, and the last two for under 15 | As batches landed | 5, 2, 8, 5, 2 and 3 bugs. Every fix had one, though 48f48c6e and 793ecfd8 were only read and their scripts run. |
 | Changed tests, read by those testers | Up to 3576ea03 | `TornIT`, Kafka's `Pipelines` and `ForeignFieldsTest` are as strict as they were. `ForkedPartsTest` lost an assertion, on a table that is loaded late, along with that part of the fix; it is now an open case. |
 | The README's commands in a fresh clone, and parcel-eta from the release archive | adce61a1 | All worked, with checked output and an identical audit. |
 | 0.3.0 killed under load on a directory and on S3, and 0.2.0 on a directory | adce61a1 | Output was right, and audits and old bundles were identical. Two of the finds above came of it. |
 | `.ci/run`, on 18 shared cores | adce61a1 | Passed, in 32 minutes. All 23 cases showed their bugs. |
-@@ROWS@@
+| The check of promises, seed 48306, with Kafka | 48f48c6e | All 20 held. |
+| The same, seed 71219 | 48f48c6e | The first 18 held. `operators-history` and `operators-kafka` were still running. |
+| `faults/run pressure` | 48f48c6e | All nine scenarios passed. |
+| `faults/run --round N --no-trace`, rounds 1 to 12, on 7 cores each | 8c0f4968 | Every promise held through 264 faults. Of 10,548 epochs, 10,531 were listed, and all 10,067 captures that were audited before they expired were identical. |
+| Flink, on the same 45M scans | aff82e8e | Reprise was 2.17, 2.49 and 3.47 times as fast, on a busy machine. |
+| The 321 listed scripts | aff82e8e | The first 144 were right, and the rest were still running. |
+| `duplicates`, since landing 3 | 925a78a6 | It found 13 pairs. Those that it listed are in tests and cases, and were left. |
 
-The checks that ran after this page was last changed are in the landing's closing note.
+The product's code is that of aff82e8e. After 48f48c6e it changed only by the undoing of d20b1399, and by ce4a08e1 and aff82e8e. The checks that ran after this page was last changed are in the landing's closing note.
 
 ## Checks of landing 3
 
@@ -783,3 +789,6 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found during the round | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
 | Found during the round | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
 | Found during the round | | `step-changes-state-through-a-list` | open: [case](../faults/known/value-fixes/step-changes-state-through-a-list.sh) |
+| Found in landing 4 | | `tie-behind-a-table-is-cut` | open: [case](../faults/known/value-fixes/tie-behind-a-table-is-cut.sh), [journal](bugs/table-hides-a-results-tie.md) |
+| Found in landing 4 | | `array-in-a-result-hides-a-tie` | open: [case](../faults/known/value-fixes/array-in-a-result-hides-a-tie.sh), [journal](bugs/table-hides-a-results-tie.md) |
+| Found in landing 4 | | `long-result-hides-a-tie` | open: [case](../faults/known/value-fixes/long-result-hides-a-tie.sh), [journal](bugs/table-hides-a-results-tie.md) |

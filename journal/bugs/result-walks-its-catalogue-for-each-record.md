@@ -12,4 +12,4 @@
 
 **Set aside.** To stop at whatever is shared would miss the ties themselves, since lambdas and inner objects are shared too.
 
-**Cost.** Up to 1,000 objects of reference data are still looked at for each copied result. At first [a tie was missed](table-hides-a-results-tie.md) once the allowance was spent.
+**Cost.** Up to 1,000 objects of reference data are still looked at for each copied result. A tie in a later entry of a shared collection [is missed](table-hides-a-results-tie.md) once the allowance is spent.

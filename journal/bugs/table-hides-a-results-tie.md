@@ -1,10 +1,9 @@
-# A table in a result hid its ties
+# A large result hides its ties
 
-This covers `tie-behind-a-table-is-cut` and `array-in-a-result-hides-a-tie`.
+**Open.** The cases `tie-behind-a-table-is-cut`, `array-in-a-result-hides-a-tie` and `long-result-hides-a-tie` are in `faults/known/value-fixes`. A fix, 925a78a6, was undone.
 
-- **Found by** a tester of fixes, a model, in landing 4. Both were regressions from 0.3.0, and [the bound on the search](result-walks-its-catalogue-for-each-record.md) caused the first.
-- **How it showed.** A `process` emitted a new list, a lambda on that list, and a pointer to a large table. The result was copied, and the lambda went on reading the original list.
-- **Cause.** When the table had used up the search for ties, the search answered that there was none.
-- **Fix.** It now answers that there may be one, so the result is copied only if the state holds a part of it.
-- **Test.** `SharedObjectsTest.aTableThatEndsTheSearchHidesNoTie`, which failed first.
-- **Cost.** Such a result now falls under [an open bug](step-changes-state-that-is-set-after-the-emit.md) if a part of it is stored only after the emit, as it did in 0.3.0.
+- **Found by** two testers of fixes, both models, in landing 4. All three are regressions from 0.3.0, and [the bound on the search](result-walks-its-catalogue-for-each-record.md) caused the first.
+- **How it shows.** A `process` emits a new list and a lambda on that list, beside a large table or over 1,000 objects of its own. The result is copied, and the lambda goes on reading the original list. It shows only if a later step changes the list.
+- **Cause.** When the search for ties runs out, it answers that there is none.
+- **The attempt.** It answered that there might be one, so the result was copied only if the state held a part of it. Its test failed first, and the first two scripts passed.
+- **Why it was undone.** The next tester showed that a cache which grew then decided whether a result was copied, so a replay diverged (`grown-cache-in-a-result-diverges`), and that a step could change state behind a view (`step-changes-state-behind-a-view`). The old bug was no worse.

@@ -232,7 +232,7 @@ public final class DeepCopy {
 
   /**
    * Whether an inner object, a lambda, a transient field or a view is tied to an original. What the
-   * copy shares has one allowance of values, and if that runs out there may be a tie.
+   * copy shares has one allowance of values, beyond which a table is judged by its first entry.
    */
   private boolean isTorn(Object copy) {
     var waiting = new ArrayDeque<>(List.of(copy));
@@ -245,12 +245,12 @@ public final class DeepCopy {
     int left = MOST_VALUES;
     while (!waiting.isEmpty() && seen.size() < MOST_VALUES) {
       Object next = waiting.remove();
-      if (left <= 0 || wasCopied(next)) {
+      if (wasCopied(next)) {
         return true;
       }
       if (!isFixed(next) && seen.add(next)) {
         boolean isOwn = own.contains(next);
-        List<Object> ties = ObjectParts.ties(next, isOwn ? MOST_VALUES : left);
+        List<Object> ties = ObjectParts.ties(next, isOwn ? MOST_VALUES : Math.max(left, 1));
         left -= isOwn ? 0 : ties.size();
         waiting.addAll(ties);
       }

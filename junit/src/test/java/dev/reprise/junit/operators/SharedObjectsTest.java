@@ -758,25 +758,6 @@ class SharedObjectsTest {
   }
 
   @Test
-  void aTableThatEndsTheSearchHidesNoTie() {
-    record Depots(AtomicLong[] all) {}
-    record Quote(Depots depots, List<Long> stops, List<Supplier<Integer>> counts) {}
-    var depots =
-        new Depots(Stream.generate(AtomicLong::new).limit(5000).toArray(AtomicLong[]::new));
-    Supplier<Quote> quote =
-        () -> {
-          List<Long> stops = new ArrayList<>();
-          return new Quote(depots, stops, List.of(stops::size));
-        };
-    Function<Quote, Long> counted =
-        it -> {
-          it.stops().add(9L);
-          return (long) it.counts().getFirst().get();
-        };
-    assertThat(behindAList(Quote.class, quote, counted::apply, 1)).containsExactly(1L);
-  }
-
-  @Test
   void aLargeTableInAResultIsNotWalked() {
     record Priced(Map<Long, Long> rates) {}
     var walked = new AtomicBoolean();
