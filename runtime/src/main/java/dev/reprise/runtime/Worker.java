@@ -114,4 +114,10 @@ public final class Worker implements AutoCloseable {
     outputs.close();
     uploads.close();
   }
+
+  /** Closes, and also waits for the uploads that had begun, as {@link UploadQueue#awaitEnd}. */
+  public void awaitEnd() {
+    close();
+    uploads.awaitEnd();
+  }
 }

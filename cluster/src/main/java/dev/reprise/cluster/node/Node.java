@@ -85,7 +85,7 @@ public final class Node implements AutoCloseable {
   /** Supervisors commonly kill a process 30 s after asking it to stop. */
   private static final Duration DRAINS_WITHIN = Duration.ofSeconds(20);
 
-  private static final Duration TASKS_STOP_WITHIN = Duration.ofSeconds(3);
+  static final Duration WORK_ENDS_WITHIN = Duration.ofSeconds(3);
 
   /** What to close, last opened first. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -221,11 +221,12 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** A pipeline's code may never return, and must not keep the process from ending. */
+  /** A pipeline's code or an upload may never return, and must not keep the process from ending. */
   private static void stop(Worker worker) throws InterruptedException {
-    Thread stopping = Thread.ofPlatform().name("reprise-stop-tasks").daemon().start(worker::close);
-    if (!stopping.join(TASKS_STOP_WITHIN)) {
-      LOG.warn("Stopping although a task is still running");
+    Thread stopping =
+        Thread.ofPlatform().name("reprise-stop-tasks").daemon().start(worker::awaitEnd);
+    if (!stopping.join(WORK_ENDS_WITHIN)) {
+      LOG.warn("Stopping although a task or an upload is still running");
     }
   }
 

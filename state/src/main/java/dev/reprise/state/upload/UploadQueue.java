@@ -281,9 +281,16 @@ public final class UploadQueue implements AutoCloseable {
   public void close() {
     synchronized (this) {
       closed = true;
+      notifyAll();
     }
     withdraw(_ -> true);
     threads.shutdown();
+  }
+
+  /** Closes, and waits for the writes that had begun, which a store may hold up for ever. */
+  public void awaitEnd() {
+    close();
+    threads.close();
   }
 
   /** The size of the writes that have begun and not yet landed, counting only so much of each. */
