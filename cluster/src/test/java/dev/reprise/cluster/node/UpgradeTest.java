@@ -13,6 +13,8 @@ import dev.reprise.cluster.pipelines.Signing;
 import dev.reprise.cluster.pipelines.Tallying;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +59,11 @@ class UpgradeTest {
             job.epoch(),
             null));
     eventually(() -> !TestCluster.filesUnder(signed).isEmpty());
+    // New code is tried on captured records, which are listed some time after they are published.
+    eventually(() ->
+        new Manifest(cluster.store, "words")
+            .read().epochs().stream()
+                .anyMatch(it -> it.status() == Epoch.Status.LISTED && it.sizes().events() > 0));
 
     long lastOld =
         client
