@@ -160,6 +160,10 @@
           <!-- As on a node, an exception keeps its message however hot the code that throws it. -->
           <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.math=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/jdk.internal.reflect=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Xmx2g</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <properties>
+            <!-- A node stops within a few seconds even if a write has not ended. In a test's JVM, that write can then outlive the test's folder. -->
+            <configurationParameters>junit.jupiter.tempdir.deletion.strategy.default=org.junit.jupiter.api.io.TempDirDeletionStrategy$IgnoreFailures</configurationParameters>
+          </properties>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
             <LC_ALL>C.UTF-8</LC_ALL>
