@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The corrected output of one ordered input is that of a real run of the fix, whatever it changes.
@@ -135,6 +136,23 @@ class RealRunTest {
             .toList());
   }
 
+  /**
+   * Production's filter leaves only watermarks, which need not wait to hear from the source's empty
+   * task. The records that the fix lets through would have.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "?rate=2000"})
+  void recordsThatAFixAddsBeforeAnEmptyTaskHasSpokenArePaced(String rate) throws Exception {
+    compare(
+        "a=quiet 15,least=90,gate=" + dir.resolve("gate") + " > a=quiet 15",
+        2,
+        rate,
+        0,
+        IntStream.range(0, 200)
+            .mapToObj(i -> new Bank.Payment(i, "a" + i % 7, "", 3L * i, i == 150 ? 95 : 1))
+            .toList());
+  }
+
   /** Production restarts after so many events, unless that is 0. */
   private void compare(
       String change, int width, String rate, int restartAfter, List<Bank.Payment> payments)
@@ -148,6 +166,10 @@ class RealRunTest {
 
     try (var production = start("production", bug, file + rate, width);
         var real = start("real", fix, file.toString(), width)) {
+      if (bug.containsKey("gate")) {
+        production.awaitEvents(payments.size());
+        Files.createFile(Path.of(bug.get("gate")));
+      }
       if (restartAfter > 0) {
         production.commitAfter(restartAfter).start(width, operators(bug));
       }

@@ -7,8 +7,11 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.Windows;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bank.Payment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Up to three operators on one ordered file, each chosen by a parameter. Their lines show their
@@ -21,6 +24,11 @@ public class Stages extends Bank {
     var none = pipeline.read("in", Payment.class).untimed();
     List.of("large", "posted", "turnover").forEach(none::writeTo);
     var _ = pipeline.parameter("unused", "");
+    // Each task defines the pipeline as it starts. The empty one waits until this file exists.
+    Path gate = Path.of(pipeline.parameter("gate", "/"));
+    while (Thread.currentThread().getName().endsWith("/file[1]") && !Files.exists(gate)) {
+      LockSupport.parkNanos(1_000_000);
+    }
     long least = Long.parseLong(pipeline.parameter("least", "0"));
     Flow<Payment> flow =
         pipeline

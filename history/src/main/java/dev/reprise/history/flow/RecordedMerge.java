@@ -246,7 +246,7 @@ final class RecordedMerge {
   }
 
   private LogEntry.Input input(int channel) {
-    long wanted = lowestWatermark();
+    long wanted = lowestWatermark(skipsSilent || wouldHaveWaited(channel));
     boolean moved = movedTo > wanted && isIdle();
     wanted = moved ? movedTo : wanted;
     long lowest = wanted;
@@ -269,6 +269,20 @@ final class RecordedMerge {
     return new LogEntry.Input(channel, EndOfInput.plain(is), is, feed.records());
   }
 
+  /**
+   * Whether the feed's records would wait to hear that a source's other tasks have nothing to read.
+   * Production's batch did not, if it had none.
+   */
+  private boolean wouldHaveWaited(int channel) {
+    return paces
+        && feed.count() > 0
+        && feed.number(0) < 0
+        && timed.stream()
+            .filter(it -> it.number == channel || it.silent)
+            .allMatch(it -> it.channel.producer().operator().kind() == Plan.Kind.SOURCE)
+        && isAlone(channel);
+  }
+
   private long lastWatermark() {
     return timed.stream().mapToLong(it -> it.last).reduce(is, Math::max);
   }
@@ -278,7 +292,7 @@ final class RecordedMerge {
    * watermark says nothing of them while it waits for an idle sender's results, or was moved on.
    * Nor does it show the grace that they have when a new channel wakes.
    */
-  private long lowestWatermark() {
+  private long lowestWatermark(boolean withoutSilent) {
     long production = EndOfInput.plain(was);
     boolean held = lostLimits.values().stream().anyMatch(it -> it <= production);
     for (Inlet inlet : timed) {
@@ -294,7 +308,7 @@ final class RecordedMerge {
     long lowestIdle = Long.MAX_VALUE;
     long highestIdle = Long.MIN_VALUE;
     for (Inlet inlet : timed) {
-      boolean skipped = skipsSilent && inlet.silent;
+      boolean skipped = withoutSilent && inlet.silent;
       asRecorded &= inlet.recorded && inlet.is == inlet.was && !skipped;
       if (!skipped
           && ((inlet.recorded && guided) ? couldHold(inlet, production) : holdsAsNew(inlet))) {
