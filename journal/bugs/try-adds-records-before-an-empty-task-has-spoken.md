@@ -2,7 +2,7 @@
 
 **Fixed** in landing 5.
 
-**Found by** a fixer, a model, who ran `RealRunTest` with random stalls in every task, to see whether it could fail by chance. One run of eight did, in `a=quiet 15,least=90 > a=quiet 15` at parallelism 2.
+**Found by** a fixer, a model, who ran `RealRunTest` with random stalls in every task, to see whether it could fail by chance. One run of eight did, in `a=quiet 15,least=90 > a=quiet 15` at parallelism 2. So did one run of twelve with no stalls, on busy cores.
 
 **How it shows.** One ordered file is read at a parallelism above 1, and a fix lets through records that production filtered out. Just after a start or a restart, those records find an old `state.watermark()` in the trial, and timers that are due before them fire late or not at all. So the corrections differ from a real run of the fix.
 
