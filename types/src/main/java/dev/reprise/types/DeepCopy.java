@@ -143,6 +143,9 @@ public final class DeepCopy {
   /** The objects from the root to the one in hand. It stays as it is if the walk fails. */
   private final List<Object> path = new ArrayList<>();
 
+  /** Which other objects are shared. It is asked of the last in the path. */
+  private Predicate<Object> leftAlone = _ -> false;
+
   private HeldByCode code = HeldByCode.NOTHING;
   private boolean stored;
   private Object root = "";
@@ -185,7 +188,6 @@ public final class DeepCopy {
    * stored} could hold too, at any depth. A value that a copy would tear apart stays as it is,
    * unless the state has one of those parts now.
    */
-  @SuppressWarnings("ReferenceEquality")
   public static <T extends @Nullable Object> T apartFrom(
       Class<?> stored, Supplier<? extends @Nullable Object> state, HeldByCode code, T value) {
     if (isFixed(value)) {
@@ -196,16 +198,63 @@ public final class DeepCopy {
         it -> classes.stream().anyMatch(type -> type.isInstance(it) || EmptyLike.mayShow(it, type));
     var made = new DeepCopy(storable, storable.negate());
     made.code = code;
-    T copy = made.whole(value);
-    if (copy == null || copy == value || !made.isTorn(copy)) {
+    return made.unlessTorn(value, state, it -> made.isTorn(it) || made.isTiedNearby(it));
+  }
+
+  /**
+   * The same for a state of records, which can change only while it has collections that the code
+   * made. Only a value that is as plain is copied.
+   */
+  public static <T extends @Nullable Object> T apartFromRecords(
+      Class<?> stored, Supplier<? extends @Nullable Object> state, HeldByCode code, T value) {
+    if (value == null || isFixed(value) || mayChange(value.getClass())) {
+      return value;
+    }
+    var made = new DeepCopy(_ -> true, _ -> false);
+    made.code = code;
+    made.leftAlone =
+        it ->
+            EmptyLike.isDecodedList(it)
+                || (made.isTable(it)
+                    && (EmptyLike.allowsNoChange(it) || !made.isInState(stored, state.get())));
+    return made.unlessTorn(value, state, made::isTorn);
+  }
+
+  /** What the code holds counts for no other object's size, since it may be a cache that grows. */
+  private boolean isTable(Object value) {
+    Predicate<Object> common = it -> code.contains(it) || Locks.guard(it.getClass());
+    return common.test(value)
+        || ((isContainer(value) || path.stream().filter(value.getClass()::isInstance).count() > 1)
+            && ObjectParts.exceed(MOST_VALUES, value, it -> isFixed(it) || common.test(it)));
+  }
+
+  /**
+   * Whether the object in hand lies in one of the state's class, or in one that the state holds.
+   */
+  private boolean isInState(Class<?> stored, @Nullable Object state) {
+    if (path.stream().anyMatch(stored::isInstance)) {
+      return true;
+    }
+    Set<Object> around = Collections.newSetFromMap(new IdentityHashMap<>());
+    path.forEach(it -> around.addAll(ObjectParts.withViewed(it)));
+    return holds(state, around::contains, MOST_VALUES);
+  }
+
+  private static boolean holds(@Nullable Object state, Predicate<Object> part, int most) {
+    Predicate<Object> shows = it -> ObjectParts.withViewed(it).stream().anyMatch(part);
+    return state != null
+        && (shows.test(state) || ObjectParts.leadTo(shows, state, most, DeepCopy::isFixed));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private <T extends @Nullable Object> T unlessTorn(
+      T value, Supplier<? extends @Nullable Object> state, Predicate<Object> torn) {
+    T copy = whole(value);
+    if (copy == null || copy == value || !torn.test(copy)) {
       return copy;
     }
-    Object held = state.get();
-    Set<Object> shown = made.behindViews();
-    Predicate<Object> reached = it -> made.wasCopied(it) || shown.contains(it);
-    return held != null
-            && (reached.test(held)
-                || ObjectParts.leadTo(reached, held, Integer.MAX_VALUE, DeepCopy::isFixed))
+    Set<Object> shown = behindViews();
+    return holds(state.get(), it -> wasCopied(it) || shown.contains(it), Integer.MAX_VALUE)
         ? copy
         : value;
   }
@@ -231,17 +280,14 @@ public final class DeepCopy {
   }
 
   /**
-   * Whether an inner object, a lambda, a transient field or a view is tied to an original. What the
-   * copy shares has one allowance of values, beyond which a table is judged by its first entry.
+   * Finds the ties in small objects that {@link #isTorn} passes over, such as those of the code.
+   * What the copy shares has one allowance of values, beyond which a table is judged by its first
+   * entry.
    */
-  private boolean isTorn(Object copy) {
+  private boolean isTiedNearby(Object copy) {
     var waiting = new ArrayDeque<>(List.of(copy));
-    behindViews().stream()
-        .filter(it -> wasCopied(it) && !ObjectParts.isView(it))
-        .forEach(waiting::add);
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>());
-    copies.keySet().stream().filter(this::wasCopied).map(copies::get).forEach(own::add);
+    Set<Object> own = ownObjects();
     int left = MOST_VALUES;
     while (!waiting.isEmpty() && seen.size() < MOST_VALUES) {
       Object next = waiting.remove();
@@ -256,6 +302,44 @@ public final class DeepCopy {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether an inner object, a lambda, a transient field or a view is tied to an original. All that
+   * was copied is searched. Each object that it shares has an allowance of its own, which is
+   * divided among its parts, so the size of one part never decides what is found in another.
+   */
+  private boolean isTorn(Object copy) {
+    if (behindViews().stream().anyMatch(it -> wasCopied(it) && !ObjectParts.isView(it))) {
+      return true;
+    }
+    record Visit(Object object, int allowance) {}
+    var waiting = new ArrayDeque<>(List.of(new Visit(copy, Integer.MAX_VALUE)));
+    Set<Object> own = ownObjects();
+    var searched = new IdentityHashMap<Object, Integer>();
+    while (!waiting.isEmpty()) {
+      Visit next = waiting.remove();
+      if (wasCopied(next.object)) {
+        return true;
+      }
+      boolean isOwn = own.contains(next.object);
+      int allowance = isOwn ? Integer.MAX_VALUE : next.allowance;
+      if (allowance > searched.getOrDefault(next.object, 0)
+          && (isOwn || !code.contains(next.object))) {
+        searched.put(next.object, allowance);
+        List<Object> ties =
+            ObjectParts.ties(next.object, allowance).stream().filter(it -> !isFixed(it)).toList();
+        ties.forEach(
+            it -> waiting.add(new Visit(it, isOwn ? MOST_VALUES : (allowance - 1) / ties.size())));
+      }
+    }
+    return false;
+  }
+
+  private Set<Object> ownObjects() {
+    Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>());
+    copies.keySet().stream().filter(this::wasCopied).map(copies::get).forEach(own::add);
+    return own;
   }
 
   private static boolean isFixed(@Nullable Object value) {
@@ -352,7 +436,11 @@ public final class DeepCopy {
                 || ObjectParts.isConstant(value, root.getClass()));
     boolean large =
         !constant && measured && ObjectParts.exceed(MOST_VALUES, value, this::isSettled);
-    if (constant || large || !leadsToNeeded(value) || mayBeWrapped(value)) {
+    if (constant
+        || large
+        || leftAlone.test(value)
+        || !leadsToNeeded(value)
+        || mayBeWrapped(value)) {
       copies.put(value, value);
       return value;
     }

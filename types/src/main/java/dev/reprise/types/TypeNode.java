@@ -70,7 +70,8 @@ sealed interface TypeNode {
   /**
    * Whether it is, or directly holds, something that the JDK does not keep from changing.
    *
-   * @param decoded whether a codec made it, which makes no list, set or map that can be changed
+   * @param decoded whether a codec made it, which makes no list, set, map or text that can be
+   *     changed
    */
   default boolean mayChange(boolean decoded) {
     return switch (this) {
@@ -78,7 +79,8 @@ sealed interface TypeNode {
       case Holder holder ->
           (!decoded && holder.storedAs != Optional.class)
               || holder.held.stream().anyMatch(it -> it.mayChange(decoded));
-      case Named _, Converted _ -> false;
+      case Converted converted -> !decoded && converted.type.raw() == CharSequence.class;
+      case Named _ -> false;
     };
   }
 
