@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.api.connect.Address;
@@ -11,7 +12,9 @@ import dev.reprise.runtime.connect.Connectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,12 +31,55 @@ class ConnectorSecretsTest {
     @Override
     public Source source(Address address) {
       given = address.options();
+      if (given.containsKey("held")) {
+        return new Held("no driver for " + given.get("held"));
+      } else if (given.containsKey("broken")) {
+        throw new ExceptionInInitializerError(new IOException("bad " + given.get("broken")));
+      }
       throw new IllegalArgumentException("refused " + given.get("sasl.jaas.config"));
     }
 
     @Override
     public Sink sink(Address address) {
       throw new IllegalArgumentException("it is only an input");
+    }
+  }
+
+  private record Held(String why) implements Source {
+    @Override
+    public Optional<String> holdUp() {
+      return Optional.of(why);
+    }
+
+    @Override
+    public boolean bounded() {
+      return false;
+    }
+
+    @Override
+    public List<Partition> plan() {
+      return List.of();
+    }
+
+    @Override
+    public Reader open(Partition partition, Cursor from) throws IOException {
+      throw new IOException(why);
+    }
+  }
+
+  @Test
+  void neitherAHoldUpNorAnErrorQuotesASecret(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("pw"), "correct-horse");
+    System.setProperty("reprise.secrets", folder.toString());
+    var connectors = new Connectors("p", getClass().getClassLoader());
+    try (Source source = connectors.source("in", "noting://a?held=${secret:pw}")) {
+      assertThat(source.holdUp()).contains("no driver for [secret]");
+      assertThatIOException()
+          .isThrownBy(() -> connectors.source("in", "noting://a?broken=${secret:pw}"))
+          .withMessage("java.lang.ExceptionInInitializerError: bad [secret]")
+          .withNoCause();
+    } finally {
+      System.clearProperty("reprise.secrets");
     }
   }
 

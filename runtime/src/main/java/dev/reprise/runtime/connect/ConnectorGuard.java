@@ -8,6 +8,8 @@ import dev.reprise.data.host.Secrets;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.Optional;
+import java.util.ServiceConfigurationError;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 
@@ -42,6 +44,9 @@ final class ConnectorGuard {
             new Class<?>[] {type},
             (_, method, arguments) -> {
               Object result = call(() -> method.invoke(target, arguments));
+              if (method.getName().equals("holdUp") && result instanceof Optional<?> said) {
+                return said.map(it -> Secrets.redact(it.toString()));
+              }
               Class<?> returned = method.getReturnType();
               return returned == Source.Reader.class || returned == Sink.Writer.class
                   ? around(returned, result)
@@ -55,7 +60,7 @@ final class ConnectorGuard {
     thread.setContextClassLoader(loader);
     try {
       return work.call();
-    } catch (Exception e) {
+    } catch (Exception | LinkageError | AssertionError | ServiceConfigurationError e) {
       Throwable thrown = e instanceof InvocationTargetException wrapper ? wrapper.getCause() : e;
       throw redacted(thrown == null ? e : thrown);
     } finally {
@@ -68,7 +73,8 @@ final class ConnectorGuard {
     var story = new StringJoiner(": ");
     int causes = 0;
     for (Throwable each = thrown; each != null && causes++ < MAX_CAUSES; each = each.getCause()) {
-      String said = each.getMessage() == null ? each.toString() : each.getMessage();
+      String said =
+          each.getMessage() == null || each instanceof Error ? each.toString() : each.getMessage();
       if (!story.toString().contains(said)) {
         story.add(said);
       }
