@@ -11,7 +11,7 @@ import java.util.Map;
  * {@link IllegalArgumentException} tells the user what is wrong with the URL.
  */
 public interface Connector {
-  /** What comes before {@code ://}. */
+  /** What comes before {@code ://}: a letter, and then letters, digits, +, - and dots. */
   String scheme();
 
   default Source source(Address address) throws IOException {

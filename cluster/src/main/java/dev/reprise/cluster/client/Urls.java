@@ -5,6 +5,7 @@ import dev.reprise.runtime.connect.Connectors;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -12,6 +13,8 @@ import java.util.regex.Pattern;
  */
 public final class Urls {
   private static final Pattern REMOTE = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://");
+
+  private static final Pattern NEARLY_REMOTE = Pattern.compile("[^/]*:/");
 
   /** A user name before any host, an endpoint's too. */
   private static final Pattern USER =
@@ -69,6 +72,12 @@ public final class Urls {
       return url;
     }
     if (!REMOTE.matcher(url).lookingAt()) {
+      Matcher nearly = NEARLY_REMOTE.matcher(url);
+      if (nearly.lookingAt()) {
+        throw new IllegalArgumentException(
+            "%s starts with %s, but a URL starts with a scheme of letters, digits, +, - and dots, and then ://; if it is a path, start it with ./"
+                .formatted(what, nearly.group()));
+      }
       return Path.of(url).toAbsolutePath().normalize().toString();
     }
     if (Connectors.isFolder(url) && Secrets.isReferredTo(url)) {

@@ -59,6 +59,15 @@ class JobTest {
     assertThat(job("parcel-eta_v1.2", url).inputs()).containsEntry("in", url);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"jdbc:postgresql://db/shop", "my_queue://a", "kafka:/host:9092/topic"})
+  void whatIsNearlyAUrlIsNotTakenForAFolder(String url) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> job("p", url))
+        .withMessageContainingAll("input 'in'", "./");
+    assertThat(job("p", "./" + url).inputs().get("in")).startsWith("/");
+  }
+
   @Test
   void aRelativePathMeansTheSameOnEveryNode() {
     assertThat(job("p", "./data/in?follow=true").inputs())
