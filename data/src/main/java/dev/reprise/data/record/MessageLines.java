@@ -57,7 +57,7 @@ public final class MessageLines {
 
   private static void writeUpToValue(long offset, Message message, ByteWriter out) {
     out.writeByte(MARK);
-    writeNumber(offset, out);
+    writeNumber(Math.max(offset, NO_OFFSET), out);
     writeNumber(message.timestamp(), out);
     writeField(message.key(), out);
     for (Message.Header header : message.headers()) {
@@ -68,7 +68,7 @@ public final class MessageLines {
 
   /** Writes an offset or a timestamp, and its tab. */
   public static void writeNumber(long number, ByteWriter out) {
-    if (number >= 0) {
+    if (number != -1) {
       DecimalText.write(number, out);
     }
     out.writeByte('\t');
@@ -133,6 +133,7 @@ public final class MessageLines {
 
   /** Takes lines apart, decoding only what is asked for. A plain line is a message's value. */
   public static final class Reader {
+    private static final int TIMESTAMP = 1;
     private static final int KEY = 2;
 
     private byte[] array = new byte[0];
@@ -196,7 +197,7 @@ public final class MessageLines {
                 new String(name.array(), name.from(), name.length(), UTF_8),
                 copy(bytes(field + 1))));
       }
-      return new Message(copy(bytes(KEY)), copy(value()), headers, number(1));
+      return new Message(copy(bytes(KEY)), copy(value()), headers, number(TIMESTAMP));
     }
 
     private static byte @Nullable [] copy(@Nullable Bytes bytes) {
@@ -204,14 +205,17 @@ public final class MessageLines {
     }
 
     private long number(int field) {
+      int from = bounds[field] + 1;
+      int to = bounds[field + 1];
+      boolean negative = field == TIMESTAMP && to - from > 1 && array[from] == '-';
       long number = 0;
-      for (int at = bounds[field] + 1; at < bounds[field + 1]; at++) {
+      for (int at = negative ? from + 1 : from; at < to; at++) {
         if (array[at] < '0' || array[at] > '9') {
           throw damaged();
         }
         number = number * 10 + (array[at] - '0');
       }
-      return bounds[field] + 1 == bounds[field + 1] ? -1 : number;
+      return from == to ? -1 : negative ? -number : number;
     }
 
     private @Nullable Bytes bytes(int field) {

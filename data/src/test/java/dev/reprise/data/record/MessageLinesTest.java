@@ -40,6 +40,15 @@ class MessageLinesTest {
   }
 
   @Test
+  void aTimeBefore1970ComesBackToo() {
+    for (long time : new long[] {-2, -14_182_940_000L, Long.MIN_VALUE, Long.MAX_VALUE}) {
+      var out = new ByteWriter();
+      MessageLines.write(7, new Message(null, null, List.of(), time), out);
+      assertThat(reader.read(new ByteReader(out.toArray())).message().timestamp()).isEqualTo(time);
+    }
+  }
+
+  @Test
   void aPlainLineIsAValue() {
     var in = new ByteReader("a\tb\n\nlast".getBytes(UTF_8));
     for (String value : List.of("a\tb", "", "last")) {
