@@ -1,21 +1,25 @@
 package dev.reprise.formats;
 
 import dev.reprise.api.Format;
+import dev.reprise.api.LookupFailed;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.Rule;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a pipeline's own format. */
 final class CustomFormat<T> implements Decoder<T>, Encoder<T> {
   private final Format.Custom<T> format;
   private final Class<T> type;
+  private final boolean retriesLookups;
 
   @SuppressWarnings("unchecked") // It takes a supertype, and what it gives is checked.
-  CustomFormat(Format.Custom<?> format, Class<T> type) {
+  CustomFormat(Format.Custom<?> format, Class<T> type, int rules) {
     this.format = (Format.Custom<T>) format;
     this.type = type;
+    this.retriesLookups = Rule.DECODING.isIn(rules);
   }
 
   @Override
@@ -23,6 +27,9 @@ final class CustomFormat<T> implements Decoder<T>, Encoder<T> {
     try {
       return type.cast(format.decode(bytes.toArray()));
     } catch (Exception e) {
+      if (retriesLookups && e instanceof LookupFailed outage) {
+        throw outage;
+      }
       throw new BadLine("its format refused it: " + e, e);
     }
   }

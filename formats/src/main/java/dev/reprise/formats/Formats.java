@@ -84,7 +84,7 @@ public final class Formats {
           }
           case Format.Text _ -> (value, out) -> out.write(((String) value).getBytes(UTF_8));
           case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.forOutput(type), rules);
-          case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
+          case Format.Custom<?> custom -> new CustomFormat<>(custom, type, rules);
           case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
               throw new IllegalArgumentException(
                   "an output takes one Format.envelope, and no Format.messages");

@@ -29,7 +29,7 @@ record InputFormats(int rules, InputUse use) implements Decoders {
               type,
               format instanceof Format.RegistryProtobuf,
               exact ? new ProtobufScreen(type, use) : null);
-      case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
+      case Format.Custom<?> custom -> new CustomFormat<>(custom, type, rules);
       case Format.Json _, Format.Messages<?, ?> _ -> throw new AssertionError(format);
       case Format.Enveloped<?> _ ->
           throw new IllegalArgumentException("an input takes Format.messages, not Format.envelope");
