@@ -6,4 +6,4 @@
 - **Fix.** A returned file is not judged until it has more than [its header](empty-daily-avro-file-stops-the-pipeline.md), unless a checksum already differs.
 - **Test.** `AvroBlocksTest.aCopyWithALongHeaderIsNotReadAgainWhereverItPauses` first failed, with the records doubled.
 
-**What is left.** Files of length-delimited records have no header, and [still have this bug](delimited-copy-that-pauses-early-is-read-twice.md).
+Files of length-delimited records have no header, and [kept this bug until landing 5](delimited-copy-that-pauses-early-is-read-twice.md).

@@ -1,5 +1,7 @@
 package dev.reprise.runtime.forgotten;
 
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.framing.Framing;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import java.io.IOException;
@@ -12,21 +14,26 @@ import java.nio.ByteBuffer;
  *
  * @param next the least length that the next checksum may have
  * @param sums two digits for each
+ * @param records the same at the ends of the first records, if each follows its length. A small
+ *     file of those may well differ from the last only in its final bytes
  */
-public record Milestones(long next, String sums) {
-  public static final Milestones NONE = new Milestones(1, "");
+public record Milestones(long next, String sums, String records) {
+  public static final Milestones NONE = new Milestones(1, "", "");
+
+  private static final int FIRST_RECORDS = 32;
+  private static final int FIRST_RECORDS_BYTES = 4096;
 
   private static final int SPACING = 16;
   private static final int RADIX = 36;
   private static final int PIECE_BYTES = 1 << 20;
 
   public static Milestones parse(String note) {
-    int colon = note.indexOf(':');
-    return new Milestones(Long.parseLong(note, 0, colon, 10), note.substring(colon + 1));
+    String[] parts = note.split(":", 3);
+    return new Milestones(Long.parseLong(parts[0]), parts[1], parts.length > 2 ? parts[2] : "");
   }
 
   public String note() {
-    return next + ":" + sums;
+    return next + ":" + sums + (records.isEmpty() ? "" : ":" + records);
   }
 
   /**
@@ -49,13 +56,48 @@ public record Milestones(long next, String sums) {
         int piece = (int) end - summed;
         crc = Checked.concatenate(crc, Checked.crc32c(array, start + summed, piece), piece);
         summed += piece;
-        int sum = Math.floorMod(crc, RADIX * RADIX);
-        more.append(Character.forDigit(sum / RADIX, RADIX));
-        more.append(Character.forDigit(sum % RADIX, RADIX));
+        more.append(digits(crc));
         end += (from + end) / SPACING;
       }
     }
-    return new Milestones(from + end, more.toString());
+    return new Milestones(from + end, more.toString(), records);
+  }
+
+  /** Call it before {@link #plus}, with bytes that start at a record which follows its length. */
+  public Milestones plusRecords(long from, int crc32c, Bytes bytes, Framing framing)
+      throws IOException {
+    if (next <= from || from >= FIRST_RECORDS_BYTES) {
+      return this;
+    }
+    var more = new StringBuilder(records);
+    int to = bytes.from() + (int) Math.min(bytes.length(), FIRST_RECORDS_BYTES - from);
+    int crc = crc32c;
+    for (int at = bytes.from(); at < to && more.length() < 2 * FIRST_RECORDS; ) {
+      long length = framing.lengthOfFirst(new Bytes(bytes.array(), at, to));
+      if (length <= 0 || length > to - at) {
+        break;
+      }
+      crc = Checked.concatenate(crc, Checked.crc32c(bytes.array(), at, (int) length), length);
+      more.append(digits(crc));
+      at += (int) length;
+    }
+    return new Milestones(next, sums, more.toString());
+  }
+
+  /** Whether the first records of a file prove that it is another. */
+  public boolean recordsDiffer(Store folder, String name, Framing framing) throws IOException {
+    var start = ByteBuffer.allocate(FIRST_RECORDS_BYTES);
+    var bytes = new Bytes(start.array(), 0, folder.read(name, 0, start));
+    return differ(records, NONE.plusRecords(0, 0, bytes, framing).records);
+  }
+
+  private static String digits(int crc32c) {
+    int sum = Math.floorMod(crc32c, RADIX * RADIX);
+    return "" + Character.forDigit(sum / RADIX, RADIX) + Character.forDigit(sum % RADIX, RADIX);
+  }
+
+  private static boolean differ(String sums, String others) {
+    return !sums.startsWith(others) && !others.startsWith(sums);
   }
 
   /** Compares a file with the milestones of another, and reads each byte once as it grows. */
@@ -76,7 +118,7 @@ public record Milestones(long next, String sums) {
         crc32c = Checked.concatenate(crc32c, Checked.crc32c(piece.array(), 0, got), got);
         at += got;
       }
-      return !old.sums.startsWith(found.sums) && !found.sums.startsWith(old.sums);
+      return differ(old.sums, found.sums);
     }
   }
 }

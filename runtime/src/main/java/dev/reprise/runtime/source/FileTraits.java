@@ -95,6 +95,11 @@ record FileTraits(
     return new FileTraits(id, modifiedMillis, directory, length, alike, end, starts, more);
   }
 
+  FileTraits withChecksumsOf(FileTraits other) {
+    return new FileTraits(
+        id, modifiedMillis, directory, length, alike, end, other.starts, other.milestones);
+  }
+
   FileTraits with(FileEnd newEnd) {
     return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, milestones);
   }

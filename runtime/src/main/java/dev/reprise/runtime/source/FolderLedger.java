@@ -39,6 +39,9 @@ final class FolderLedger {
   /** How long after its copy is first listed the original of a renamed object may take to go. */
   private static final Duration RENAMING = Duration.ofSeconds(5);
 
+  /** What may be read again for checksums at one listing, in 1,000 reads, or 2 if remote. */
+  private static final int RECOVERY_BYTES = 16 << 20;
+
   /** An input, and the round and the time at which its name came to be this file's. */
   private record Listed(Entry entry, long since, long sinceNanos) {}
 
@@ -404,6 +407,7 @@ final class FolderLedger {
       return found;
     }
     admitted = true;
+    recoverChecksums();
     notices.clear();
     notices.putAll(listing.unusable);
     List<String> names =
@@ -429,6 +433,23 @@ final class FolderLedger {
     deleted.addNotices(listing, notices);
     notice = notices.values().stream().findFirst().orElse(waiting.notice());
     return found;
+  }
+
+  /** Spends a little of each listing's turn on the files that lack checksums, shortest first. */
+  private void recoverChecksums() {
+    List<FollowedFile> files =
+        open.values().stream()
+            .filter(it -> it.lacksChecksums() && !waitsFor(it.name))
+            .sorted(Comparator.comparingLong(it -> it.read.offset()))
+            .toList();
+    int leastCost = RECOVERY_BYTES / (source.remote ? 2 : 1_000);
+    int left = RECOVERY_BYTES;
+    for (FollowedFile file : files) {
+      for (int got = 1; got > 0 && left > 0 && file.lacksChecksums(); ) {
+        got = file.recoverChecksums();
+        left -= Math.max(got, leastCost);
+      }
+    }
   }
 
   private Entry entry(String name) {

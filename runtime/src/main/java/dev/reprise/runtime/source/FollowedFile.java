@@ -3,10 +3,14 @@ package dev.reprise.runtime.source;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.framing.Framing;
 import dev.reprise.runtime.forgotten.FileEnd;
+import dev.reprise.runtime.forgotten.Milestones;
 import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.Checked;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,9 @@ final class FollowedFile extends FileReader {
   /** In a file that has no lines, this much stands for its start. */
   private static final int BINARY_START_BYTES = 4096;
 
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final ReadSoFar NOTHING = ReadSoFar.of(Cursor.START);
+
   private final FolderLedger ledger;
 
   /** Where the rest of a line may be passed over, by the operator's word, or -1. */
@@ -51,6 +58,9 @@ final class FollowedFile extends FileReader {
 
   /** The place at which the last read began. */
   private ReadSoFar before;
+
+  /** How far {@link #recoverChecksums} has got. */
+  private ReadSoFar readAgain = NOTHING;
 
   /** When the file last gave a record, or had no part of one left. */
   private long wholeAt = System.nanoTime();
@@ -185,12 +195,22 @@ final class FollowedFile extends FileReader {
     if (isText() && read.tailBytes() > 0 && buffer[START - 1] != '\n') {
       return passEndOfLine(buffer, got);
     }
-    long from = read.offset();
-    int before = read.crc32c();
+    ReadSoFar from = read;
     int end = pass(buffer, got, toTheEnd && source.remote && isText(), maxLines, into);
-    FileTraits traits = read.traits();
+    read = withChecksums(from, read, buffer, framed == null ? null : framed.framing);
+    return end;
+  }
+
+  /** Notes at the later of two places the checksums of the buffer's bytes, which lie between. */
+  private ReadSoFar withChecksums(
+      ReadSoFar earlier, ReadSoFar later, byte[] buffer, @Nullable Framing framing)
+      throws IOException {
+    long from = earlier.offset();
+    int before = earlier.crc32c();
+    int end = (int) (later.offset() - from);
+    FileTraits traits = later.traits();
     for (int lines = 1;
-        end > 0 && traits.starts().size() < FileTraits.STARTS && from == read.traits().startsEnd();
+        end > 0 && traits.starts().size() < FileTraits.STARTS && from == later.traits().startsEnd();
         lines++) {
       int length = isText() ? endOfLines(buffer, end, lines) : Math.min(end, BINARY_START_BYTES);
       if (length == 0 || from + length == traits.startsEnd()) {
@@ -200,14 +220,58 @@ final class FollowedFile extends FileReader {
       traits = traits.plus(new FileTraits.Start((int) from + length, crc));
     }
     // However long a header is, the marker at its end is what tells most files apart.
-    int header = framed == null ? 0 : framed.framing.bytesBeforeBlocks();
-    if (read.offset() == header && read.from() == 0 && traits.startsEnd() < header) {
-      traits = traits.plus(new FileTraits.Start(header, read.crc32c()));
+    int header = framing == null ? 0 : framing.bytesBeforeBlocks();
+    if (later.offset() == header && later.from() == 0 && traits.startsEnd() < header) {
+      traits = traits.plus(new FileTraits.Start(header, later.crc32c()));
     }
-    read =
-        read.with(
-            traits.with(traits.milestones().plus(from, before, buffer, START, end, isText())));
-    return end;
+    Milestones milestones = traits.milestones();
+    if (framing != null && !framing.isLines() && !framing.hasBlocks()) {
+      var records = new Bytes(buffer, START, START + end);
+      milestones = milestones.plusRecords(from, before, records, framing);
+    }
+    return later.with(traits.with(milestones.plus(from, before, buffer, START, end, isText())));
+  }
+
+  /** Whether its start was read with no checksums taken, as releases up to 0.3.0 read it. */
+  boolean lacksChecksums() {
+    return read.offset() > 0
+        && read.from() == 0
+        && read.traits().milestones().equals(Milestones.NONE);
+  }
+
+  /**
+   * Reads a piece of such a file again, and gives it its checksums once it has reached the
+   * position, if the bytes were those that were read.
+   *
+   * @return how many bytes it read, or 0 if the file was not as it should be
+   */
+  int recoverChecksums() {
+    ReadSoFar from = readAgain;
+    int length = (int) Math.min(PIECE_BYTES, read.offset() - from.offset());
+    byte[] buffer = new byte[START + length];
+    Framing framing = source.framing();
+    try {
+      if (folder.read(name, from.offset(), ByteBuffer.wrap(buffer, START, length)) < length) {
+        return 0;
+      }
+      if (from.offset() == 0 && framing != null && framing.hasBlocks()) {
+        framing.readHeader(new Bytes(buffer, START, START + length), true);
+        length = framing.bytesBeforeBlocks() > 0 ? framing.bytesBeforeBlocks() : length;
+      }
+      readAgain = withChecksums(from, from.plus(buffer, START, length), buffer, framing);
+    } catch (IOException _) {
+      return 0; // What has become of the file is for the listing and the reader to find.
+    }
+    if (readAgain.offset() < read.offset()) {
+      return length;
+    }
+    ReadSoFar found = readAgain;
+    readAgain = NOTHING;
+    if (found.crc32c() != read.crc32c()) {
+      return 0;
+    }
+    read = read.with(read.traits().withChecksumsOf(found.traits()));
+    return length;
   }
 
   /** A later version of an object must end the line that was its last, and not continue it. */

@@ -81,11 +81,21 @@ enum ReturnedFile {
         same = each.length();
       }
     }
-    if (got == length && endsBeforeBlocks(source.framing(), new Bytes(start.array(), 0, got))) {
+    Framing framing = source.framing();
+    if (got == length && endsBeforeBlocks(framing, new Bytes(start.array(), 0, got))) {
       return EMPTY;
     }
-    if (traits.starts().isEmpty() || (same < got && (source.remote || !source.isText()))) {
-      return same > 0 && !source.isText() ? PART : NEW;
+    if (traits.starts().isEmpty()) {
+      return NEW;
+    }
+    if (framing != null && framing.hasBlocks()) {
+      return same > 0 ? PART : NEW; // Otherwise its header is shorter than the old one's.
+    }
+    if (framing != null && !framing.isLines()) {
+      return traits.milestones().recordsDiffer(source.folder, name, framing) ? NEW : PART;
+    }
+    if (same < got && source.remote) {
+      return NEW;
     }
     for (int at = same; at < got; at++) {
       if (start.get(at) == '\n') {
@@ -93,7 +103,10 @@ enum ReturnedFile {
       }
     }
     int header = source.hasHeaders() ? traits.starts().getFirst().length() : 0;
-    return same > header ? PART : EMPTY;
+    if (same > header) {
+      return PART;
+    }
+    return got < length ? NEW : EMPTY; // What follows the header has no checksum to go by.
   }
 
   private static boolean endsBeforeBlocks(@Nullable Framing framing, Bytes file) {

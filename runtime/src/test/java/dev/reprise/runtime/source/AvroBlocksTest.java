@@ -161,6 +161,29 @@ class AvroBlocksTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"6000, 0", "6000, 1", "90000, 1", "100, 0", "100, 1"})
+  void aFileThatRelease030BeganIsToldFromItsCopyAndFromTheNext(int padding, int records)
+      throws IOException {
+    byte[] whole = daily(padding, 90, 1);
+    Path file = Files.write(in.resolve("daily"), whole);
+    try (var run = new Followers(in + "?follow=true")) {
+      run.encoding = AVRO;
+      run.start(1).readAll().commit().asOfRelease030().start(1).commit();
+      Files.delete(file);
+      run.commit();
+      for (int length : List.of(2, 100, whole.length - 1, whole.length)) {
+        Files.write(file, Arrays.copyOf(whole, length));
+        run.readAll().commit().start(1);
+      }
+      run.commit();
+      Files.delete(file);
+      run.commit();
+      comeAndGo(run, daily(padding, records, 2), 1000);
+      assertThat(run.committed).hasSize(90 + records);
+    }
+  }
+
   private static byte[] daily(int padding, int records, int marker) throws IOException {
     var file = new ByteArrayOutputStream();
     byte[] sync = new byte[16];

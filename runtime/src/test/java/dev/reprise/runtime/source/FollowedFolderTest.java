@@ -320,6 +320,16 @@ class FollowedFolderTest {
   }
 
   @Test
+  void aShorterObjectIsReadThoughTheLastHadOneRowWithNoLineFeed() throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    put("a", "n\n1000");
+    run.start(1).readAll().commit();
+    delete("a");
+    put("a", "n\n7");
+    assertThat(run.readAll().commit().committed).hasSize(4);
+  }
+
+  @Test
   void anExactCopyThatGoesUnreadIsStillNamed() throws IOException {
     put("a", "1\n", false);
     run.start(1).readAll().commit();

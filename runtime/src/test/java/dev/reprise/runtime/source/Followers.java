@@ -105,6 +105,36 @@ final class Followers implements AutoCloseable {
     return this;
   }
 
+  /** Leaves in the last commit only what release 0.3.0 noted of the files that it followed. */
+  Followers asOfRelease030() {
+    snapshots =
+        snapshots.stream()
+            .map(it ->
+                new TaskSnapshot(
+                    "in",
+                    it.index(),
+                    0,
+                    it.positions().stream().map(Followers::withoutTraits).toList(),
+                    List.of(),
+                    List.of(),
+                    it.events(),
+                    0,
+                    false,
+                    it.deleted(),
+                    null,
+                    null,
+                    0,
+                    null))
+            .toList();
+    return this;
+  }
+
+  private static Position withoutTraits(Position at) {
+    ReadSoFar read = ReadSoFar.of(new Source.Cursor(at.offset(), at.note()));
+    String note = read.with(FileTraits.NONE).cursor().note();
+    return new Position(at.partition(), at.name(), at.offset(), note, at.lines(), 0, false);
+  }
+
   /** What `status` would show. */
   String problem() {
     return tasks.stream().flatMap(task -> task.source.holdUp().stream()).findFirst().orElse("");

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A followed file that was read and deleted, and is then copied back, must wait while it is shorter and starts like the old one
-# (connectors.md, "Comes back shorter"; P32), also if release 0.3.0 began to read it. CONTROL=1 lets this release begin it.
+# (connectors.md, "Comes back shorter"; P32), also if it went while release 0.3.0 ran. CONTROL=1 lets this release do it all.
 # Marks: release-0.3.0
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 NEW=$R
@@ -16,17 +16,17 @@ public final class Copy implements PipelineDefinition {
 J
 build copy Copy
 items() { seq "$1" "$2" | sed 's/.*/{"id":&}/'; }
-mkdir in && items 1 50 >in/a.jsonl
+mkdir in && items 1 100 >in/a.jsonl
 up 1
 "$R" submit copy.jar --name p --epoch 1s --parallelism 1 --in "items=$D/in?follow=true" --out "copies=$D/out" >/dev/null || broken "no pipeline"
-within 40 has_lines 50 || broken "no output"
+within 40 has_lines 100 || broken "no output"
+sleep 2 && rm in/a.jsonl && sleep 6
 "$R" cluster down --dir c >/dev/null
 R=$NEW
 up 1
-items 51 100 >>in/a.jsonl
-within 40 has_lines 100 || broken "it does not carry on"
-sleep 2 && rm in/a.jsonl && sleep 4
-items 1 60 >in/a.jsonl && sleep 4 # A slow copy.
+items 200 200 >in/b.jsonl
+within 40 has_lines 101 || broken "it does not carry on"
+items 1 60 >in/a.jsonl && { within 10 has_lines 102 || true; } # A slow copy.
 items 61 101 >>in/a.jsonl
 within 20 grep -qs '"id":101' -r out --include '*.jsonl' || broken "the new line is not read"
 sleep 2
