@@ -168,6 +168,8 @@ final class Lane implements AutoCloseable {
         return;
       }
       mark();
+      // After the marker, so that a failure before it does not look like its loss.
+      parts.getFirst().noteBegun(Takeover.place(id, places));
       while (batches.size() < held.length) {
         batches.add(new ProducerBatch(2 * ROUND_BYTES / held.length));
       }

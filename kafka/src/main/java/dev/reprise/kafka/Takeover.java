@@ -184,7 +184,9 @@ final class Takeover {
 
   /**
    * A lane that has no marker is new, or was quiet until the marker expired, or has lost one that
-   * it needs. In the last case the partitions know its producer, unless they too have forgotten.
+   * it needs. In the last case the store has its note, whatever Kafka has forgotten. Release 0.3.0
+   * made none, and a full or restored store may lack it. So it also counts that the partitions know
+   * the producer, or that the epoch is old enough for them to have forgotten.
    */
   private boolean mayHaveBegun(Transactions producer) throws IOException {
     if (!topics.producer(producer.producerId, partitions).isEmpty()) {
@@ -198,9 +200,16 @@ final class Takeover {
                 "producer.id.expiration.ms",
                 "transactional.id.expiration.ms")
             .orElse(USUAL_MEMORY);
-    return olderThan(output.committed(), memory)
+    return (output.parts().getFirst().wasBegun(place(id, places))
+            || olderThan(output.committed(), memory))
         && topics.offsets(partitions, OffsetSpec.latest(), READ_UNCOMMITTED).values().stream()
             .anyMatch(end -> end > 0);
+  }
+
+  /** Where a lane writes, as its notes name it. A topic that is made again is another place. */
+  static String place(String id, Map<TopicPartition, Topics.Place> places) {
+    var first = places.entrySet().iterator().next();
+    return id + " " + first.getKey().topic() + " " + first.getValue().topicId();
   }
 
   /** Errs towards yes. */

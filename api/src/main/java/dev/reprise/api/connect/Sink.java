@@ -78,6 +78,20 @@ public interface Sink extends Closeable {
     long records();
 
     void readInto(Receiver receiver) throws IOException;
+
+    /**
+     * Notes in Reprise's store, until the epoch is published, that the sink is about to write it to
+     * a place which may forget that. The sink chooses the place's name.
+     */
+    default void noteBegun(String place) throws IOException {}
+
+    /**
+     * Whether any node has made that note for this epoch. A store that was full may lack it, and so
+     * may one that was restored from a backup.
+     */
+    default boolean wasBegun(String place) throws IOException {
+      return false;
+    }
   }
 
   @FunctionalInterface

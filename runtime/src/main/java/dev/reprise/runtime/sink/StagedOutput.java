@@ -94,6 +94,16 @@ public final class StagedOutput implements Sink.Part {
     return group.stream().mapToLong(OutgoingPart::records).sum();
   }
 
+  @Override
+  public void noteBegun(String place) throws IOException {
+    new BegunNote(bytes.store, part, place).write();
+  }
+
+  @Override
+  public boolean wasBegun(String place) throws IOException {
+    return new BegunNote(bytes.store, part, place).exists();
+  }
+
   private void touch() throws IOException {
     for (OutgoingPart each : group) {
       receipt.touch(each, given);

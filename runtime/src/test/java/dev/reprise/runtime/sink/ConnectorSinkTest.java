@@ -80,6 +80,24 @@ class ConnectorSinkTest {
     assertThat(publish(disk, skipping).skipped()).isTrue();
   }
 
+  @Test
+  void aLaterTryFindsWhereAnEarlierOneBegan() throws IOException {
+    ParallelSink first =
+        shares -> {
+          assertThat(shares.parts().getLast().wasBegun("a/b")).isFalse();
+          shares.parts().getLast().noteBegun("a/b");
+        };
+    publish(disk, first);
+    List<Boolean> found = new ArrayList<>();
+    ParallelSink second =
+        shares -> {
+          found.add(shares.parts().getLast().wasBegun("a/b"));
+          found.add(shares.parts().getLast().wasBegun("a/c"));
+        };
+    publish(disk, second);
+    assertThat(found).containsExactly(true, false);
+  }
+
   private static final class SilentNodes implements PublishingNodes {
     @Override
     public int placeOf(OutgoingPart part) {

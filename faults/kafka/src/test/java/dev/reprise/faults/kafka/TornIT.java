@@ -95,7 +95,9 @@ class TornIT {
     final String id;
     private final IntFunction<String> keys;
     Instant committed = Instant.now();
+    private final List<String> notes = new CopyOnWriteArrayList<>();
     int lastRecordBytes = 100;
+    int stepAt = MIDWAY;
     Sink.Commits commits = (_, _) -> {};
 
     Output(String topic, IntFunction<String> keys) throws Exception {
@@ -129,9 +131,19 @@ class TornIT {
             }
 
             @Override
+            public void noteBegun(String place) {
+              notes.add(epoch + " " + place);
+            }
+
+            @Override
+            public boolean wasBegun(String place) {
+              return notes.contains(epoch + " " + place);
+            }
+
+            @Override
             public void readInto(Sink.Receiver receiver) throws IOException {
               for (int i = 0; i < RECORDS; i++) {
-                if (i == MIDWAY) {
+                if (i == stepAt) {
                   take(midway);
                 }
                 int n = (epoch - 1) * RECORDS + i;
@@ -378,6 +390,39 @@ class TornIT {
     out.publish(1);
     kafka.admin().deleteConsumerGroups(out.groups()).all().get();
     out.assertRefuses(1, "may have expired");
+  }
+
+  /**
+   * Leaves Kafka as a broker whose clock is days ahead does: the topic has records, and neither a
+   * marker nor the lane's producer is known, though the epoch is young.
+   */
+  private static Output begunAndForgotten(String topic) throws Exception {
+    var out = new Output(topic, TornIT::key);
+    try (var other = kafka.producer(Map.of())) {
+      other.send(new ProducerRecord<>(topic, "x")).get();
+    }
+    out.stepAt = 0;
+    out.dieIn(1, () -> {});
+    kafka.admin().deleteConsumerGroups(out.groups()).all().get();
+    return out;
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aMarkerThatIsGoneIsMissedWhateverTheBrokersClockSaid() throws Exception {
+    var out = begunAndForgotten("ahead");
+    out.assertRefuses(1, "may have expired");
+    out.reset();
+    out.publish(1);
+    out.assertHolds(1);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void anEarlierEpochsMarkerIsNotMissed() throws Exception {
+    var out = begunAndForgotten("quiet");
+    out.publish(2);
+    assertThat(out.numbers()).hasSize(RECORDS);
   }
 
   private static void configure(String topic, Map<String, String> settings) throws Exception {
