@@ -243,7 +243,8 @@ final class EpochDelivery {
       PublishingNodes nodes)
       throws IOException {
     String output = target.output();
-    boolean mustTake = fresh.contains(output) || owed.contains(output);
+    boolean wasFresh = fresh.contains(output);
+    boolean wasOwed = owed.contains(output);
     var receipt = new Receipt(epoch());
     try {
       sinks.use(
@@ -252,6 +253,7 @@ final class EpochDelivery {
           sink -> {
             sink.noteRead(read);
             sink.publish(parts, nodes, receipt);
+            boolean mustTake = wasOwed || (wasFresh && !receipt.skippedOnlyRepeats());
             if (receipt.skipped()
                 && (mustTake || wasNeverGiven(history, parts, receipt))
                 && (receipt.claimed() || !discards(target))) {
@@ -266,7 +268,7 @@ final class EpochDelivery {
         fresh.remove(output);
       }
     }
-    if (mustTake) {
+    if ((wasFresh || wasOwed) && !receipt.skippedOnlyRepeats()) {
       habits.put(output, receipt.skipped() ? Habit.DISCARDS : Habit.READS);
     }
     fresh.remove(output);

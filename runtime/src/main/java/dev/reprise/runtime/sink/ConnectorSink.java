@@ -66,13 +66,10 @@ public final class ConnectorSink implements PartSink {
               errands.put(place, new PublishingErrand.Send(submission, parts.only(own))));
       Map<Integer, Map<String, String>> answers = publishers.run(errands);
       errands.keySet().removeAll(answers.keySet());
-      boolean skipped = answers.containsValue(PublishingErrand.Send.SKIPPED);
+      answers.values().forEach(receipt::take);
       // Each takes as much memory as a node's whole share.
       for (PublishingErrand left : errands.values()) {
-        skipped |= here.run(left, opener, threads, () -> {}).equals(PublishingErrand.Send.SKIPPED);
-      }
-      if (skipped) {
-        receipt.leaveUnread();
+        receipt.takeFromRepeat(here.run(left, opener, threads, () -> {}));
       }
       sink.published(output);
     }

@@ -120,8 +120,7 @@ public final class NodeOutputs implements AutoCloseable {
     return switch (errand) {
       case PublishingErrand.Hide hide ->
           folders.use(hide.to(), (folder, _) -> hide(folder, hide, threads, progress));
-      case PublishingErrand.Send send ->
-          sinks.send(send, opener, progress) ? PublishingErrand.Send.SKIPPED : Map.of();
+      case PublishingErrand.Send send -> sinks.send(send, opener, progress);
     };
   }
 

@@ -32,8 +32,9 @@ final class OpenSinks {
     this.millis = millis;
   }
 
-  /** Returns whether the sink {@link Receipt#skipped skipped} parts. */
-  boolean send(PublishingErrand.Send errand, LoadedSink.Opener opener, Runnable progress)
+  /** Returns the errand's {@link Receipt#answer answer}. */
+  Map<String, String> send(
+      PublishingErrand.Send errand, LoadedSink.Opener opener, Runnable progress)
       throws IOException {
     var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
     var receipt = new Receipt(errand.shares().epoch());
@@ -41,7 +42,7 @@ final class OpenSinks {
       send(key, errand, errand.shares().forSink(bytes, receipt, progress), opener);
     }
     receipt.finish(errand.shares());
-    return receipt.skipped();
+    return receipt.answer();
   }
 
   private void send(

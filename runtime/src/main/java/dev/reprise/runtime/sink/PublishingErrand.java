@@ -24,6 +24,9 @@ public sealed interface PublishingErrand {
     /** The answer if the sink passed over parts. */
     static final Map<String, String> SKIPPED = Map.of("parts", "skipped");
 
+    /** The same from one that {@link Receipt#keepsTimes keeps times}, and so gets no note. */
+    static final Map<String, String> SKIPPED_AFTER_CHECK = Map.of("parts", "skipped after a check");
+
     @Override
     public Destination to() {
       return shares.to();

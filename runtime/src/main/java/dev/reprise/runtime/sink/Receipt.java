@@ -1,8 +1,10 @@
 package dev.reprise.runtime.sink;
 
 import dev.reprise.api.connect.Sink;
+import dev.reprise.runtime.sink.PublishingErrand.Send;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ public final class Receipt {
   private final Set<String> touched = ConcurrentHashMap.newKeySet();
   private volatile boolean handedOut;
   private volatile boolean leftUnread;
+  private volatile boolean repeatLeftUnread;
   private volatile boolean identified;
   private volatile boolean vouched;
   private volatile boolean keepsTimes;
@@ -33,7 +36,12 @@ public final class Receipt {
 
   /** Whether it passed over parts, without showing that it has this very epoch or a later one. */
   public boolean skipped() {
-    return leftUnread && !vouched;
+    return (leftUnread || repeatLeftUnread) && !vouched;
+  }
+
+  /** Whether it did so only in shares that came again, after a call that gave no answer. */
+  public boolean skippedOnlyRepeats() {
+    return skipped() && !leftUnread;
   }
 
   /** Whether it said that it has this epoch or a later one, but not when that committed. */
@@ -57,6 +65,24 @@ public final class Receipt {
 
   void leaveUnread() {
     leftUnread = true;
+  }
+
+  /** What a node tells the leader of the shares that it gave the sink. */
+  Map<String, String> answer() {
+    if (!skipped()) {
+      return Map.of();
+    }
+    return keepsTimes ? Send.SKIPPED_AFTER_CHECK : Send.SKIPPED;
+  }
+
+  void take(Map<String, String> answer) {
+    leftUnread = leftUnread || !answer.isEmpty();
+    keepsTimes = keepsTimes || answer.equals(Send.SKIPPED_AFTER_CHECK);
+  }
+
+  void takeFromRepeat(Map<String, String> answer) {
+    repeatLeftUnread = repeatLeftUnread || !answer.isEmpty();
+    keepsTimes = keepsTimes || answer.equals(Send.SKIPPED_AFTER_CHECK);
   }
 
   void identify() {
