@@ -36,3 +36,23 @@ A receipt for each file would not help, since the gap is the whole request and t
 
 A tester, a model, held that a receipt after each completion would do. We read the code again, and ran nothing new. In the twin the leader is dead before the server answers, so it writes no receipt, and the two histories still look the same.
 A receipt would end the loss only by asking in both. The twin is just a kill and a reader that moves files, so that would stop a healthy output, as [the directory's receipt did](kill-as-files-appear-stops-the-output.md). Both cases stay open.
+
+## A receipt, tried in landing 5
+
+We built it. The leader put an empty object, `MARK-FILE.shown`, as soon as a completion was answered, and a later leader trusted an upload that had gone only if that was there.
+The case then passed, as the output asked. But `TWIN=1` asked too, about a file that the reader had.
+
+To see how often that comes, we ran one node on MinIO, with two tasks, epochs of 300 ms, steady input and a reader that deleted files. We killed it with `kill -9`, let the reader take what was there, and started it again.
+Nothing aborted an upload. The machine was busy with other work.
+
+| Killed | Stops with the receipt | Stops without it |
+|---|---|---|
+| At a random moment | 2 of 11 | 0 of 8 |
+| As soon as a file appeared | 8 of 11 | 0 of 8 |
+
+Neither run lost or doubled any of its 15,000 records, once we had answered each question. A plain kill must not need an operator, so we undid the receipt.
+
+We also looked for evidence that the server keeps. One upload was completed and its file deleted, and another was aborted. In a bucket without versions, MinIO gave both the same status and error code when we completed again,
+listed parts, uploaded a part, aborted and read the file, and it listed no version of either. We did not try Amazon, or a bucket with versions, whose delete markers could tell them apart.
+
+A note before the completion, as a directory has, was not built. The case kills the leader after that note would have been written, and the note would add a round trip to the gap that it is meant to narrow.

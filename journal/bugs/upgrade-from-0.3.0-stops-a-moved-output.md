@@ -1,8 +1,10 @@
-# Carrying on from 0.3.0 can stop an S3 output whose reader moves files
 
-**Open.** [The case](../../faults/known/restores/upgrade-from-0.3.0-stops-a-moved-output.sh) shows it. No code was tried, as it was found too late for a fix to have a tester.
 
-- **Found by** a tester of the operator's tools, a model, in landing 4. It comes of [the fix for uploads that have gone](s3-server-crash-loses-file.md).
-- **How it shows.** Release 0.3.0 ends just after it has completed an epoch's uploads, and a reader takes the files. This release then says that they are in doubt, and waits for the operator. Nothing is lost or doubled.
-  With six pipelines and epochs of 300 ms, the tester met it in two runs of two.
-- **Cause.** The marks of 0.3.0 have no sample, so `Showing.trusts` can't tell a completed upload from one that the server lost.
+## The attempt
+
+Release 0.3.0 marks only epochs that have files. So where the earlier mark had no sample, `Showing.trusts` listed that epoch's files by their names, and trusted the upload if none was left.
+The case then passed. Without it, a new test in `PublishingTest` had failed with "can't tell whether".
+
+We undid it, because 0.3.0's marks have no witness either. If the old leader's uploads were aborted or lost before the new one came, behind a reader that moves files, the bucket would look
+[just the same](destroyed-copy-behind-a-busy-reader.md#why-s3-stays-open), and the file would be lost in silence. That was reasoned, and not run. Release 0.3.0 has that loss, but this one asks.
+The stop loses nothing, comes at most once for each output, and is avoided by stopping the pipeline before its nodes.

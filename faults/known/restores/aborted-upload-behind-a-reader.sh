@@ -2,7 +2,7 @@
 # A reader deletes an S3 folder's files. The leader dies between an epoch's mark and the request that completes its upload, and that one upload is aborted while it is down.
 # The next leader finds the bucket just as if the file had been shown and taken, so it goes on, and the records are lost.
 # Right: every record arrives, or the output stops and asks. With CONTROL=1, the upload is left alone.
-# With TWIN=1, the server gets the request before the leader dies, and the reader takes the file. Each run prints what the next leader can find, and the twin's is the same.
+# With TWIN=1, the server gets the request before the leader dies, and the reader takes the file. Each run prints what the next leader can find, and the twin's is the same. The twin must not ask.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 source "$HERE/../admin/common.sh"
 cat >link.py <<'PY'
@@ -58,7 +58,8 @@ fi
 echo "objects: $(keys list-type=2 | xargs); uploads: $(keys uploads= | xargs)"
 up 1; items 21 30
 asks() { field p problem | grep -q "can't tell"; }
-settled() { take 30 || asks; }
+settled() { take 30 || { [ -z "${TWIN:-}" ] && asks; }; }
 within 25 settled && right "$(wc -l <taken/lines) lines arrived, and the problem is $(field p problem)"
+[ -n "${TWIN:-}" ] && asks && wrong "the output stopped after a plain kill"
 grep -q '"id":30\b' taken/lines || broken "the output did not go on"
 wrong "expected 30 lines or a question; got $(wc -l <taken/lines), and the problem is $(field p problem)"
