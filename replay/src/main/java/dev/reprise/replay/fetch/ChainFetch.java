@@ -144,6 +144,11 @@ final class ChainFetch {
           lines(name, task.getKey(), task.getValue(), own.getLast());
         }
       } else {
+        if (wide) {
+          limits.add(
+              "Across a rescale, an upgrade or a gap, the chain has only the keys that %s had in production. A record that a fix sends it for another key goes no further, so judge such a fix with try."
+                  .formatted(name));
+        }
         keyed(name, wide ? anEventOfEachKey(name) : senders(name), jars, own);
       }
       parts.addAll(0, own.stream().filter(Files::exists).toList());

@@ -33,7 +33,7 @@ final class EventNumbers implements LongSupplier {
   private int firedBytes;
   private long timer;
 
-  /** {@code added} counts the epoch's timers that production lacked, by key and time. */
+  /** {@code added} counts the epoch's events that production lacked, by key and time. */
   EventNumbers(Step recorded, Task task, Map<Long, Long> added) {
     this.added = added;
     this.recorded = recorded;
@@ -72,7 +72,12 @@ final class EventNumbers implements LongSupplier {
       candidates.remove(same.get());
       return same.get().number;
     }
-    long identity = timer.keyHash() + time;
+    return ofAdded(timer, added);
+  }
+
+  /** The number of a timer or record that production lacked. */
+  static long ofAdded(Records event, Map<Long, Long> added) {
+    long identity = event.keyHash() + event.time();
     long earlier = added.merge(identity, 1L, Long::sum) - 1;
     return (identity + earlier * ODD_STEP) | Long.MIN_VALUE;
   }

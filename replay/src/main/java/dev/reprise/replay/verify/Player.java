@@ -9,6 +9,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.host.Interrupts;
 import dev.reprise.data.record.Keys;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.effects.RecordedDefaults;
 import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.effects.UnansweredCall;
@@ -24,6 +25,7 @@ import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Code;
+import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
@@ -65,8 +67,9 @@ public final class Player {
   private final ClassLoader loader;
   private final @Nullable StateUpgrade upgrade;
   private final @Nullable UnaryOperator<Cell> onLoad;
-  private final Map<Long, Long> addedTimers = new HashMap<>();
+  private final Map<Long, Long> addedEvents = new HashMap<>();
   private final ByteWriter dueKey = new ByteWriter();
+  private boolean adding;
 
   /**
    * Starts an epoch.
@@ -225,11 +228,21 @@ public final class Player {
     outside.setClock(millis);
   }
 
+  /** Says whether the steps to come are single records that only a fix upstream sends. */
+  void adding(boolean records) {
+    adding = records && opening.header().follows(Rule.RANDOM_BY_EVENT);
+  }
+
   /** Plays a step's cause with its readings, and gives the events the step's numbers. */
   public Played play(Step recorded) {
     LogEntry.Cause cause = recorded.cause();
     Bytes readings = recorded.result().readings();
-    outside.play(readings, new EventNumbers(recorded, task, addedTimers));
+    if (adding && cause instanceof LogEntry.Input) {
+      long number = EventNumbers.ofAdded(Event.first(recorded.inputs()), addedEvents);
+      outside.play(readings, () -> number);
+    } else {
+      outside.play(readings, new EventNumbers(recorded, task, addedEvents));
+    }
     Outbox outbox = task.outbox();
     int routes = outbox.routes().size();
     outbox.trace().clear();

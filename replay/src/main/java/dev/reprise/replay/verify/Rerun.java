@@ -253,6 +253,9 @@ public final class Rerun implements AutoCloseable {
   private void accept(Frame frame) throws IOException, CannotVerify {
     if (failure() == null) {
       emitted = frame instanceof Step step ? Math.max(emitted, step.result().watermark()) : emitted;
+      if (frame instanceof Step) {
+        verifier().player().adding(added);
+      }
       verifier().accept(frame);
     }
   }

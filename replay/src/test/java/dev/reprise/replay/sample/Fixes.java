@@ -4,6 +4,7 @@ import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.Pipeline;
 import java.time.Duration;
+import java.util.UUID;
 
 /** Changes to {@link Bank}'s ledger, whose effects show downstream in the branches. */
 public final class Fixes {
@@ -40,6 +41,28 @@ public final class Fixes {
               case 3 -> out.emit(new Posted(it.id(), it.account(), "busy", "moved", 3));
               default -> out.emit(it);
             }
+          });
+    }
+  }
+
+  /** Gives each of a branch's entries a random total. */
+  public static class Drawing extends Bank {
+    @Override
+    protected long add(long total, Posted entry) {
+      return UUID.randomUUID().getLeastSignificantBits();
+    }
+  }
+
+  /** As {@link Drawing}, and sends each entry twice. */
+  public static final class DrawingTwice extends Drawing {
+    @Override
+    protected void post(Payment payment, KeyState<Balance> state, Emitter<Posted> out) {
+      super.post(
+          payment,
+          state,
+          it -> {
+            out.emit(it);
+            out.emit(new Posted(it.id(), it.account(), it.branch(), "extra", 1));
           });
     }
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.code.Reloaded;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.EventId;
@@ -150,6 +151,23 @@ class SpliceTest {
         assertThat(is.get(before).time).isLessThanOrEqualTo(added.time);
       }
     }
+  }
+
+  @Test
+  void anAddedRecordTakesNoOtherEventsRandomValues() throws Exception {
+    List<Transcript.Output> once = drawn(Fixes.Drawing::new);
+    List<Transcript.Output> twice = drawn(Fixes.DrawingTwice::new);
+
+    assertThat(twice).hasSize(2 * once.size()).doesNotHaveDuplicates();
+    assertThat(twice.stream().filter(it -> it.by() != null).map(Transcript.Output::json))
+        .isNotEmpty()
+        .isEqualTo(once.stream().map(Transcript.Output::json).toList());
+  }
+
+  private static List<Transcript.Output> drawn(Supplier<PipelineDefinition> code) throws Exception {
+    return Transcript.of(chain, Reloaded.of(code)).outputs().stream()
+        .filter(it -> it.json().contains("\"branch\":\"busy\",\"total\""))
+        .toList();
   }
 
   /** A recording may happen to have no record between an added one and the next on its channel. */
