@@ -165,6 +165,10 @@ final class Lane implements AutoCloseable {
 
     void send(List<Sink.Part> parts) throws IOException {
       if (parts.stream().mapToLong(Sink.Part::records).sum() == LongStream.of(held).sum()) {
+        // Parts that are left unread look like those of a restored store.
+        for (Sink.Part part : parts) {
+          part.readInto((_, _) -> {});
+        }
         return;
       }
       mark();

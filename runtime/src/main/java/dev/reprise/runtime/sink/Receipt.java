@@ -120,7 +120,7 @@ public final class Receipt {
 
   /** The sink has returned from these parts. */
   void finish(CommittedParts given) {
-    if (!given.parts().stream().map(OutgoingPart::name).allMatch(touched::contains)) {
+    if (!given.parts().stream().allMatch(it -> it.records() == 0 || touched.contains(it.name()))) {
       passOver();
     }
   }

@@ -10,7 +10,6 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -86,11 +85,6 @@ public final class StagedOutput implements Sink.Part {
 
   @Override
   public long records() {
-    try {
-      touch();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     return group.stream().mapToLong(OutgoingPart::records).sum();
   }
 
@@ -104,15 +98,11 @@ public final class StagedOutput implements Sink.Part {
     return new BegunNote(bytes.store, part, place).exists();
   }
 
-  private void touch() throws IOException {
+  @Override
+  public void readInto(Sink.Receiver receiver) throws IOException {
     for (OutgoingPart each : group) {
       receipt.touch(each, given);
     }
-  }
-
-  @Override
-  public void readInto(Sink.Receiver receiver) throws IOException {
-    touch();
     if (part.interleaved() != null) {
       Bytes order = bytes.read(part.interleaved().order(), new ByteWriter());
       Interleaving.pass(order, group, bytes, receiver, progress);

@@ -81,6 +81,17 @@ class ConnectorSinkTest {
   }
 
   @Test
+  void aSinkThatOnlyCountsAnEpochHasNotReadIt() throws IOException {
+    Sink counting =
+        output -> {
+          assertThat(output.epoch()).isOne();
+          assertThat(output.parts().stream().mapToLong(Sink.Part::records).sum()).isEqualTo(PARTS);
+        };
+    assertThat(publish(disk, counting).skipped()).isTrue();
+    assertThat(store.list("", "")).noneMatch(it -> it.name().contains("-given-"));
+  }
+
+  @Test
   void aLaterTryFindsWhereAnEarlierOneBegan() throws IOException {
     ParallelSink first =
         shares -> {
