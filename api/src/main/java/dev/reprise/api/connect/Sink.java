@@ -99,7 +99,8 @@ public interface Sink extends Closeable {
     /**
      * Takes the next record.
      *
-     * @param id names this record for ever; {@code reprise fetch --output} takes it
+     * @param id names this record for ever, among those of the pipeline and its relatives by forks;
+     *     {@code reprise fetch --output} takes it
      */
     void accept(String id, Message message) throws IOException;
   }

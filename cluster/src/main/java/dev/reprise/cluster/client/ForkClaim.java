@@ -17,14 +17,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * A fork's place in line. No manifest shows a fork until its leader has taken it, so each first
  * creates the next of its family's numbered notes. Of two that would write to one place, the second
- * then meets the first.
+ * then meets the first. The number also gives the fork attempts, and so ids of records, of its own.
  */
 final class ForkClaim {
   /** By then, a command that has made a note has either reached a leader or given up. */
   private static final Duration LASTS = Duration.ofMinutes(10);
 
-  /** {@code outputs} is emptied if the fork is refused, since a number must not become free. */
-  record Note(String fork, String request, List<String> outputs, long madeMillis) {}
+  /** The one line of the pipelines whose family is not known, as any two may be relatives. */
+  private static final String OF_NO_FAMILY = "cluster/forks/";
+
+  /** A pipeline that did nothing but crash would take a year to use so many. */
+  private static final long ATTEMPTS_A_FORK = 1_000_000;
+
+  /** An attempt has ten digits in the names of objects, so the numbers then come round again. */
+  private static final long FORKS = 9_000;
+
+  /**
+   * {@code outputs} is emptied if the fork is refused, since a number must not become free.
+   *
+   * @param origin the pipeline that is forked, if it has no family
+   */
+  record Note(
+      String fork,
+      String request,
+      List<String> outputs,
+      long madeMillis,
+      @Nullable String origin) {}
 
   /** Throws if the pipelines that have manifests bar the fork. */
   interface Check {
@@ -34,8 +52,10 @@ final class ForkClaim {
   private final Store store;
   private final String name;
   private final Note note;
+  private final long number;
 
-  private ForkClaim(Store store, String name, Note note) {
+  private ForkClaim(Store store, String name, Note note, long number) {
+    this.number = number;
     this.store = store;
     this.name = name;
     this.note = note;
@@ -44,16 +64,23 @@ final class ForkClaim {
   static ForkClaim take(
       Store store, Submission origin, Job fork, String request, boolean republish, Check check)
       throws IOException {
-    String notes = Layout.forks(Objects.requireNonNullElse(origin.family(), origin.name()));
+    String family = origin.family();
+    String notes = family == null ? OF_NO_FAMILY : Layout.forks(family);
     long now = System.currentTimeMillis();
-    var own = new Note(fork.name(), request, List.copyOf(fork.outputs().values()), now);
+    var own =
+        new Note(
+            fork.name(),
+            request,
+            List.copyOf(fork.outputs().values()),
+            now,
+            family == null ? origin.name() : null);
     for (long number = 1; ; number++) {
       String name = notes + Layout.number(number);
       Note earlier = read(store, name);
       if (earlier == null) {
         check.run();
         if (store.create(name, Json.bytes(own))) {
-          return new ForkClaim(store, name, own);
+          return new ForkClaim(store, name, own, number);
         }
         earlier = Objects.requireNonNull(read(store, name));
       }
@@ -76,13 +103,19 @@ final class ForkClaim {
   /** Of two forks with one name, its leader refuses the second. */
   private static boolean bars(Store store, Note earlier, Note own) throws IOException {
     return !earlier.fork.equals(own.fork)
+        && Objects.equals(earlier.origin, own.origin)
         && own.madeMillis - earlier.madeMillis < LASTS.toMillis()
         && earlier.outputs.stream()
             .anyMatch(url -> own.outputs.stream().anyMatch(it -> OutputPlaces.areSame(url, it)))
         && new Manifest(store, earlier.fork).read().state() == History.State.ABSENT;
   }
 
+  long attemptsBefore() {
+    return ((number - 1) % FORKS + 1) * ATTEMPTS_A_FORK;
+  }
+
   void release() throws IOException {
-    store.put(name, ByteBuffer.wrap(Json.bytes(new Note(note.fork, note.request, List.of(), 0))));
+    store.put(
+        name, ByteBuffer.wrap(Json.bytes(new Note(note.fork, note.request, List.of(), 0, null))));
   }
 }

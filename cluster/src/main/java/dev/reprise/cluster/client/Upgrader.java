@@ -131,10 +131,11 @@ final class Upgrader {
             || repair != null
             || !UpgradeCheck.meanTheSame(current.submission().parameters(), parameters);
     boolean rewinds = forks || change.fromEpoch() > 0;
-    Request.OfPipeline request;
+    Plan plan;
+    Submission submission;
     Request.Origin origin;
     try {
-      Plan plan =
+      plan =
           client.plan(
               job,
               job.parallelism(),
@@ -142,7 +143,7 @@ final class Upgrader {
               knownPartitions(job, start, code),
               isNew,
               removed);
-      Submission submission =
+      submission =
           ClusterClient.submission(
               job,
               code,
@@ -169,22 +170,6 @@ final class Upgrader {
           other == null
               ? null
               : repair == null ? other.copy(store, name, id, job) : repair.copy(other, store, id);
-      request =
-          forks
-              ? new Request.Submit(
-                  id,
-                  carriesOn(start) && !change.republish()
-                      ? submission.following(Parent.of(history))
-                      : submission,
-                  plan,
-                  origin)
-              : new Request.Upgrade(
-                  id,
-                  Request.Seen.in(history, change.kept()),
-                  submission,
-                  plan,
-                  dropped(start),
-                  origin);
     } catch (IOException | IllegalArgumentException e) {
       if (!sameJar) {
         store.delete(code.name());
@@ -192,17 +177,22 @@ final class Upgrader {
       throw e;
     }
     try {
-      if (forks) {
-        claim =
-            ForkClaim.take(
-                store,
-                current.submission(),
-                job,
-                id,
-                change.republish(),
-                () -> checkRepublishing(job, start, own));
+      if (!forks) {
+        var seen = Request.Seen.in(history, change.kept());
+        return client.ask(new Request.Upgrade(id, seen, submission, plan, dropped(start), origin));
       }
-      return client.ask(request);
+      claim =
+          ForkClaim.take(
+              store,
+              current.submission(),
+              job,
+              id,
+              change.republish(),
+              () -> checkRepublishing(job, start, own));
+      if (carriesOn(start) && !change.republish()) {
+        submission = submission.following(Parent.of(history));
+      }
+      return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
     } catch (IllegalArgumentException refused) {
       if (!sameJar) {
         store.delete(code.name());

@@ -86,9 +86,9 @@ final class Upgrades {
       String request,
       Submission submission,
       Plan plan,
+      long attempt,
       History history,
       long nowMillis) {
-    long attempt = history.attempt() + 1;
     long epoch = history.lastEpoch() + 1;
     Plan written = origin.plan();
     // The old version has gone on reading since the client looked.

@@ -207,16 +207,16 @@ final class WaitingRequests {
   private List<Entry> needed(OpenRequest question, History history) {
     long now = context.env.wallMillis();
     return switch (question.request()) {
-      case Request.Submit(var id, var submission, var plan, var origin)
+      case Request.Submit(var id, var submission, var plan, var origin, long before)
           when history.state() == History.State.ABSENT ->
           origin == null
               ? List.of(new Entry.Submitted(id, submission, plan))
-              : Upgrades.from(origin, id, submission, plan, history, now);
+              : Upgrades.from(origin, id, submission, plan, before + 1, history, now);
       case Request.Upgrade(var id, _, var submission, var plan, _, var origin)
           when !Upgrades.made(id, history) ->
           origin == null
               ? List.of(new Entry.Upgraded(id, submission, plan))
-              : Upgrades.from(origin, id, submission, plan, history, now);
+              : Upgrades.from(origin, id, submission, plan, history.attempt() + 1, history, now);
       default -> Stream.ofNullable(oneEntry(question, history)).toList();
     };
   }

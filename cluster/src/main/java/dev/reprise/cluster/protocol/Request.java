@@ -38,9 +38,15 @@ public sealed interface Request {
    *
    * @param id random, and the same each time that this request is repeated
    * @param origin null to start with no state
+   * @param attemptsBefore how many numbers of attempts a fork leaves to its relatives
    */
-  record Submit(String id, Submission submission, Plan plan, @Nullable Origin origin)
+  record Submit(
+      String id, Submission submission, Plan plan, @Nullable Origin origin, long attemptsBefore)
       implements OfPipeline {
+    public Submit(String id, Submission submission, Plan plan, @Nullable Origin origin) {
+      this(id, submission, plan, origin, 0);
+    }
+
     public Submit(String id, Submission submission, Plan plan) {
       this(id, submission, plan, null);
     }

@@ -10,14 +10,18 @@ import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Tallying;
 import dev.reprise.store.Parallel;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -149,6 +153,25 @@ class ForkTest {
     client.cancel("words");
 
     assertThat(client.fork("words", "next", to(null)).name()).isEqualTo("next");
+  }
+
+  /** A record's id has its attempt and epoch, and nothing of its pipeline. */
+  @Test
+  void noTwoRelativesRunAnAttemptOfTheSameNumber() throws Exception {
+    client.fork("words", "second", to(dir + "/second"));
+    client.fork("words", "sibling", to(dir + "/sibling"));
+    client.fork("second", "third", to(dir + "/third"));
+
+    List<Long> attempts = new ArrayList<>();
+    for (String name : List.of("words", "second", "sibling", "third")) {
+      client.rescale(name, 2);
+      client.cancel(name);
+      History history = new Manifest(cluster.store, name).read();
+      long first = history.epochs().getFirst().attempt();
+      LongStream.rangeClosed(first, history.attempt()).forEach(attempts::add);
+      assertThat(history.setbacks().restarts()).noneMatch(it -> it.attempt() == first);
+    }
+    assertThat(attempts).doesNotHaveDuplicates();
   }
 
   private void refusesRepeating(String origin, String place) {

@@ -157,11 +157,15 @@ final class HistoryFold {
         switches++;
       }
       case Entry.AttemptStarted started -> {
-        require(state == State.ACTIVE && started.attempt() == attempt + 1, "misnumbers an attempt");
+        // A fork begins with a number that none of its relatives has.
+        boolean first = attempt == 0 && started.attempt() > 0;
+        require(
+            state == State.ACTIVE && (first || started.attempt() == attempt + 1),
+            "misnumbers an attempt");
         attempt = started.attempt();
         nodes = started.nodes();
         vacancies = Objects.requireNonNullElse(started.vacancies(), List.of());
-        if (attempt > 1) {
+        if (!first) {
           setbacks = setbacks.with(new Setbacks.Restart(attempt, now, started.reason()));
         }
       }
