@@ -29,6 +29,7 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
+import dev.reprise.state.collection.Views;
 import dev.reprise.state.upload.UploadQueue;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.manifest.Plan;
@@ -80,6 +81,8 @@ public final class DryRun {
   /** For each aggregate, by name, the total that it gave for each pair of records. */
   final Map<String, List<TrialTotal>> totals = new LinkedHashMap<>();
 
+  final FieldTotals fieldTotals = new FieldTotals();
+
   private final Dataflow dataflow;
 
   /** There are no records to try, or the code hangs or can't read them. */
@@ -97,7 +100,7 @@ public final class DryRun {
   /**
    * Tries the code, which messages call {@code version}.
    *
-   * @param withKeys whether to look for keys, which takes a task
+   * @param withKeys whether to look for keys and fields' totals, which takes a task
    */
   static DryRun of(
       String version, StateMeaningCheck.Code code, List<Sample> samples, boolean withKeys)
@@ -145,7 +148,7 @@ public final class DryRun {
         outside.supply(sample.answers::get);
         addUp(sample);
         if (withKeys) {
-          run(sample, states, outside);
+          ScopedValue.where(Views.ADDED, fieldTotals::add).run(() -> run(sample, states, outside));
         }
       }
     } finally {
@@ -177,8 +180,9 @@ public final class DryRun {
       task.apply(new LogEntry.Input(0, Logic.MAX_TIME, Logic.MAX_TIME, Bytes.EMPTY));
       for (int i = 0; i < EVENTS + events && task.timersDue(); i++) {
         LogEntry.Timers timer = task.fireSlice(1);
-        noteKeys(
-            List.of(sample.id(), timer.time(), Bytes.of(timer.key().toArray())), task.outbox());
+        Object event = List.of(sample.id(), timer.time(), Bytes.of(timer.key().toArray()));
+        noteKeys(event, task.outbox());
+        fieldTotals.ended(event);
       }
     } catch (EventFailed e) {
       // A timer that fails stays first, so those before it must do.
@@ -198,6 +202,7 @@ public final class DryRun {
         // It may need state or a lookup that it does not have here. Other events will tell.
         forgetOutputs(task.outbox());
       }
+      fieldTotals.ended(List.of(sample.id(), i));
     }
     return events.size();
   }
@@ -321,7 +326,7 @@ public final class DryRun {
   }
 
   @SuppressWarnings("unchecked") // The records are of the aggregate's operator.
-  private static <T, A> TrialTotal total(Aggregate<T, A> aggregate, Object earlier, Object later) {
+  static <T, A> TrialTotal total(Aggregate<T, A> aggregate, Object earlier, Object later) {
     var out = new ByteWriter();
     Codec<A> codec = Codecs.of(aggregate.type());
     try {

@@ -203,10 +203,13 @@ public final class StateMeaningCheck {
         atRisk.contains(name)
             && (operator.kind() == Plan.Kind.WINDOW || operator.kind() == Plan.Kind.SESSION)
             && !DryRun.aggregatesOf(changed.stage(name).logic()).isEmpty();
-    if (fed.isEmpty() && !totals) {
+    // Only what is seen counts against these, since empty state may never lead to a total.
+    boolean fields =
+        atRisk.contains(name) && !mendsTotals && FieldTotals.areKeptBy(changed.stage(name).logic());
+    if (fed.isEmpty() && !totals && !fields) {
       return null;
     }
-    var trial = new Comparison(name, !fed.isEmpty(), totals);
+    var trial = new Comparison(name, !fed.isEmpty(), totals, fields);
     samples.offer(name, trial);
     if (trial.refusal != null || (trial.newest == null && samples.coverAllOf(name))) {
       return trial.refusal;
@@ -238,15 +241,17 @@ public final class StateMeaningCheck {
     private final String name;
     private final boolean keys;
     private final boolean totals;
+    private final boolean fields;
     private final Set<String> reached = new HashSet<>();
     private @Nullable Plan newest;
     private @Nullable String refusal;
     private @Nullable String untried;
 
-    Comparison(String name, boolean keys, boolean totals) {
+    Comparison(String name, boolean keys, boolean totals, boolean fields) {
       this.name = name;
       this.keys = keys;
       this.totals = totals;
+      this.fields = fields;
     }
 
     @Override
@@ -254,13 +259,16 @@ public final class StateMeaningCheck {
       Plan plan = some.getFirst().plan();
       newest = Objects.requireNonNullElse(newest, plan);
       try {
-        DryRun before = DryRun.of("the old code", was, some, keys);
-        DryRun after = DryRun.of("the new code", is, some, keys);
+        DryRun before = DryRun.of("the old code", was, some, keys || fields);
+        DryRun after = DryRun.of("the new code", is, some, keys || fields);
         before.keys.keySet().stream()
             .filter(after.keys::containsKey)
             .forEach(it -> reached.add(it.consumer()));
         refusal = totals ? changedAggregate(name, before, after) : null;
-        if (refusal == null) {
+        if (refusal == null && fields) {
+          refusal = changedField(name, before, after);
+        }
+        if (refusal == null && keys) {
           refusal = misdirected(before, after);
         }
         return refusal == null;
@@ -268,8 +276,24 @@ public final class StateMeaningCheck {
         // Neither version need be able to read what a still older one captured.
         untried = plan.equals(newest) ? e.reason : null;
         return false;
+      } catch (IllegalStateException e) {
+        if (keys || totals) {
+          throw e;
+        }
+        return false;
       }
     }
+  }
+
+  private static @Nullable String changedField(String name, DryRun before, DryRun after)
+      throws IOException {
+    String change = before.fieldTotals.changeIn(after.fieldTotals);
+    return change == null
+        ? null
+        : refuse(
+            name,
+            "for the same items, %s, so it would add the new totals to the old. Keep it as it was"
+                .formatted(change));
   }
 
   private @Nullable String changedAggregate(String name, DryRun before, DryRun after)

@@ -13,12 +13,17 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a {@link PartTree} to a pipeline as a list, a map, a total or timers. */
 public final class Views {
+  /** While it is bound, the totals that are made tell it of each item that they are given. */
+  public static final ScopedValue<BiConsumer<StateField.OfTotal<?, ?>, Object>> ADDED =
+      ScopedValue.newInstance();
+
   private static final byte[] LOWEST_KEY = {};
 
   private final PartTree tree;
@@ -36,7 +41,7 @@ public final class Views {
       case StateField.OfList<?> list -> views.new ListView<>(Codecs.of(list.elementType()));
       case StateField.OfMap<?, ?> map ->
           views.new MapView<>(Codecs.of(map.keyType()), Codecs.of(map.valueType()));
-      case StateField.OfTotal<?, ?> total -> views.new TotalView<>(total.aggregate());
+      case StateField.OfTotal<?, ?> total -> views.new TotalView<>(total);
       case StateField.OfTimers<?> timers -> new TimerSet<>(tree, Codecs.of(timers.idType()));
     };
   }
@@ -158,16 +163,23 @@ public final class Views {
   }
 
   private final class TotalView<T, A> implements TotalState<T, A> {
+    private final StateField.OfTotal<T, A> field;
+    private final @Nullable BiConsumer<StateField.OfTotal<?, ?>, Object> witness =
+        ADDED.isBound() ? ADDED.get() : null;
     private final Aggregate<T, A> aggregate;
     private final Codec<A> codec;
 
-    TotalView(Aggregate<T, A> aggregate) {
-      this.aggregate = aggregate;
+    TotalView(StateField.OfTotal<T, A> field) {
+      this.field = field;
+      aggregate = field.aggregate();
       codec = Codecs.of(aggregate.type());
     }
 
     @Override
     public A add(T item) {
+      if (witness != null && item != null) {
+        witness.accept(field, item);
+      }
       A before = get();
       A one = aggregate.ofOne().apply(item);
       A total = before == null ? one : aggregate.merge().apply(before, one);
