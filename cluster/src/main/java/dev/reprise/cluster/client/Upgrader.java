@@ -190,7 +190,9 @@ final class Upgrader {
               change.republish(),
               () -> checkRepublishing(job, start, own));
       if (carriesOn(start) && !change.republish()) {
-        submission = submission.following(Parent.of(history));
+        boolean inPlace = job.outputs().values().stream().anyMatch(own::mayInclude);
+        submission =
+            submission.following(Parent.of(history, claim.handoverMillis(own.pipeline(), inPlace)));
       }
       return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
     } catch (IllegalArgumentException refused) {

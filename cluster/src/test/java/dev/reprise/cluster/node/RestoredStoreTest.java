@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +161,59 @@ class RestoredStoreTest {
       table.awaitPublished(client, "next");
       assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
       assertThat(Table.rows(again)).containsExactly(table.sent().getLast());
+    }
+  }
+
+  @Test
+  void aForkDoesNotRepeatAForkThatTheStoreHasForgotten() throws Exception {
+    var backup = new MemoryStore();
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      table.submit(client, table.folder.toString());
+      table.awaitPublished(client, "p");
+      client.cancel("p");
+      client.fork("p", "trial", Upgrade.of(null, Map.of(), Map.of("out", dir + "/trial")));
+      client.cancel("trial");
+      copy(cluster.store, backup);
+      client.fork("p", "lost", Upgrade.of(null, Map.of(), Map.of()));
+      table.send();
+      table.awaitPublished(client, "lost");
+    }
+    restore(backup);
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
+      eventually(() -> {
+        PipelineStatus status = cluster.client.status("next");
+        return status.published() > 0 || String.valueOf(status.problem()).contains("backup");
+      });
+      assertThat(cluster.client.status("next").problem()).contains("upgrade next");
+      assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(table.sent());
+    }
+  }
+
+  @Test
+  void aForkCarriesOnWhereAKnownForkHasWrittenNothing() throws Exception {
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      table.submit(client, table.folder.toString());
+      table.awaitPublished(client, "p");
+      client.cancel("p");
+      Duration never = Duration.ofHours(1);
+      client.fork(
+          "p",
+          "idle",
+          new Upgrade(
+              null, Map.of(), Map.of(), Map.of(), 0, never, it -> it, List.of(), 0, false,
+              List.of(), List.of()));
+      eventually(() -> client.status("idle").published() == 1);
+      client.cancel("idle");
+
+      client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
+      table.send();
+      table.awaitPublished(client, "next");
+      assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(table.sent());
     }
   }
 

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id as in its {@link Submission}
  * @param outputs the URLs of its last version
+ * @param endMillis the time that its sinks note for the epoch after its last, as which the fork
+ *     takes over
  */
 public record Parent(
     String name,
@@ -16,7 +18,7 @@ public record Parent(
     long lastEpoch,
     long endMillis,
     Deliveries deliveries) {
-  public static Parent of(History ended) {
+  public static Parent of(History ended, long handoverMillis) {
     Submission last = ended.version().submission();
     // Its leader may have published more than the manifest yet says.
     Deliveries given =
@@ -24,6 +26,6 @@ public record Parent(
             ? new Deliveries(ended.lastEpoch(), Map.of())
             : ended.deliveries();
     return new Parent(
-        last.name(), last.id(), last.outputs(), ended.lastEpoch(), ended.endMillis(), given);
+        last.name(), last.id(), last.outputs(), ended.lastEpoch(), handoverMillis, given);
   }
 }
