@@ -137,6 +137,13 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
           "can't repair with this code: no recorded input reaches %s. Repair with the fix alone, and add the new input in a later upgrade"
               .formatted(String.join(" or ", unfed)));
     }
+    var missed =
+        run.flow.missedInputs().entrySet().stream().max(Map.Entry.comparingByValue()).orElse(null);
+    if (missed != null) {
+      throw new CannotVerify(
+          "can't repair: no recorded input reaches %s up to epoch %s, and this code would have needed it there. Repair from epoch %s, which takes the state there as right, or read the input again with `reprise fork --from-epoch`"
+              .formatted(missed.getKey(), missed.getValue(), missed.getValue() + 1));
+    }
     long old = run.flow.lastByOldRules();
     if (old > 0) {
       throw new CannotVerify(

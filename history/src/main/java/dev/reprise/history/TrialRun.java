@@ -142,6 +142,11 @@ final class TrialRun implements Closeable {
       unverified.add(why(stopped));
     }
     unverified.addAll(findings.unverified());
+    flow.missedInputs()
+        .forEach((input, epoch) ->
+            unverified.add(
+                "no recorded input reaches %s up to epoch %s, so the code ran without it there"
+                    .formatted(input, epoch)));
     unverified.addAll(gaps());
     Epoch start = listed.getFirst();
     if (!trusting && !diverged && dependsOnEarlierEvents(start)) {
@@ -216,7 +221,10 @@ final class TrialRun implements Closeable {
   }
 
   private boolean isWhole() {
-    return stopped == null && gaps().isEmpty() && restarts().isEmpty();
+    return stopped == null
+        && gaps().isEmpty()
+        && restarts().isEmpty()
+        && flow.missedInputs().isEmpty();
   }
 
   private List<String> notes(RunFindings findings, boolean diverged) {

@@ -106,7 +106,7 @@ public final class WaitingConsumers {
   }
 
   /** Whether anything from this port on goes by the watermark. */
-  private static boolean waits(Dataflow dataflow, Plan plan, Plan.Port port) {
+  public static boolean waits(Dataflow dataflow, Plan plan, Plan.Port port) {
     if (port.sink()) {
       return false;
     }

@@ -284,6 +284,15 @@ final class Departures implements Closeable {
     }
   }
 
+  /** Tells every channel that production's sender may have said times which this one never had. */
+  void noteRetimed() {
+    for (Departure way : all) {
+      if (way.channel != null) {
+        way.channel.noteRetimed();
+      }
+    }
+  }
+
   /** Whether any event so far was added or left out, or is known to have left another state. */
   boolean differed() {
     return differed;

@@ -5,6 +5,7 @@ import dev.reprise.store.manifest.Position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -20,6 +21,22 @@ final class Drift {
   /** The partitions whose watermarks now differ from production's. */
   private final Map<Partition, Long> partitions = new ConcurrentHashMap<>();
 
+  /** The partitions that are awake only for what production could not read. */
+  private final Set<Partition> awake = ConcurrentHashMap.newKeySet();
+
+  void noteAwake(Plan.Operator source, Position position, boolean is) {
+    var partition = new Partition(source.name(), position.nameIn(source));
+    if (is) {
+      awake.add(partition);
+    } else {
+      awake.remove(partition);
+    }
+  }
+
+  boolean isAwake(Plan.Operator source, Position position) {
+    return awake.contains(new Partition(source.name(), position.nameIn(source)));
+  }
+
   /** Compares a source task's positions at the end of an epoch. */
   void note(Plan.Operator source, List<Position> was, List<Position> is) {
     Map<String, Long> recorded = new HashMap<>();
@@ -34,15 +51,18 @@ final class Drift {
     }
   }
 
-  /** Production's positions, with the run's watermarks. */
+  /** Production's positions, with the run's watermarks and idleness. */
   List<Position> own(Plan.Operator source, List<Position> recorded) {
     return recorded.stream()
         .map(it -> {
-          Long own = partitions.get(new Partition(source.name(), it.nameIn(source)));
-          return own == null || it.ended()
+          long own =
+              partitions.getOrDefault(
+                  new Partition(source.name(), it.nameIn(source)), it.watermark());
+          boolean idle = it.idle() && !isAwake(source, it);
+          return it.ended()
               ? it
               : new Position(
-                  it.partition(), it.name(), it.offset(), it.note(), it.lines(), own, it.idle());
+                  it.partition(), it.name(), it.offset(), it.note(), it.lines(), own, idle);
         })
         .toList();
   }
@@ -50,5 +70,6 @@ final class Drift {
   /** The run starts again from production's snapshots. */
   void forgetPositions() {
     partitions.clear();
+    awake.clear();
   }
 }

@@ -33,6 +33,18 @@ final class Inlet {
   long is;
   boolean idle;
 
+  /** Whether production's was idle, which it is too unless its sender {@link #isKeptAwake}. */
+  private boolean wasIdle;
+
+  /**
+   * Whether production's log may lack word that the channel is idle, as that of a paced task does
+   * in release 0.3.0. It still has an empty batch in that place.
+   */
+  boolean unmarked;
+
+  /** Whether production's watermark did not wait for it, as for an untimed table. */
+  boolean ignored;
+
   /** The time after which its sender owed results as it last fell idle, in production and now. */
   private long wasOwed = Long.MAX_VALUE;
 
@@ -99,7 +111,7 @@ final class Inlet {
   boolean beginEpoch(Passages sent) {
     waiting = sent;
     silent = sent.isQuiet() && !heard;
-    return !recorded || sent.hasAdded();
+    return !recorded || sent.hasAdded() || stand.course() == Course.AWAKE;
   }
 
   /** Gives all that takes the place of one of production's batches, taken at this clock. */
@@ -110,7 +122,7 @@ final class Inlet {
     int taken = 0;
     for (Passage next; (next = waiting.peek()) != null; ) {
       boolean more = taken < step.events();
-      if (next instanceof Stand it && (more || (it.was() <= was && !isLaterMove(it, clock)))) {
+      if (next instanceof Stand it && (more || (it.was() <= was && !isLater(it, clock)))) {
         pass(it);
       } else if (next instanceof Sent it && it.replaced() == 0 && (more || it.due() <= was)) {
         add(it, feed);
@@ -131,12 +143,35 @@ final class Inlet {
     if (taken < step.events()) {
       throw new Damaged("a log has more records from " + channel.producer() + " than that sent");
     }
+    if (unmarked && !idle && step.events() == 0 && stand.idle() && !hasSentBy(clock)) {
+      idle = true;
+      wasIdle = true;
+      heard = true;
+      silent = false;
+    }
     settle();
   }
 
-  /** A move comes at its own time, or it could make late what other channels bring until then. */
-  private static boolean isLaterMove(Stand stand, long clock) {
-    return stand.course() == Course.MOVING && stand.clock() >= clock;
+  private boolean hasSentBy(long clock) {
+    Sent next = waiting.nextSent();
+    return next != null && next.clock() <= clock;
+  }
+
+  /**
+   * A move comes at its own time, or it could make late what other channels bring until then. So
+   * does a change of idleness that the log lacks.
+   */
+  private boolean isLater(Stand next, long clock) {
+    boolean lapses = wasIdle && stand.course() == Course.AWAKE && next.course() != Course.AWAKE;
+    if (next.course() == Course.MOVING || lapses) {
+      return next.clock() >= clock;
+    }
+    return unmarked && next.idle() != stand.idle() && next.clock() > clock && stand.was() == was;
+  }
+
+  /** Whether its sender is awake, for records that production lacked, where that one's was idle. */
+  boolean isKeptAwake() {
+    return stand.course() == Course.AWAKE && (wasIdle || passedBy);
   }
 
   /** Gives production's own batch, since the sender is not run. */
@@ -148,12 +183,13 @@ final class Inlet {
   }
 
   private void hear(LogEntry.Input batch) {
-    idle = Idleness.is(batch.channelWatermark());
-    wasOwed = idle ? Idleness.limit(batch.channelWatermark()) : Long.MAX_VALUE;
-    said = idle ? said : Math.max(said, batch.channelWatermark());
+    wasIdle = Idleness.is(batch.channelWatermark());
+    idle = wasIdle && !isKeptAwake();
+    wasOwed = wasIdle ? Idleness.limit(batch.channelWatermark()) : Long.MAX_VALUE;
+    said = wasIdle ? said : Math.max(said, batch.channelWatermark());
     was = Math.max(was, said);
     passedBy = false;
-    heard |= idle || was == Long.MAX_VALUE;
+    heard |= wasIdle || was == Long.MAX_VALUE;
     silent &= !heard;
   }
 
@@ -239,7 +275,7 @@ final class Inlet {
     waiting.remove();
     stand = next;
     isOwed = next.idle() ? next.owedAfter() : isOwed;
-    idle = recorded ? idle : next.idle();
+    idle = recorded ? wasIdle && !isKeptAwake() : next.idle();
     heard |= !recorded && idle;
     silent &= !heard;
     last = Math.max(last, next.last());
@@ -252,7 +288,8 @@ final class Inlet {
   }
 
   private void settle() {
-    boolean own = hasOwnTime() || (overstated && waiting.peek() instanceof Sent);
+    boolean own =
+        hasOwnTime() || waiting.isRetimed() || (overstated && waiting.peek() instanceof Sent);
     is = Math.max(is, Math.max(own ? stand.is() : said, implied));
     last = Math.max(last, EndOfInput.last(is));
   }
@@ -268,6 +305,9 @@ final class Inlet {
    * watermark.
    */
   long ceiling(long production, long clock) {
+    if (isKeptAwake() || (ignored && !idle && !silent)) {
+      return is;
+    }
     if (!idle && !passedBy) {
       return Long.MAX_VALUE;
     }
@@ -328,7 +368,8 @@ final class Inlet {
             : next instanceof Sent some
                 && some.delay() > 0
                 && some.due() > was
-                && stand.course() != Course.MOVING;
+                && stand.course() != Course.MOVING
+                && !isKeptAwake();
     return waits && recorded && !ending ? null : next;
   }
 

@@ -16,6 +16,7 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.history.flow.Passage.Course;
@@ -26,6 +27,7 @@ import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.state.KeyedState;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -158,6 +160,16 @@ final class KeyedRun extends TaskRun {
               pacer != null && pacer.cuts());
       if (cutsFiner) {
         merge.noteFinerCuts();
+      }
+      if (pacer != null
+          && production.rules() != setting.rules(production)
+          && recorded != null
+          && recorded.operator().kind() == Plan.Kind.PROCESS) {
+        merge.noteUnmarked();
+      }
+      Dataflow ran = setting.production();
+      if (ran != null && recorded != null && !production.hasOldRules()) {
+        TableCopies.timeless(ran, wiring.was, recorded).forEach(merge::noteIgnored);
       }
       if (setting.rules(production) == LogHeader.RULES) {
         WaitingConsumers.leadingChannels(dataflow, wiring.is, self).forEach(merge::noteLeading);
@@ -517,6 +529,9 @@ final class KeyedRun extends TaskRun {
 
   @Override
   Course course() {
+    if (merge().isKeptAwake()) {
+      return Course.AWAKE;
+    }
     return moving
         ? Course.MOVING
         : changed || unguided || merge().hasOwnTime() || merge().owesItsOwn()

@@ -33,7 +33,9 @@ sealed interface Passage {
     RECORDED,
     OWN,
     /** It is idle, and does what production's did not. No batch of production's comes with that. */
-    MOVING
+    MOVING,
+    /** It is awake for records that production could not read, even if the log calls it idle. */
+    AWAKE
   }
 
   /**

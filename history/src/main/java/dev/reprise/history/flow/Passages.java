@@ -131,6 +131,7 @@ final class Passages {
   private boolean any;
   private boolean added;
   private boolean active;
+  private boolean retimed;
 
   void add(Passage passage, Traffic.Holder holder) throws IOException {
     all.add(passage, holder);
@@ -143,7 +144,9 @@ final class Passages {
     addedStand = passage instanceof Stand;
     any = true;
     added |= passage instanceof Sent it && it.replaced() == 0;
-    added |= passage instanceof Stand it && it.course() == Course.MOVING;
+    added |=
+        passage instanceof Stand it
+            && (it.course() == Course.MOVING || it.course() == Course.AWAKE);
     active |= !(passage instanceof Stand it && (it.idle() || it.is() == Long.MAX_VALUE));
   }
 
@@ -157,6 +160,15 @@ final class Passages {
   /** Whether any of its records or moves takes the place of none of production's. */
   boolean hasAdded() {
     return added;
+  }
+
+  void noteRetimed() {
+    retimed = true;
+  }
+
+  /** Whether its sender is a source whose records have had other times than production's. */
+  boolean isRetimed() {
+    return retimed;
   }
 
   /** Whether its sender says that it is idle or has ended, and nothing else. */

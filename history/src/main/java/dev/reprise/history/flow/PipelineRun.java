@@ -109,6 +109,7 @@ public final class PipelineRun implements Closeable {
   private final Wishes wishes;
   private final Drift drift = new Drift();
   private final GraphChanges graphs = new GraphChanges();
+  private final AddedInputs addedInputs = new AddedInputs();
   private final Traffic.Slabs slabs = new Traffic.Slabs();
   private final AtomicLong handled = new AtomicLong();
 
@@ -121,6 +122,7 @@ public final class PipelineRun implements Closeable {
   private final Map<Integer, CompletableFuture<?>> latest = new HashMap<>();
   private final List<Epoch> done = new ArrayList<>();
   private @Nullable Wiring wiring;
+  private @Nullable Dataflow attemptsDataflow;
   private @Nullable Capture last;
   private @Nullable PipelineCode attemptsCode;
 
@@ -199,11 +201,13 @@ public final class PipelineRun implements Closeable {
     var wires =
         new Wiring(capture.version(), isOtherCode ? dataflow : null, capture.epoch().operators());
     wiring = wires;
+    attemptsDataflow = dataflow;
     graphs.note(wires, dataflow);
     if (isOtherCode) {
       graphs.noteSetAside(wires.is, parameters);
     }
     Snapshots from = own == null ? new Snapshots(capture.startingPlan(), capture.starting()) : own;
+    addedInputs.noteEnd(from.tasks);
     Snapshots usable = from.withState();
     // An upgrade that production made stands, whatever this release would say of it.
     if (isOtherCode && !from.tasks.isEmpty() && (own == null || candidate.code != null)) {
@@ -215,7 +219,9 @@ public final class PipelineRun implements Closeable {
       noteRewired(wires, production, dataflow);
     }
     attemptLog = log;
-    var setting = new TaskRun.Setting(wires, code, parameters, answers, drift, wishes, production);
+    var setting =
+        new TaskRun.Setting(
+            wires, code, parameters, answers, drift, wishes, addedInputs, production);
     for (Plan.Task task : wires.is.tasks()) {
       if (!wires.runs(task.operator())) {
         continue;
@@ -224,9 +230,16 @@ public final class PipelineRun implements Closeable {
       tasks.put(
           task.id(),
           task.operator().kind() == Plan.Kind.SOURCE
-              ? new SourceRun(setting, task, from.of(task), scratch)
+              ? new SourceRun(setting, task, from.of(task), startedWith(capture, task), scratch)
               : new KeyedRun(setting, start, own == null ? null : watermark(own, task), scratch));
     }
+  }
+
+  private static List<TaskSnapshot> startedWith(Capture capture, Plan.Task task)
+      throws IOException {
+    return capture.starting().stream()
+        .filter(it -> it.operator().equals(task.operator().name()))
+        .toList();
   }
 
   /** Each attempt has classes of its own, as on a node. */
@@ -347,6 +360,9 @@ public final class PipelineRun implements Closeable {
     if (isOtherCode) {
       graphs.noteRules(capture.epoch().number(), requireNonNull(attemptLog));
     }
+    if (capture.epoch().sizes().events() > 0) {
+      addedInputs.noteEpoch(capture.epoch().number(), wires, requireNonNull(attemptsDataflow));
+    }
     running.add(new Running(epoch, jobs));
     last = capture;
   }
@@ -431,6 +447,18 @@ public final class PipelineRun implements Closeable {
   public List<String> unfed() {
     Wiring wires = requireNonNull(wiring);
     return wires.is.operators().stream().filter(wires::isUnfed).map(Plan.Operator::name).toList();
+  }
+
+  /**
+   * The inputs that production got later, and that earlier epochs would have needed, each with the
+   * last epoch that lacked it.
+   */
+  public Map<String, Long> missedInputs() {
+    Map<String, Long> missed = addedInputs.missed();
+    if (!missed.isEmpty()) {
+      unfed().forEach(missed::remove);
+    }
+    return missed;
   }
 
   /** The last epoch in which other code had to run by the rules of release 0.2.0, or else 0. */

@@ -136,6 +136,19 @@ final class RecordedMerge {
         it -> it.understated = it.channel.producer().operator().kind() != Plan.Kind.SOURCE);
   }
 
+  /** Production's log may not say when a channel fell idle. */
+  void noteUnmarked() {
+    inlets.forEach(it -> it.unmarked = true);
+  }
+
+  /** Production's watermark did not wait for the channel that it gave this number. */
+  void noteIgnored(int recordedChannel) {
+    Inlet inlet = byRecordedChannel.get(recordedChannel);
+    if (inlet != null && !notRun.contains(inlet)) {
+      inlet.ignored = true;
+    }
+  }
+
   void beginEpoch(Traffic traffic, long startClock) {
     epochStart = startClock;
     feed.beginEpoch();
@@ -297,7 +310,11 @@ final class RecordedMerge {
     boolean held = lostLimits.values().stream().anyMatch(it -> it <= production);
     for (Inlet inlet : timed) {
       held |= inlet.idle && inlet.wasLimit() <= production && production != Long.MAX_VALUE;
-      held |= graceEnd != NO_GRACE && !inlet.recorded && !inlet.idle && inlet.is != Long.MAX_VALUE;
+      held |=
+          graceEnd != NO_GRACE
+              && (!inlet.recorded || inlet.isKeptAwake())
+              && !inlet.idle
+              && inlet.is != Long.MAX_VALUE;
     }
     boolean leftBehind = production == wasMovedTo && is < production && !EndOfInput.is(was);
     boolean guided = !held && !leftBehind;
@@ -366,6 +383,11 @@ final class RecordedMerge {
   /** Whether an idle sender may owe other results than production's did. */
   boolean owesItsOwn() {
     return timed.stream().anyMatch(it -> it.idle && it.isOwn());
+  }
+
+  /** Whether a sender is awake where production's was idle. */
+  boolean isKeptAwake() {
+    return timed.stream().anyMatch(Inlet::isKeptAwake);
   }
 
   /** Whether the task's watermark is not the one that production had at this point. */

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.OutsideReadings;
+import dev.reprise.capture.log.Trace;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.IdleWatermark;
@@ -12,12 +15,15 @@ import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.runtime.connect.InputUrl;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +33,34 @@ final class SourceRun extends TaskRun {
   private final KeyedState state;
 
   private final IdleWatermark idleWatermark;
+
+  /** The highest watermark that it knows its input to have had, and the same in production. */
   private long last;
+
+  private long wasLast;
+
+  /** Whether those have differed. Production's then says its own when idle, which no log has. */
+  private boolean retimed;
+
+  /** Null unless production's partitions could fall idle over lines that this code reads. */
+  private @Nullable Wakefulness wakefulness;
+
+  /** Whether the task was wholly idle before the lines that come next. */
+  private boolean waking;
 
   /** Whether the run starts it from positions whose watermarks are not production's. */
   private boolean restartsElsewhere;
 
-  /** {@code restored} has the snapshots of its operator. */
-  SourceRun(Setting setting, Plan.Task self, List<TaskSnapshot> restored, Scratch scratch) {
+  /** {@code restored} has the snapshots of its operator, and {@code wasRestored} production's. */
+  SourceRun(
+      Setting setting,
+      Plan.Task self,
+      List<TaskSnapshot> restored,
+      List<TaskSnapshot> wasRestored,
+      Scratch scratch) {
     super(setting, self);
     this.last = IdleWatermark.highestIn(restored);
+    this.wasLast = IdleWatermark.highestIn(wasRestored);
     this.idleWatermark = new IdleWatermark(self.index(), restored);
     int groups = setting.wiring().is.keyGroups();
     this.state = scratch.state(groups, 0, groups - 1, List.of());
@@ -63,10 +88,95 @@ final class SourceRun extends TaskRun {
   }
 
   @Override
-  void begin(EpochRun run, LogHeader production) {
+  void begin(EpochRun run, LogHeader production) throws IOException {
     isEmitted = restartsElsewhere ? task().emittedWatermark() : isEmitted;
     departures().delay = delayIn(player().dataflow());
+    if (wakefulness == null && setting.isOtherCode() && production.rules() == LogHeader.RULES) {
+      String url = run.capture().version().submission().inputs().get(self.operator().name());
+      Duration idle = url == null ? null : InputUrl.parse(url).idle();
+      if (idle != null) {
+        wakefulness = new Wakefulness(idle);
+        for (Position position : task().active()) {
+          if (setting.drift().isAwake(self.operator(), position)) {
+            wakefulness.wake(position.partition(), departures().clock);
+          }
+        }
+      }
+    }
     sayIdleWatermark();
+    letLapse(departures().clock);
+  }
+
+  /** Lets the partitions that were kept awake fall idle, if their time is up by a clock. */
+  private void letLapse(long clock) throws IOException {
+    for (Wakefulness.Lapse lapse;
+        wakefulness != null
+            && wakefulness.keepsAny()
+            && (lapse = wakefulness.nextLapse(clock)) != null; ) {
+      departures().clock = Math.max(departures().clock, lapse.clock());
+      for (Position at : task().positions()) {
+        if (lapse.fallsIdle() && at.partition() == lapse.partition()) {
+          var idle =
+              new LogEntry.Lines(
+                  at.partition(),
+                  "",
+                  at.offset(),
+                  at.lines() + 1,
+                  LogEntry.Lines.Then.IDLE,
+                  Bytes.EMPTY,
+                  Bytes.EMPTY);
+          Bytes readings = new OutsideReadings(departures().clock, List.of(), List.of()).encode();
+          play(
+              new Step(
+                  0,
+                  0,
+                  List.of(),
+                  idle,
+                  new LogEntry.Result(wasEmitted, Trace.EMPTY, readings),
+                  List.of()));
+          isEmitted = task().emittedWatermark();
+        }
+      }
+      sayIdleWatermark();
+      stand();
+    }
+  }
+
+  /** Plays a step, but keeps a partition awake after lines that only this code can read. */
+  private Step playAwake(Step step, Wakefulness awake, LogEntry.Lines lines) throws IOException {
+    waking |= isIdle();
+    Step played =
+        play(
+            awake.overrules(lines)
+                ? new Step(
+                    step.firstEvent(),
+                    step.events(),
+                    step.numbers(),
+                    lines.withoutEnd(),
+                    step.result(),
+                    step.outputs())
+                : step);
+    if (step.events() == 0) {
+      return played;
+    }
+    if (lines.then() == LogEntry.Lines.Then.MORE && departures().delay > 0 && mends(step, played)) {
+      long clock = departures().clock;
+      if (waking) {
+        task().active().forEach(it -> awake.giveGrace(it.partition(), clock));
+      }
+      awake.wake(lines.partition(), clock);
+      stand();
+    }
+    waking = false;
+    return played;
+  }
+
+  private boolean mends(Step step, Step played) {
+    Wiring wiring = setting.wiring();
+    long was =
+        Wakefulness.deadLetters(
+            requireNonNull(setting.production()), wiring.was, requireNonNull(recorded), step);
+    return was > 0 && was > Wakefulness.deadLetters(player().dataflow(), wiring.is, self, played);
   }
 
   private long delayIn(Dataflow dataflow) {
@@ -88,11 +198,17 @@ final class SourceRun extends TaskRun {
 
   @Override
   void step(Step step, long clock, Frame next) throws IOException {
+    letLapse(clock);
     Departures out = departures();
     out.clock = clock;
     out.alone = step.cause() instanceof LogEntry.Lines it && task().isAlone(it.partition());
     out.begin(step);
-    out.addWhole(play(step));
+    Step played =
+        wakefulness != null && step.cause() instanceof LogEntry.Lines lines
+            ? playAwake(step, wakefulness, lines)
+            : play(step);
+    setting.addedInputs().noteSent(setting.wiring().is, self, played);
+    out.addWhole(played);
     wasEmitted = step.result().watermark();
     isEmitted = task().emittedWatermark();
     sayIdleWatermark();
@@ -104,9 +220,20 @@ final class SourceRun extends TaskRun {
 
   @Override
   void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException {
-    List<Position> was = run.capture().closing(requireNonNull(recorded)).positions();
-    setting.drift().note(self.operator(), was, task().positions());
+    TaskSnapshot was = run.capture().closing(requireNonNull(recorded));
+    List<Position> positions = task().positions();
+    setting.drift().note(self.operator(), was.positions(), positions);
+    for (Position at : positions) {
+      setting
+          .drift()
+          .noteAwake(self.operator(), at, wakefulness != null && wakefulness.keeps(at.partition()));
+    }
     last = lastWatermark();
+    wasLast = Math.max(wasLast, Objects.requireNonNullElse(was.lastWatermark(), Long.MIN_VALUE));
+    retimed |= setting.isOtherCode() && wasLast != Long.MIN_VALUE && wasLast != last;
+    if (retimed) {
+      departures().noteRetimed();
+    }
   }
 
   @Override
@@ -121,7 +248,9 @@ final class SourceRun extends TaskRun {
 
   @Override
   Passage.Course course() {
-    return Passage.Course.RECORDED;
+    return wakefulness != null && wakefulness.keepsAny()
+        ? Passage.Course.AWAKE
+        : Passage.Course.RECORDED;
   }
 
   @Override

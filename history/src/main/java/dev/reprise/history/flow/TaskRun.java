@@ -48,6 +48,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
       RecordedAnswers answers,
       Drift drift,
       Wishes wishes,
+      AddedInputs addedInputs,
       @Nullable Dataflow production) {
     boolean isOtherCode() {
       return production != null;

@@ -177,6 +177,49 @@ class RecordedMergeTest {
   }
 
   @Test
+  void aLogThatLacksIdleMarksTakesThemFromTheSender() throws IOException {
+    var window = new Window("old", true);
+    window.merge.noteUnmarked();
+    window.send(
+        "old",
+        stand(20, 20, false, 0, Course.OWN),
+        stand(20, 20, true, 10, Course.OWN),
+        stand(20, 20, false, 30, Course.OWN));
+    window.hear("b", Batch.IDLE, 0, 1);
+
+    window.hear("old", 20, 20, 1);
+    assertThat(window.merge.isIdle()).isFalse();
+    window.hear("old", 20, 20, 11);
+    assertThat(window.merge.isIdle()).isTrue();
+    window.hear("old", 20, 20, 31);
+    assertThat(window.merge.isIdle()).isFalse();
+  }
+
+  @Test
+  void aSenderThatIsKeptAwakeHoldsTheWatermarkUntilItsTimeIsUp() throws IOException {
+    var window = new Window("old");
+    window.send(
+        "b", stand(0, 20, false, 0, Course.AWAKE), stand(0, 20, true, 900, Course.RECORDED));
+    window.hear("b", Batch.IDLE, 0, 1);
+    window.send("old", stand(100, 100, false, 2, Course.RECORDED));
+
+    assertThat(window.hear("old", 100, 100, 2)).isEqualTo(20);
+    assertThat(window.catchUp(901)).isEqualTo(100);
+  }
+
+  @Test
+  void aChannelThatProductionDidNotWaitForHoldsTheWatermark() throws IOException {
+    var window = new Window("old");
+    window.merge.noteIgnored(
+        window.was.routes(window.was.tasks("b").getFirst()).getFirst().channel());
+    window.send("old", stand(100, 100, false, 1, Course.RECORDED));
+    window.send("b", stand(0, 0, false, 0, Course.RECORDED));
+
+    assertThat(window.hear("old", 100, 100, 1)).isZero();
+    assertThat(window.hear("b", NEVER, 100, 2)).isEqualTo(100);
+  }
+
+  @Test
   void aSendersMoveDoesNotComeBeforeItsTime() throws IOException {
     var window = new Window("old");
     window.send(
