@@ -18,6 +18,8 @@ final class Drift {
 
   final Map<String, Long> watermarks = new ConcurrentSkipListMap<>();
 
+  final Recutting files = new Recutting();
+
   /** The partitions whose watermarks now differ from production's. */
   private final Map<Partition, Long> partitions = new ConcurrentHashMap<>();
 

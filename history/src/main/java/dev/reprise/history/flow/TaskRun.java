@@ -20,6 +20,7 @@ import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.verify.Player;
 import dev.reprise.runtime.JvmSettings;
+import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -134,6 +135,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     player.drawAsIn(production);
     wasEmitted = production.emittedWatermark();
     isEmitted = start.emittedWatermark;
+    Plan.Operator cutOtherwise = cutOtherwise(run.capture());
     try (var out = new Departures(run, recorded, self)) {
       departures = out;
       out.clock = production.origin() == null ? 0 : production.origin().clock();
@@ -143,11 +145,26 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
       while (tape != null && frame instanceof Step step) {
         frame = next(tape);
         long clock = OutsideReadings.decode(step.result().readings()).clock();
-        step(step, Math.max(out.clock, clock), frame);
+        Step own =
+            cutOtherwise == null
+                ? step
+                : setting.drift.files.apply(cutOtherwise, self.operator(), step);
+        step(own, Math.max(out.clock, clock), frame);
         run.handled().accept(step.events());
       }
       end(run, ((Frame.Closing) frame).trailer());
     }
+  }
+
+  /** Production's source, if it cut its files in another way than this one would. */
+  private Plan.@Nullable Operator cutOtherwise(Capture capture) {
+    String url = capture.version().submission().inputs().get(self.operator().name());
+    return recorded != null
+            && url != null
+            && Connectors.isFolder(url)
+            && Recutting.isNeeded(recorded.operator(), self.operator())
+        ? recorded.operator()
+        : null;
   }
 
   abstract KeyedState state();
