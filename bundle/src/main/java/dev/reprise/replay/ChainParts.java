@@ -16,11 +16,14 @@ public final class ChainParts implements Closeable {
   private final List<Bundle> all = new ArrayList<>();
   private final List<Bundle> opened = new ArrayList<>();
 
+  private List<String> limits = List.of();
+
   private ChainParts() {}
 
   /** {@code bundle} stays the caller's to close. */
   public static ChainParts of(Bundle bundle, Scratch scratch) throws IOException {
-    if (bundle.contents().chain() == null) {
+    Contents.Chain chain = bundle.contents().chain();
+    if (chain == null) {
       var parts = new ChainParts();
       parts.all.add(bundle);
       return parts;
@@ -30,6 +33,7 @@ public final class ChainParts implements Closeable {
       parts.close();
       throw new Damaged("the bundle ends before all that it says it holds");
     }
+    parts.limits = chain.limits();
     return parts;
   }
 
@@ -98,6 +102,11 @@ public final class ChainParts implements Closeable {
   /** Upstream first. */
   public List<Bundle> all() {
     return all;
+  }
+
+  /** Whether the chain was to have all of an operator's keys, but has only production's. */
+  public boolean lacksKeysOf(String operator) {
+    return limits.contains(Contents.Chain.onlyProductionsKeys(operator));
   }
 
   public long events() {

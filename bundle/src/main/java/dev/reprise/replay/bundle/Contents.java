@@ -64,7 +64,15 @@ public record Contents(
    * @param operators each comes after those that feed it
    * @param limits where the chain stops short, and why
    */
-  public record Chain(List<String> operators, List<String> limits) {}
+  public record Chain(List<String> operators, List<String> limits) {
+    /**
+     * The limit of a wide chain that lacks an operator's whole tasks. Replay looks for its words.
+     */
+    public static String onlyProductionsKeys(String operator) {
+      return "Across a rescale, an upgrade or a gap, the chain has only the keys that %s had in production, so it can't judge a fix that sends it another."
+          .formatted(operator);
+    }
+  }
 
   /** Which events of the task or key the bundle has. */
   public enum Cut {

@@ -58,6 +58,10 @@ public final class Describer {
     plan.tablesReadBy(operator.name()).forEach(it -> tables.put(TableChange.keyOf(it.name()), it));
   }
 
+  public Plan plan() {
+    return plan;
+  }
+
   public Plan.Operator operator() {
     return operator;
   }

@@ -145,9 +145,7 @@ final class ChainFetch {
         }
       } else {
         if (wide) {
-          limits.add(
-              "Across a rescale, an upgrade or a gap, the chain has only the keys that %s had in production. A record that a fix sends it for another key goes no further, so judge such a fix with try."
-                  .formatted(name));
+          limits.add(Contents.Chain.onlyProductionsKeys(name));
         }
         keyed(name, wide ? anEventOfEachKey(name) : senders(name), jars, own);
       }

@@ -101,6 +101,10 @@ public final class EventChanges {
                 : new Rerun(parts, production, scratch, Rerun.ALL_STATES)
                     .within(StateBudget.fromTheStart())) {
       for (Rerun.Round round; (round = after.next()) != null; ) {
+        String missed = after.missed();
+        if (missed != null) {
+          throw new CannotVerify(missed);
+        }
         Rerun.Round again = before == null ? null : before.next();
         List<Pairing.Pair> pairs =
             pairing.add(again == null ? round.recorded() : again.withStates(), round.played());

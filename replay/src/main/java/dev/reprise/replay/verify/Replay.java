@@ -56,15 +56,31 @@ public final class Replay {
                   ? null
                   : Code.ifAny(bundle, scratch)) {
         Supplier<PipelineDefinition> code = answers.givenTo(loaded);
-        return bundle.contents().chain() == null
-            ? StateDiff.explain(
-                run(bundle, code, production, scratch, print), bundle, code, bundle, scratch)
-            : chain(bundle, code, production, scratch, print);
+        if (bundle.contents().chain() == null) {
+          return StateDiff.explain(
+              run(bundle, code, production, scratch, print), bundle, code, bundle, scratch);
+        }
+        Verdict verdict = chain(bundle, code, production, scratch, print);
+        String missed =
+            verdict.verdict() == Verdict.Outcome.DIVERGED ? missed(bundle, code, scratch) : null;
+        return missed == null ? verdict : Verdict.cannotVerify(scope, new CannotVerify(missed));
       }
     } catch (CannotVerify e) {
       return Verdict.cannotVerify(scope, e);
     } catch (IOException | RuntimeException e) {
       return Verdict.cannotVerify(scope, new CannotVerify(e));
+    }
+  }
+
+  /** Why a chain can't show what comes of a divergence in its later parts, or null. */
+  private static @Nullable String missed(
+      Bundle chain, Supplier<PipelineDefinition> code, Scratch scratch) throws IOException {
+    try (ChainParts parts = ChainParts.of(chain, scratch);
+        var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
+      while (rerun.missed() == null && rerun.next() != null) {}
+      return rerun.missed();
+    } catch (CannotVerify | RuntimeException e) {
+      return null; // The divergence stands, and a list of the changes says what stopped it.
     }
   }
 

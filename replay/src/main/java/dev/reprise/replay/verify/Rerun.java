@@ -107,7 +107,7 @@ public final class Rerun implements AutoCloseable {
     this.code = code;
     this.scratch = scratch;
     this.unwatched = unwatched;
-    this.splice = this.parts.size() > 1 ? new Splice(this.parts) : null;
+    this.splice = this.parts.size() > 1 ? new Splice(parts) : null;
   }
 
   /** Looks at states only as far as a budget allows. */
@@ -324,6 +324,11 @@ public final class Rerun implements AutoCloseable {
   /** What the code threw, which ended the run. */
   public @Nullable EventFailed failure() {
     return verifier == null ? null : verifier.failure();
+  }
+
+  /** Why a chain's later parts lack records that the code would send them, if they do. */
+  public @Nullable String missed() {
+    return splice == null ? null : splice.strays.missed();
   }
 
   /** Whether it has got past the events that were to go unwatched. */

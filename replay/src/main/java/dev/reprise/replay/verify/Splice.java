@@ -3,11 +3,13 @@ package dev.reprise.replay.verify;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.describe.Describer;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -115,11 +117,18 @@ final class Splice {
   /** By table, the type of its rows in the code that is running, if production's was another. */
   private final Map<String, String> rowSchemas = new HashMap<>();
 
+  /** The channel of each route that the epoch's sender has used. */
+  private final IdentityHashMap<Describer, IdentityHashMap<Plan.Route, Integer>> channels =
+      new IdentityHashMap<>();
+
   /** By attempt, each operator's tasks and edges, from which channels are numbered. */
   private final Map<Long, List<List<Object>>> wirings = new HashMap<>();
 
-  Splice(List<Bundle> parts) throws IOException {
-    this.parts = parts;
+  final Strays strays;
+
+  Splice(ChainParts chain) throws IOException {
+    this.parts = chain.all();
+    this.strays = new Strays(chain);
     for (int i = 0; i < parts.size(); i++) {
       int part = i;
       Contents contents = parts.get(part).contents();
@@ -146,6 +155,7 @@ final class Splice {
       List<HandledEvent> recorded,
       List<HandledEvent> played,
       IdentityHashMap<HandledEvent, Long> watermarks) {
+    channels.clear();
     for (Pairing.Pair pair : Pairing.of(recorded, played)) {
       // A test that was kept under the old rules approved the order that they gave.
       note(
@@ -207,12 +217,18 @@ final class Splice {
       HandledEvent event, @Nullable HandledEvent recorded, BiConsumer<Lane, Bytes> action) {
     for (LogEntry.Output output : event.event().outputs()) {
       Plan.Route route = event.route(output);
-      if (!send(event, route, output.records(), action)
-          && route.consumer() != null
-          && event.writes().isAdder(route.target())
-          && !isSentTo(route.target(), output.records(), recorded)) {
-        var plain = Unspread.of(event.writes(), route.consumer().operator(), output.records());
-        send(event, plain.route(), plain.record(), action);
+      if (route.consumer() == null
+          || send(event, route, output.records(), action)
+          || isSentTo(route.target(), output.records(), recorded)) {
+        continue;
+      }
+      if (!event.writes().isAdder(route.target())) {
+        strays.note(event, route.target());
+        continue;
+      }
+      var plain = Unspread.of(event.writes(), route.consumer().operator(), output.records());
+      if (!send(event, plain.route(), plain.record(), action)) {
+        strays.note(event, plain.route().target());
       }
     }
   }
@@ -235,8 +251,37 @@ final class Splice {
     }
     Bytes key = Event.key(Event.first(record));
     List<Integer> takers = receivers(sender, route.consumer(), key);
-    takers.forEach(part -> action.accept(new Lane(part, key, route.channel()), record));
+    takers.forEach(part -> action.accept(new Lane(part, key, channel(sender, route)), record));
     return !takers.isEmpty();
+  }
+
+  /**
+   * A route's channel as production numbered them, since the receiver has production's plan. One
+   * that only the code has comes after all of those.
+   */
+  private int channel(HandledEvent sender, Plan.Route route) {
+    return channels
+        .computeIfAbsent(sender.writes(), _ -> new IdentityHashMap<>())
+        .computeIfAbsent(
+            route,
+            _ -> {
+              Plan production = sender.reads().plan();
+              int nth = alike(sender.writes().routes(), route).indexOf(route);
+              List<Plan.Route> recorded = alike(sender.reads().routes(), route);
+              return nth < recorded.size()
+                  ? recorded.get(nth).channel()
+                  : production.channels(Objects.requireNonNull(route.consumer())).size()
+                      + route.channel();
+            });
+  }
+
+  /** The routes that lead to the same task as this one. */
+  private static List<Plan.Route> alike(List<Plan.Route> routes, Plan.Route route) {
+    int index = Objects.requireNonNull(route.consumer()).index();
+    return routes.stream()
+        .filter(it -> it.target().equals(route.target()))
+        .filter(it -> it.consumer() != null && it.consumer().index() == index)
+        .toList();
   }
 
   private List<Integer> receivers(HandledEvent sender, Plan.Task consumer, Bytes key) {
