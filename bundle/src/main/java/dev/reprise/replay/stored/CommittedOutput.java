@@ -130,36 +130,21 @@ public final class CommittedOutput implements AutoCloseable {
     StoredObject object = part.object();
     try {
       return StagedOutput.read(archive.store(), object, buffer);
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException e) {
       var outputs = archive.history().destination(epoch, part.output()).submission().outputs();
       String url = Objects.requireNonNull(outputs.get(part.output()));
-      String name = Layout.published(archive.pipeline(), epoch, task, place);
-      try {
-        return readPublished(url, name, object, buffer);
-      } catch (NoSuchFileException absent) {
-        for (String former : archive.history().formerPlaces(epoch, part.output())) {
-          try {
-            return readPublished(former, name, object, buffer);
-          } catch (IOException | IllegalArgumentException broken) {
-            absent.addSuppressed(broken); // It may have been given up for that.
-          }
-        }
-        throw absent;
+      if (!Connectors.isFolder(url)) {
+        throw e;
       }
+      OutputUrl to = OutputUrl.parse(url);
+      String name =
+          Layout.published(archive.pipeline(), epoch, task, place) + to.compression().extension();
+      return StagedOutput.readFile(
+          folder(to.url()),
+          new StoredObject(name, object.length(), object.crc32c()),
+          to.compression(),
+          buffer);
     }
-  }
-
-  private Bytes readPublished(String url, String name, StoredObject staged, ByteWriter buffer)
-      throws IOException {
-    if (!Connectors.isFolder(url)) {
-      throw new NoSuchFileException(staged.name());
-    }
-    OutputUrl to = OutputUrl.parse(url);
-    return StagedOutput.readFile(
-        folder(to.url()),
-        new StoredObject(name + to.compression().extension(), staged.length(), staged.crc32c()),
-        to.compression(),
-        buffer);
   }
 
   /** An output folder, which stays open until this is closed. */

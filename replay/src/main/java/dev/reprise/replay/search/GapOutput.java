@@ -10,7 +10,6 @@ import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.OutputFolder;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
@@ -54,15 +53,9 @@ final class GapOutput {
       return Bytes.of(compression.expand(folder.read(file.name()), MAX_PART_BYTES));
     }
 
-    /** Its name, whichever folder's compression it has. */
-    String stem() {
-      return file.name().substring(0, file.name().length() - compression.extension().length());
-    }
-
-    /** The same file, which another folder, or another output's, has too. */
+    /** The same file, which another output's folder has too. */
     Part orOf(Part other) {
-      var all =
-          Stream.concat(outputs.stream(), other.outputs.stream()).distinct().sorted().toList();
+      var all = Stream.concat(outputs.stream(), other.outputs.stream()).sorted().toList();
       return new Part(folder, file, compression, all, epoch, attempt, operator, task, place);
     }
 
@@ -75,7 +68,6 @@ final class GapOutput {
   private final Archive archive;
   private final CommittedOutput committed;
   private final Map<String, Map<Long, List<Part>>> listings = new HashMap<>();
-  private final Map<String, Long> lastCommits = new HashMap<>();
 
   GapOutput(Archive archive, CommittedOutput committed) {
     this.archive = archive;
@@ -91,19 +83,12 @@ final class GapOutput {
     Map<String, Part> byName = new TreeMap<>();
     for (String output : version.submission().outputs().keySet()) {
       String url = archive.history().destination(epoch, output).submission().outputs().get(output);
-      List<Part> found = new ArrayList<>();
       if (url != null && Connectors.isFolder(url)) {
-        found.addAll(listing(output, url).getOrDefault(epoch.number(), List.of()));
+        listing(output, url).getOrDefault(epoch.number(), List.of()).stream()
+            .filter(it -> it.attempt == epoch.attempt())
+            .filter(it -> routesTo(output, version.plan(), it.operator).length > 0)
+            .forEach(it -> byName.merge(it.file.name(), it, Part::orOf));
       }
-      for (String former : archive.history().formerPlaces(epoch, output)) {
-        if (Connectors.isFolder(former) && epoch.commitMillis() <= usedUntil(output, former)) {
-          found.addAll(listing(output, former).getOrDefault(epoch.number(), List.of()));
-        }
-      }
-      found.stream()
-          .filter(it -> it.attempt == epoch.attempt())
-          .filter(it -> routesTo(output, version.plan(), it.operator).length > 0)
-          .forEach(it -> byName.merge(it.stem(), it, Part::orOf));
     }
     List<Part> parts = List.copyOf(byName.values());
     long bytes = 0;
@@ -122,26 +107,6 @@ final class GapOutput {
                 _ -> it.read(),
                 () -> ids(it, parts)))
         .toList();
-  }
-
-  /**
-   * The latest commit whose output a folder that was given up can have. It may have been given up
-   * as it can't be read, or as it has a lost history's files, whose names later epochs use again.
-   */
-  private synchronized long usedUntil(String output, String url) {
-    return lastCommits.computeIfAbsent(
-        output + "=" + url,
-        _ -> {
-          try {
-            listing(output, url);
-            Store folder = committed.folder(OutputUrl.parse(url).url());
-            return OutputFolder.lastCommitMillis(
-                    archive.store(), archive.pipeline(), output, folder)
-                .orElse(Long.MAX_VALUE);
-          } catch (IOException | IllegalArgumentException _) {
-            return Long.MIN_VALUE; // An epoch that lacks files says so.
-          }
-        });
   }
 
   private synchronized Map<Long, List<Part>> listing(String output, String url) throws IOException {

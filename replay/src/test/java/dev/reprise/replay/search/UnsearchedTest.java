@@ -16,24 +16,19 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.StagedPart;
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Epoch 1 has expired and been deleted, 2 is listed, 3 is a gap that was swept, and 4 is listed.
@@ -58,10 +53,6 @@ class UnsearchedTest {
   }
 
   private static void publish(Recording run, long epoch) throws Exception {
-    publish(run, epoch, run.dir);
-  }
-
-  private static void publish(Recording run, long epoch, Path root) throws Exception {
     Epoch gap = run.history.epoch(epoch).orElseThrow();
     for (TaskSnapshot task : run.manifest.snapshots(gap)) {
       for (int place = 0; place < task.staged().size(); place++) {
@@ -70,7 +61,7 @@ class UnsearchedTest {
             part.output().equals(Recording.COMPRESSED) ? Compression.ZSTD : Compression.NONE;
         ByteBuffer file = as.apply(ByteBuffer.wrap(run.store.read(part.object().name())));
         Files.write(
-            Files.createDirectories(root.resolve(part.output()))
+            Files.createDirectories(run.dir.resolve(part.output()))
                 .resolve(Layout.published(Recording.NAME, gap, task, place) + as.extension()),
             Arrays.copyOf(file.array(), file.limit()));
       }
@@ -183,129 +174,6 @@ class UnsearchedTest {
 
       assertThat(before).isNotEmpty();
       assertThat(shared.find("\"once\"")).containsExactlyInAnyOrderElementsOf(before);
-    }
-  }
-
-  /** Adds a version whose outputs go under {@code root}, and redirects attempt 1 there. */
-  private static void redirect(Recording run, String root) throws Exception {
-    Submission was = run.history.version().submission();
-    Map<String, String> urls = new TreeMap<>();
-    Map<String, Long> attempts = new TreeMap<>();
-    for (String output : was.outputs().keySet()) {
-      urls.put(
-          output,
-          root + "/" + output + (output.equals(Recording.COMPRESSED) ? "?compression=zstd" : ""));
-      attempts.put(output, 1L);
-    }
-    var next =
-        new Submission(
-            was.name(),
-            was.code(),
-            was.parameters(),
-            was.inputs(),
-            urls,
-            was.epochMillis(),
-            was.capture(),
-            was.retention(),
-            attempts,
-            was.id(),
-            was.family());
-    long attempt = run.history.attempt() + 1;
-    run.append(
-        new Entry.Upgraded("redirect " + attempt, next, run.history.version().plan()),
-        new Entry.AttemptStarted(attempt, List.of("node"), "test"));
-  }
-
-  /** Epochs 1 to 3 are gaps, with a payment each. */
-  private static List<Finder.Match> threeGaps(Recording run) throws Exception {
-    run.start(1, Set.of());
-    for (int id = 1; id <= 4; id++) {
-      run.feed(List.of(pay(id, id < 4 ? "moved" : "last"))).commit();
-    }
-    List<Finder.Match> lines = run.stop().find("\"moved\"");
-    assertThat(lines).hasSize(6);
-    return lines;
-  }
-
-  private static Finder.Summary findMoved(Recording run, List<Finder.Match> found)
-      throws Exception {
-    var query = new Finder.Query("\"moved\"", Map.of(), null, false, null, Span.ALL, 100);
-    return Finder.find(run.store, Recording.NAME, query, found::add);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aGapsLineIsFoundOnceWhereverARedirectLeftIt(boolean collected, @TempDir Path own)
-      throws Exception {
-    try (var moved = new Recording(own, 1)) {
-      List<Finder.Match> before = threeGaps(moved);
-      publish(moved, 1, own);
-      publish(moved, 2, own);
-      for (int epoch = 2; epoch <= 3; epoch++) {
-        publish(moved, epoch, own.resolve("rescued"));
-      }
-      redirect(moved, own.resolve("rescued").toString());
-      redirect(moved, own.resolve("newest").toString());
-      if (collected) {
-        moved.append(new Entry.Collected(List.of(1L, 2L, 3L)));
-      } else {
-        for (long epoch = 1; epoch <= 3; epoch++) {
-          for (TaskSnapshot task :
-              moved.manifest.snapshots(moved.history.epoch(epoch).orElseThrow())) {
-            for (StagedPart part : task.staged()) {
-              moved.store.delete(part.object().name());
-            }
-          }
-        }
-      }
-
-      List<Finder.Match> found = new ArrayList<>();
-      assertThat(findMoved(moved, found).complete()).isTrue();
-      assertThat(found)
-          .map(Finder.Match::id)
-          .containsExactlyInAnyOrderElementsOf(before.stream().map(Finder.Match::id).toList());
-    }
-  }
-
-  @Test
-  void aFolderThatWasGivenUpAndIsBrokenHidesNoOther(@TempDir Path own) throws Exception {
-    try (var moved = new Recording(own, 1)) {
-      threeGaps(moved);
-      publish(moved, 3, own.resolve("rescued"));
-      redirect(moved, "gone://bucket");
-      redirect(
-          moved, Files.createSymbolicLink(own.resolve("loop"), own.resolve("loop")).toString());
-      redirect(moved, own.resolve("rescued").toString());
-      moved.append(new Entry.Collected(List.of(1L, 2L, 3L)));
-
-      List<Finder.Match> found = new ArrayList<>();
-      assertThat(findMoved(moved, found).complete()).isFalse();
-      assertThat(found).hasSize(2).allMatch(it -> it.epoch() == 3);
-    }
-  }
-
-  /** A restored store uses its epochs' numbers again, and so the names of their files. */
-  @Test
-  void theFilesOfALostHistoryDoNotPassForALaterEpochs(@TempDir Path own) throws Exception {
-    try (var restored = new Recording(own, 1)) {
-      threeGaps(restored);
-      long lost = restored.history.epoch(1).orElseThrow().commitMillis() + 1;
-      for (int epoch = 1; epoch <= 3; epoch++) {
-        publish(restored, epoch, own);
-      }
-      for (String output : restored.history.version().submission().outputs().keySet()) {
-        Path marks =
-            own.resolve(output).resolve(".reprise").resolve(Recording.NAME).resolve(output);
-        Files.writeString(
-            Files.createDirectories(marks).resolve(".0000000003"),
-            "{\"committedMillis\":%d,\"madeMillis\":0,\"tickets\":{}}".formatted(lost));
-      }
-      redirect(restored, own.resolve("rescued").toString());
-      restored.append(new Entry.Collected(List.of(1L, 2L, 3L)));
-
-      List<Finder.Match> found = new ArrayList<>();
-      assertThat(findMoved(restored, found).complete()).isFalse();
-      assertThat(found).hasSize(2).allMatch(it -> it.epoch() == 1);
     }
   }
 

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,27 +146,10 @@ public record History(
   /** The version whose sink gets an output of an epoch: its own, unless that was given up. */
   public Version destination(Epoch epoch, String output) {
     Version own = version(epoch.attempt());
-    return takesOver(version(), own, output) ? version() : own;
-  }
-
-  /**
-   * The URLs other than its {@link #destination}'s to which an output of an epoch may have been
-   * published before it was redirected, newest first.
-   */
-  public List<String> formerPlaces(Epoch epoch, String output) {
-    Version own = version(epoch.attempt());
-    String last = destination(epoch, output).submission().outputs().get(output);
-    return versions.reversed().stream()
-        .filter(it -> it.firstAttempt() == own.firstAttempt() || takesOver(it, own, output))
-        .flatMap(it -> Stream.ofNullable(it.submission().outputs().get(output)))
-        .filter(url -> !url.equals(last))
-        .distinct()
-        .toList();
-  }
-
-  private static boolean takesOver(Version later, Version own, String output) {
-    Map<String, Long> redirected = later.submission().redirected();
-    return redirected != null && own.firstAttempt() <= redirected.getOrDefault(output, 0L);
+    Map<String, Long> redirected = version().submission().redirected();
+    return redirected != null && own.firstAttempt() <= redirected.getOrDefault(output, 0L)
+        ? version()
+        : own;
   }
 
   /** The attempt that took {@link #snapshots}, or 0 if there are none. */

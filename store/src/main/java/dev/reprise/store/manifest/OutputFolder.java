@@ -16,7 +16,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,7 +23,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -359,19 +357,6 @@ public final class OutputFolder {
               });
     }
     return found;
-  }
-
-  /**
-   * When the last epoch that an output published here committed, if its marks say. It writes
-   * nothing.
-   */
-  public static OptionalLong lastCommitMillis(
-      Store store, String pipeline, String output, Store folder) throws IOException {
-    var times = LongStream.builder();
-    new OutputFolder(
-            new FolderClaim(store, pipeline, folder), pipeline, output, new MarksUnderWay())
-        .forEachMark(output::equals, (_, _, mark) -> times.add(mark.committedMillis()));
-    return times.build().filter(millis -> millis != 0).max();
   }
 
   private interface MarkReader {
