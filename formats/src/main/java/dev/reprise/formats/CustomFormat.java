@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls a pipeline's own format. */
 final class CustomFormat<T> implements Decoder<T>, Encoder<T> {
+  private static final int MOST_CAUSES = 16;
+
   private final Format.Custom<T> format;
   private final Class<T> type;
   private final boolean retriesLookups;
@@ -27,8 +29,12 @@ final class CustomFormat<T> implements Decoder<T>, Encoder<T> {
     try {
       return type.cast(format.decode(bytes.toArray()));
     } catch (Exception e) {
-      if (retriesLookups && e instanceof LookupFailed outage) {
-        throw outage;
+      Throwable cause = e;
+      for (int i = 0; retriesLookups && cause != null && i < MOST_CAUSES; i++) {
+        if (cause instanceof LookupFailed outage) {
+          throw outage;
+        }
+        cause = cause.getCause();
       }
       throw new BadLine("its format refused it: " + e, e);
     }

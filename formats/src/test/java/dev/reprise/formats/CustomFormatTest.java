@@ -9,6 +9,7 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.protobuf.InputUse;
 import java.io.IOException;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 
 class CustomFormatTest {
@@ -17,6 +18,7 @@ class CustomFormatTest {
   @Test
   void aLookupThatFailsIsNoFaultOfTheRecord() {
     assertThatThrownBy(() -> decode(outage, Rule.CURRENT)).isSameAs(outage);
+    assertThatThrownBy(() -> decode(new ExecutionException(outage), Rule.CURRENT)).isSameAs(outage);
     assertThatThrownBy(() -> decode(new IOException("too short"), Rule.CURRENT))
         .isInstanceOf(BadLine.class);
   }

@@ -9,6 +9,7 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.runtime.connect.Connectors;
+import java.io.IOError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ class ConnectorSecretsTest {
       if (given.containsKey("held")) {
         return new Held("no driver for " + given.get("held"));
       } else if (given.containsKey("broken")) {
-        throw new ExceptionInInitializerError(new IOException("bad " + given.get("broken")));
+        throw new IOError(new IOException("bad " + given.get("broken")));
       }
       throw new IllegalArgumentException("refused " + given.get("sasl.jaas.config"));
     }
@@ -76,7 +77,7 @@ class ConnectorSecretsTest {
       assertThat(source.holdUp()).contains("no driver for [secret]");
       assertThatIOException()
           .isThrownBy(() -> connectors.source("in", "noting://a?broken=${secret:pw}"))
-          .withMessage("java.lang.ExceptionInInitializerError: bad [secret]")
+          .withMessage("java.io.IOError: java.io.IOException: bad [secret]")
           .withNoCause();
     } finally {
       System.clearProperty("reprise.secrets");

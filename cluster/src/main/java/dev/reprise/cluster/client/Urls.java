@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public final class Urls {
   private static final Pattern REMOTE = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://");
 
-  private static final Pattern NEARLY_REMOTE = Pattern.compile("[^/]*:/");
+  private static final Pattern NEARLY_REMOTE = Pattern.compile("[^/?]*:/|[a-zA-Z]\\w*:");
 
   /** A user name before any host, an endpoint's too. */
   private static final Pattern USER =

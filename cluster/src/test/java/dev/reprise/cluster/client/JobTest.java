@@ -60,7 +60,13 @@ class JobTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"jdbc:postgresql://db/shop", "my_queue://a", "kafka:/host:9092/topic"})
+  @ValueSource(
+      strings = {
+        "jdbc:postgresql://db/shop",
+        "my_queue://a",
+        "kafka:/host:9092/topic",
+        "s3:bucket/out"
+      })
   void whatIsNearlyAUrlIsNotTakenForAFolder(String url) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> job("p", url))

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Optional;
-import java.util.ServiceConfigurationError;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 
@@ -60,7 +59,9 @@ final class ConnectorGuard {
     thread.setContextClassLoader(loader);
     try {
       return work.call();
-    } catch (Exception | LinkageError | AssertionError | ServiceConfigurationError e) {
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (Throwable e) {
       Throwable thrown = e instanceof InvocationTargetException wrapper ? wrapper.getCause() : e;
       throw redacted(thrown == null ? e : thrown);
     } finally {
