@@ -13,4 +13,4 @@ The test then showed a relative. A sink that checks its epochs' times gets no no
 
 **Tests.** Three of the four runs of `RepeatedShareTest.aParallelSinkMaySkipWhatAFailedCallWrote` failed without the fix. The fourth is a plain second try. `aFailedCallDoesNotExcuseSkippingWhatNoCallRead` holds the other side.
 
-**Cost.** One look at the store after such a skip. The note is for the whole epoch. So after a restore, a sink that checks nothing goes unnoticed for that epoch if it reads some parts and skips only those of calls that failed, as it already did in a second try.
+**Cost.** One look at the store after such a skip. The note was at first for the whole epoch, which [lost records after a restore](failed-call-hides-a-restore.md).

@@ -13,7 +13,6 @@ import dev.reprise.runtime.connect.Servers;
 import dev.reprise.runtime.sink.CommittedParts;
 import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.ForeignEpoch;
-import dev.reprise.runtime.sink.GivenNote;
 import dev.reprise.runtime.sink.OutgoingPart;
 import dev.reprise.runtime.sink.PublishingNodes;
 import dev.reprise.runtime.sink.Receipt;
@@ -245,7 +244,17 @@ final class EpochDelivery {
     String output = target.output();
     boolean wasFresh = fresh.contains(output);
     boolean wasOwed = owed.contains(output);
-    var receipt = new Receipt(epoch());
+    Receipt.Judge judge =
+        it -> {
+          boolean mustTake = wasOwed || (wasFresh && !it.skippedOnlyRepeats());
+          if (it.skipped()
+              && (mustTake || wasNeverGiven(history, parts, it))
+              && (it.claimed() || !discards(target))) {
+            owed.add(output);
+            throw ForeignEpoch.skipped(target.to(), epoch());
+          }
+        };
+    var receipt = new Receipt(epoch(), judge);
     try {
       sinks.use(
           history,
@@ -253,13 +262,7 @@ final class EpochDelivery {
           sink -> {
             sink.noteRead(read);
             sink.publish(parts, nodes, receipt);
-            boolean mustTake = wasOwed || (wasFresh && !receipt.skippedOnlyRepeats());
-            if (receipt.skipped()
-                && (mustTake || wasNeverGiven(history, parts, receipt))
-                && (receipt.claimed() || !discards(target))) {
-              owed.add(output);
-              throw ForeignEpoch.skipped(target.to(), epoch());
-            }
+            receipt.judge();
           });
     } finally {
       if (receipt.refused()) {
@@ -285,7 +288,7 @@ final class EpochDelivery {
     return noted
         && !Connectors.isFolder(parts.to().url())
         && !receipt.keepsTimes()
-        && !new GivenNote(context.env.store(), parts).exists();
+        && receipt.skippedWhatNoCallRead(context.env.store(), parts);
   }
 
   /**

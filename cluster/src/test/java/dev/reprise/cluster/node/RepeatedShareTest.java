@@ -34,6 +34,20 @@ class RepeatedShareTest {
     assertThat(problemAfter(new Table(dir, Filing.class), 2, ".ahead")).contains(REFUSAL);
   }
 
+  @Test
+  void aSinkIsNotToldThatARefusedEpochIsPublished() throws Exception {
+    var table = new Table(dir, Filing.class);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.url());
+      table.awaitPublished(cluster.client, "p");
+      String newest = Files.readString(table.folder.resolve(".newest"));
+      Files.createFile(table.folder.resolve(".ahead"));
+      table.send();
+      Table.awaitProblem(cluster.client, REFUSAL);
+      assertThat(table.folder.resolve(".newest")).hasContent(newest);
+    }
+  }
+
   private String problemAfter(Table table, int failures, String kind) throws Exception {
     try (var cluster = new TestCluster(dir, 1)) {
       table.submit(cluster.client, table.url());

@@ -52,7 +52,7 @@ public final class ConnectorSink implements PartSink {
       }
       receipt.finish(parts);
     } else if (sink.has(output)) {
-      receipt.passOver();
+      receipt.passOver(parts);
     } else {
       receipt.handOut();
       Map<Integer, PublishingErrand> errands = new TreeMap<>();
@@ -71,6 +71,8 @@ public final class ConnectorSink implements PartSink {
       for (PublishingErrand left : errands.values()) {
         receipt.takeFromRepeat(here.run(left, opener, threads, () -> {}));
       }
+      // A sink that is told of a refused epoch would vouch for it in the next try.
+      receipt.judge();
       sink.published(output);
     }
   }

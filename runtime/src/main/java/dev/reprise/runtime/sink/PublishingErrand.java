@@ -3,7 +3,6 @@ package dev.reprise.runtime.sink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.store.manifest.Submission;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A piece of publishing a committed epoch, which a leader gives to a node. Any node can do any, and
@@ -21,11 +20,11 @@ public sealed interface PublishingErrand {
    * @param submission the one whose code has the sink
    */
   record Send(Submission submission, CommittedParts shares) implements PublishingErrand {
-    /** The answer if the sink passed over parts. */
-    static final Map<String, String> SKIPPED = Map.of("parts", "skipped");
+    /** What the answer has under the name of each part that the sink passed over. */
+    static final String SKIPPED = "skipped";
 
     /** The same from one that {@link Receipt#keepsTimes keeps times}, and so gets no note. */
-    static final Map<String, String> SKIPPED_AFTER_CHECK = Map.of("parts", "skipped after a check");
+    static final String SKIPPED_AFTER_CHECK = "skipped after a check";
 
     @Override
     public Destination to() {

@@ -1,9 +1,13 @@
 package dev.reprise.runtime.sink;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.reprise.api.connect.Sink;
 import dev.reprise.runtime.sink.PublishingErrand.Send;
+import dev.reprise.store.Store;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +18,15 @@ import org.jspecify.annotations.Nullable;
  * this store's. But one that skips an epoch which nobody has been given must have another's.
  */
 public final class Receipt {
+  /** Throws if the sink has skipped what it can't have had from this store. */
+  public interface Judge {
+    void judge(Receipt receipt) throws IOException;
+  }
+
   private final long epoch;
+  private final Judge judge;
   private final Set<String> touched = ConcurrentHashMap.newKeySet();
+  private final Set<String> unread = ConcurrentHashMap.newKeySet();
   private volatile boolean handedOut;
   private volatile boolean leftUnread;
   private volatile boolean repeatLeftUnread;
@@ -26,7 +37,27 @@ public final class Receipt {
   private volatile boolean refused;
 
   public Receipt(long epoch) {
+    this(epoch, _ -> {});
+  }
+
+  public Receipt(long epoch, Judge judge) {
     this.epoch = epoch;
+    this.judge = judge;
+  }
+
+  /** Throws if what the sink has done so far must stop the output. */
+  public void judge() throws IOException {
+    judge.judge(this);
+  }
+
+  /** Whether it passed over one of these parts that no call has read, by the store's notes. */
+  public boolean skippedWhatNoCallRead(Store store, CommittedParts given) throws IOException {
+    for (OutgoingPart part : given.parts()) {
+      if (unread.contains(part.name()) && !new GivenNote(store, given.to(), part).exists()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the sink can have any of the epoch by now. */
@@ -72,17 +103,23 @@ public final class Receipt {
     if (!skipped()) {
       return Map.of();
     }
-    return keepsTimes ? Send.SKIPPED_AFTER_CHECK : Send.SKIPPED;
+    String how = keepsTimes ? Send.SKIPPED_AFTER_CHECK : Send.SKIPPED;
+    return unread.stream().collect(toMap(name -> name, _ -> how));
   }
 
   void take(Map<String, String> answer) {
     leftUnread = leftUnread || !answer.isEmpty();
-    keepsTimes = keepsTimes || answer.equals(Send.SKIPPED_AFTER_CHECK);
+    noteUnread(answer);
   }
 
   void takeFromRepeat(Map<String, String> answer) {
     repeatLeftUnread = repeatLeftUnread || !answer.isEmpty();
-    keepsTimes = keepsTimes || answer.equals(Send.SKIPPED_AFTER_CHECK);
+    noteUnread(answer);
+  }
+
+  private void noteUnread(Map<String, String> answer) {
+    unread.addAll(answer.keySet());
+    keepsTimes = keepsTimes || answer.containsValue(Send.SKIPPED_AFTER_CHECK);
   }
 
   void identify() {
@@ -90,8 +127,20 @@ public final class Receipt {
   }
 
   /** A sink that never asked what it was given can't have taken it for something that it has. */
-  void passOver() {
-    leftUnread = leftUnread || identified;
+  void passOver(CommittedParts given) {
+    if (identified) {
+      leftUnread = true;
+      unread.addAll(untouched(given));
+    }
+  }
+
+  /** Interleaved parts are one to a sink, under the name of the first. */
+  private List<String> untouched(CommittedParts given) {
+    return OutgoingPart.inGroups(given.parts()).stream()
+        .filter(group -> group.stream().anyMatch(part -> part.records() > 0))
+        .map(group -> group.getFirst().name())
+        .filter(name -> !touched.contains(name))
+        .toList();
   }
 
   /** The same checks, as a sink gets them. */
@@ -120,8 +169,8 @@ public final class Receipt {
 
   /** The sink has returned from these parts. */
   void finish(CommittedParts given) {
-    if (!given.parts().stream().allMatch(it -> it.records() == 0 || touched.contains(it.name()))) {
-      passOver();
+    if (!untouched(given).isEmpty()) {
+      passOver(given);
     }
   }
 

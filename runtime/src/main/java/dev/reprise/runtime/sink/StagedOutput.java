@@ -59,11 +59,13 @@ public final class StagedOutput implements Sink.Part {
   /** {@code progress} is called each time that one has been read. */
   static List<Sink.Part> of(
       FetchedParts bytes, CommittedParts parts, Receipt receipt, Runnable progress) {
-    var given = new GivenNote(bytes.store, parts);
     BlockingQueue<ByteWriter> buffers =
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
     return OutgoingPart.inGroups(parts.parts()).stream()
-        .<Sink.Part>map(group -> new StagedOutput(bytes, group, buffers, receipt, given, progress))
+        .<Sink.Part>map(group -> {
+          var given = new GivenNote(bytes.store, parts.to(), group.getFirst());
+          return new StagedOutput(bytes, group, buffers, receipt, given, progress);
+        })
         .toList();
   }
 
@@ -100,9 +102,7 @@ public final class StagedOutput implements Sink.Part {
 
   @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
-    for (OutgoingPart each : group) {
-      receipt.touch(each, given);
-    }
+    receipt.touch(part, given);
     if (part.interleaved() != null) {
       Bytes order = bytes.read(part.interleaved().order(), new ByteWriter());
       Interleaving.pass(order, group, bytes, receiver, progress);

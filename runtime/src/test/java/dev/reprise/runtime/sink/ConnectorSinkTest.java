@@ -92,6 +92,22 @@ class ConnectorSinkTest {
   }
 
   @Test
+  void readingSomePartsDoesNotExcuseSkippingAnother() throws IOException {
+    ParallelSink allButOne =
+        shares -> {
+          for (Sink.Part part : shares.parts()) {
+            if (!part.name().equals("3")) {
+              part.readInto((_, _) -> {});
+            }
+          }
+        };
+    assertThat(publish(disk, allButOne).skippedWhatNoCallRead(store, staged())).isTrue();
+
+    publish(disk, output -> output.parts().get(3).readInto((_, _) -> {}));
+    assertThat(publish(disk, allButOne).skippedWhatNoCallRead(store, staged())).isFalse();
+  }
+
+  @Test
   void aLaterTryFindsWhereAnEarlierOneBegan() throws IOException {
     ParallelSink first =
         shares -> {
@@ -121,7 +137,7 @@ class ConnectorSinkTest {
     }
   }
 
-  private Receipt publish(Path nodesDisk, Sink sink) throws IOException {
+  private CommittedParts staged() throws IOException {
     List<OutgoingPart> parts = new ArrayList<>();
     for (int i = 0; i < PARTS; i++) {
       var line = UTF_8.encode(i + "\n");
@@ -131,6 +147,12 @@ class ConnectorSinkTest {
               Checked.describe("staged" + i, line), "" + i, i, 0, 1, i + ".", 0, null));
     }
     var to = new Destination("p", "out", "own://place");
+    return new CommittedParts(to, "p-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts);
+  }
+
+  private Receipt publish(Path nodesDisk, Sink sink) throws IOException {
+    CommittedParts epoch = staged();
+    Destination to = epoch.to();
     var submission =
         new Submission(
             "p",
@@ -144,8 +166,6 @@ class ConnectorSinkTest {
             null,
             null,
             null);
-    var epoch =
-        new CommittedParts(to, "p-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts);
     try (var node = new NodeOutputs(store, Stores::open, nodesDisk, () -> 0);
         var open =
             new ConnectorSink(
