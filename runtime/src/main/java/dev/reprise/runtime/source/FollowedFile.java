@@ -4,6 +4,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
 import dev.reprise.formats.framing.Framing;
 import dev.reprise.runtime.forgotten.FileEnd;
 import dev.reprise.runtime.forgotten.Milestones;
@@ -192,11 +193,11 @@ final class FollowedFile extends FileReader {
   @Override
   int take(byte[] buffer, int got, boolean toTheEnd, int maxLines, Source.Receiver into)
       throws IOException {
-    if (isText() && read.tailBytes() > 0 && buffer[START - 1] != '\n') {
-      return passEndOfLine(buffer, got);
-    }
     ReadSoFar from = read;
-    int end = pass(buffer, got, toTheEnd && source.remote && isText(), maxLines, into);
+    int end =
+        isText() && read.tailBytes() > 0 && buffer[START - 1] != '\n'
+            ? passEndOfLine(buffer, got)
+            : pass(buffer, got, toTheEnd && source.remote && isText(), maxLines, into);
     read = withChecksums(from, read, buffer, framed == null ? null : framed.framing);
     return end;
   }
@@ -209,8 +210,12 @@ final class FollowedFile extends FileReader {
     int before = earlier.crc32c();
     int end = (int) (later.offset() - from);
     FileTraits traits = later.traits();
+    // A line may come in parts. The milestones show whether any bytes have been left out.
+    long begun = from - traits.startsEnd();
+    boolean inNextStart =
+        begun == 0 || (isText() && begun < Records.MAX_BYTES && traits.milestones().next() > from);
     for (int lines = 1;
-        end > 0 && traits.starts().size() < FileTraits.STARTS && from == later.traits().startsEnd();
+        end > 0 && traits.starts().size() < FileTraits.STARTS && inNextStart;
         lines++) {
       int length = isText() ? endOfLines(buffer, end, lines) : Math.min(end, BINARY_START_BYTES);
       if (length == 0 || from + length == traits.startsEnd()) {

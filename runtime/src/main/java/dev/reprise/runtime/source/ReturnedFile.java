@@ -94,19 +94,35 @@ enum ReturnedFile {
     if (framing != null && !framing.isLines()) {
       return traits.milestones().recordsDiffer(source.folder, name, framing) ? NEW : PART;
     }
+    int header = source.hasHeaders() ? traits.starts().getFirst().length() : 0;
     if (same < got && source.remote) {
-      return NEW;
+      return traits.starts().stream()
+              .anyMatch(it -> it.length() > header && lacksOnlyLineEnd(start.array(), got, it))
+          ? PART
+          : NEW;
     }
     for (int at = same; at < got; at++) {
       if (start.get(at) == '\n') {
         return NEW; // The old file's line did not end there.
       }
     }
-    int header = source.hasHeaders() ? traits.starts().getFirst().length() : 0;
     if (same > header) {
       return PART;
     }
     return got < length ? NEW : EMPTY; // What follows the header has no checksum to go by.
+  }
+
+  /** An object's last line needs no line feed, which a later version may have added. */
+  private static boolean lacksOnlyLineEnd(byte[] object, int length, FileTraits.Start start) {
+    byte[] end = {'\r', '\n'};
+    int lacking = start.length() - length;
+    return lacking > 0
+        && lacking <= end.length
+        && start.crc32c()
+            == Checked.concatenate(
+                Checked.crc32c(object, 0, length),
+                Checked.crc32c(end, end.length - lacking, lacking),
+                lacking);
   }
 
   private static boolean endsBeforeBlocks(@Nullable Framing framing, Bytes file) {

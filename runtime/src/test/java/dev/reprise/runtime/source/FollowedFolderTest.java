@@ -329,6 +329,26 @@ class FollowedFolderTest {
     assertThat(run.readAll().commit().committed).hasSize(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n"})
+  void theVersionsOfAnObjectThatBeganWithAnUnendedRowMayBePutBack(String end) throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    put("a", "n" + end + "1");
+    run.start(1).readAll().commit();
+    put("a", String.join(end, "n", "1", "2", "3", "4"));
+    run.readAll().commit();
+    delete("a");
+    String version = "n";
+    for (int row = 1; row <= 5; row++) {
+      version += end + row;
+      put("a", version);
+      assertThat(run.readAll().commit().committed).hasSize(1 + Math.max(row, 4));
+    }
+    delete("a");
+    put("a", "n" + end + "7");
+    assertThat(run.readAll().commit().committed).hasSize(8);
+  }
+
   @Test
   void anExactCopyThatGoesUnreadIsStillNamed() throws IOException {
     put("a", "1\n", false);

@@ -104,6 +104,24 @@ class ReturnedFileTest {
     assertThat(run.readAll().commit().committed.size()).isEqualTo(2_500 + 2_400);
   }
 
+  @ParameterizedTest
+  @CsvSource({"json", "csv"})
+  void aFileOfRelease030WithALongFirstLineIsToldFromItsCopyAndFromTheNext(String format)
+      throws IOException {
+    use(format);
+    String first = header() + "7".repeat(2_500_000) + "\n";
+    comeAndGo(first + records(0, 9), true);
+    Files.writeString(file, first + records(0, 5));
+    run.readAll().commit();
+    assertThat(rows()).isEqualTo(10);
+    Files.writeString(file, records(5, 10), APPEND);
+    run.readAll().commit();
+    assertThat(rows()).isEqualTo(11);
+    delete();
+    comeAndGo(first + records(1, 2), false);
+    assertThat(rows()).isEqualTo(13);
+  }
+
   private void use(String format) {
     this.format = format;
     run.encoding =
