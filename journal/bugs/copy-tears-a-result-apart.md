@@ -11,6 +11,6 @@
 **Test.** `SharedObjectsTest.aResultThatStateDoesNotHoldIsNotTornApart`, which failed first.
 
 **What is left.** A copy at a fork still cuts ties (`fork-cuts-a-view-from-its-collection.sh`), and so does one of a result that the state holds. A part of a tied result that is stored after it is emitted is not kept apart from state.
-Two other finds of a tester of the core waited until landing 5: [a list in a stored record](step-changes-state-through-a-list.md) and [a builder in a `CharSequence`](fork-shares-a-builder-in-a-char-sequence.md).
+Of two other finds of a tester of the core, landing 5 fixed [a builder in a `CharSequence`](fork-shares-a-builder-in-a-char-sequence.md). [A list in a stored record](step-changes-state-through-a-list.md) is open.
 
 **Cost.** A copied result is walked once more, and the state too if the result has ties. It was not measured.

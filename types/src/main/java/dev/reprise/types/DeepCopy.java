@@ -143,9 +143,6 @@ public final class DeepCopy {
   /** The objects from the root to the one in hand. It stays as it is if the walk fails. */
   private final List<Object> path = new ArrayList<>();
 
-  /** Which other objects are shared. It is asked of the last in the path. */
-  private Predicate<Object> leftAlone = _ -> false;
-
   private HeldByCode code = HeldByCode.NOTHING;
   private boolean stored;
   private Object root = "";
@@ -188,6 +185,7 @@ public final class DeepCopy {
    * stored} could hold too, at any depth. A value that a copy would tear apart stays as it is,
    * unless the state has one of those parts now.
    */
+  @SuppressWarnings("ReferenceEquality")
   public static <T extends @Nullable Object> T apartFrom(
       Class<?> stored, Supplier<? extends @Nullable Object> state, HeldByCode code, T value) {
     if (isFixed(value)) {
@@ -198,65 +196,19 @@ public final class DeepCopy {
         it -> classes.stream().anyMatch(type -> type.isInstance(it) || EmptyLike.mayShow(it, type));
     var made = new DeepCopy(storable, storable.negate());
     made.code = code;
-    return made.unlessTorn(value, state, it -> made.isTorn(it) || made.isTiedNearby(it));
-  }
-
-  /**
-   * The same for a state of records, which can change only while it has collections that the code
-   * made. Only a value that is as plain is copied.
-   */
-  public static <T extends @Nullable Object> T apartFromRecords(
-      Class<?> stored, Supplier<? extends @Nullable Object> state, HeldByCode code, T value) {
-    if (value == null || isFixed(value) || mayChange(value.getClass())) {
-      return value;
-    }
-    var made = new DeepCopy(_ -> true, _ -> false);
-    made.code = code;
-    made.leftAlone =
-        it ->
-            EmptyLike.isDecodedList(it)
-                || (made.isTable(it)
-                    && (EmptyLike.allowsNoChange(it) || !made.isInState(stored, state.get())));
-    return made.unlessTorn(value, state, made::isTorn);
-  }
-
-  /** What the code holds counts for no other object's size, since it may be a cache that grows. */
-  private boolean isTable(Object value) {
-    Predicate<Object> common = it -> code.contains(it) || Locks.guard(it.getClass());
-    return common.test(value)
-        || ((isContainer(value) || path.stream().filter(value.getClass()::isInstance).count() > 1)
-            && ObjectParts.exceed(MOST_VALUES, value, it -> isFixed(it) || common.test(it)));
-  }
-
-  /**
-   * Whether the object in hand lies in one of the state's class, or in one that the state holds.
-   */
-  private boolean isInState(Class<?> stored, @Nullable Object state) {
-    if (path.stream().anyMatch(stored::isInstance)) {
-      return true;
-    }
-    Set<Object> around = Collections.newSetFromMap(new IdentityHashMap<>());
-    path.forEach(it -> around.addAll(ObjectParts.withViewed(it)));
-    return holds(state, around::contains, MOST_VALUES);
-  }
-
-  private static boolean holds(@Nullable Object state, Predicate<Object> part, int most) {
-    Predicate<Object> shows = it -> ObjectParts.withViewed(it).stream().anyMatch(part);
-    return state != null
-        && (shows.test(state) || ObjectParts.leadTo(shows, state, most, DeepCopy::isFixed));
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private <T extends @Nullable Object> T unlessTorn(
-      T value, Supplier<? extends @Nullable Object> state, Predicate<Object> torn) {
-    T copy = whole(value);
-    if (copy == null || copy == value || !torn.test(copy)) {
+    T copy = made.whole(value);
+    if (copy == null || copy == value || !(made.isTorn(copy) || made.isTiedNearby(copy))) {
       return copy;
     }
-    Set<Object> shown = behindViews();
-    return holds(state.get(), it -> wasCopied(it) || shown.contains(it), Integer.MAX_VALUE)
-        ? copy
-        : value;
+    Set<Object> shown = made.behindViews();
+    return holds(state.get(), it -> made.wasCopied(it) || shown.contains(it)) ? copy : value;
+  }
+
+  private static boolean holds(@Nullable Object state, Predicate<Object> part) {
+    Predicate<Object> shows = it -> ObjectParts.withViewed(it).stream().anyMatch(part);
+    return state != null
+        && (shows.test(state)
+            || ObjectParts.leadTo(shows, state, Integer.MAX_VALUE, DeepCopy::isFixed));
   }
 
   /** What the views that were copied point to, also through other views. */
@@ -436,11 +388,7 @@ public final class DeepCopy {
                 || ObjectParts.isConstant(value, root.getClass()));
     boolean large =
         !constant && measured && ObjectParts.exceed(MOST_VALUES, value, this::isSettled);
-    if (constant
-        || large
-        || leftAlone.test(value)
-        || !leadsToNeeded(value)
-        || mayBeWrapped(value)) {
+    if (constant || large || !leadsToNeeded(value) || mayBeWrapped(value)) {
       copies.put(value, value);
       return value;
     }

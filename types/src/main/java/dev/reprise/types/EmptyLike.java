@@ -75,19 +75,6 @@ final class EmptyLike {
     return FROZEN.get(value.getClass());
   }
 
-  /** The same for maps too, and for views whose contents others may change. */
-  static boolean allowsNoChange(Object value) {
-    String name = value.getClass().getName();
-    return name.startsWith("java.util.Collections$Unmodifiable")
-        || name.startsWith("java.util.ImmutableCollections$")
-        || (value instanceof Collection<?> it && isFrozen(it));
-  }
-
-  /** Whether a codec made this list. The codecs are in a module that depends on this one. */
-  static boolean isDecodedList(Object value) {
-    return value.getClass().getName().equals("dev.reprise.data.codec.DecodedList");
-  }
-
   /** Whether it is one of the JDK's views, through which code can change what lies behind it. */
   static boolean isOpenView(Object value) {
     return OPEN_VIEW.get(value.getClass());

@@ -26,14 +26,9 @@ import org.jspecify.annotations.Nullable;
  * they are given. They get copies of what the engine uses again, and a key's value is stored.
  */
 record GuardedLogic(LogHeader start) {
-  Logic of(Logic logic, List<FusedStep> steps) {
+  Logic of(Logic logic) {
     return switch (logic) {
       case Logic.Processed<?, ?, ?, ?> it when mayChange(it.stateType()) -> saving(it);
-      case Logic.Processed<?, ?, ?, ?> it
-          when start.follows(Rule.COPIES)
-              && DeepCopy.mayChangeAsMade(it.stateType())
-              && !steps.stream().allMatch(FusedStep.ToSink.class::isInstance) ->
-          guarded(it, (_, function) -> function.run());
       case Logic.Windowed<?, ?, ?> it when start.follows(Rule.COPIES) -> onCopies(it);
       case Sessions<?, ?, ?> it when start.follows(Rule.COPIES) -> onCopies(it);
       case Joined<?, ?, ?, ?> it when start.follows(Rule.COPIES) && mayChange(it.input()) ->
@@ -51,15 +46,10 @@ record GuardedLogic(LogHeader start) {
   }
 
   private <K, T, S, R> Logic saving(Logic.Processed<K, T, S, R> it) {
-    return guarded(
-        it,
+    BiConsumer<KeyState<S>, Runnable> call =
         it.lifetimeMillis() > 0 && start.follows(Rule.STATE_RENEWAL)
             ? savingChanges(Codecs.of(it.stateType()))
-            : GuardedLogic::savingAlways);
-  }
-
-  private <K, T, S, R> Logic guarded(
-      Logic.Processed<K, T, S, R> it, BiConsumer<KeyState<S>, Runnable> call) {
+            : GuardedLogic::savingAlways;
     KeyedFlow.OnTimer<K, S, R> onEnd = it.onEnd();
     HeldByCode code =
         start.follows(Rule.COPIES) ? DeepCopy.heldBy(List.of(it)) : HeldByCode.NOTHING;
@@ -87,12 +77,9 @@ record GuardedLogic(LogHeader start) {
 
   /** The steps behind an operator must not reach its state through what it emits. */
   private <R> Emitter<R> apart(Class<?> type, KeyState<?> state, HeldByCode code, Emitter<R> out) {
-    if (!start.follows(Rule.COPIES)) {
-      return out;
-    }
-    return mayChange(type)
+    return start.follows(Rule.COPIES)
         ? result -> out.emit(DeepCopy.apartFrom(type, state::get, code, result))
-        : result -> out.emit(DeepCopy.apartFromRecords(type, state::get, code, result));
+        : out;
   }
 
   private static <S> void savingAlways(KeyState<S> state, Runnable function) {

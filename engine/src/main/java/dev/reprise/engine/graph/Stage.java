@@ -15,7 +15,6 @@ import java.util.function.Predicate;
 public final class Stage {
   private String name;
   private final Logic logic;
-  private Logic defined;
   private final List<FusedStep> steps = new ArrayList<>();
   private final List<Plan.Port> ports = new ArrayList<>();
   private final List<TableHandle<?, ?>> tables = new ArrayList<>();
@@ -24,14 +23,12 @@ public final class Stage {
   Stage(String name, Logic logic) {
     this.name = name;
     this.logic = logic;
-    this.defined = logic;
   }
 
   /** The stage as one task runs it. */
   public Stage runBy(LogHeader start) {
     var guarded = new GuardedLogic(start);
-    var own = new Stage(name, guarded.of(logic, steps));
-    own.defined = logic;
+    var own = new Stage(name, guarded.of(logic));
     own.steps.addAll(steps);
     own.ports.addAll(ports);
     own.tables.addAll(tables);
@@ -50,12 +47,6 @@ public final class Stage {
 
   public Logic logic() {
     return logic;
-  }
-
-  /** A kernel changes no collection, so it needs no copies beside a state of records. */
-  public Logic.Processed<?, ?, ?, ?> forKernels() {
-    var own = (Logic.Processed<?, ?, ?, ?>) defined;
-    return mayChange(own.stateType()) ? (Logic.Processed<?, ?, ?, ?>) logic : own;
   }
 
   /** The steps that take each of the logic's results, in order. */

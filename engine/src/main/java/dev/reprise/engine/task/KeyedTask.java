@@ -110,9 +110,8 @@ public final class KeyedTask implements Task {
         && process.isPlain()
         && inputSchema.equals(process.input().schema())
         && !start.hasOldRules()) {
-      var translated = chain.stage.forKernels();
       this.kernels =
-          List.of(LazyKernel.ofRecords(chain, translated), LazyKernel.ofTimers(chain, translated));
+          List.of(LazyKernel.ofRecords(chain, process), LazyKernel.ofTimers(chain, process));
       this.loop =
           chain.specialized.create(
               KernelLoop.class, kernels.getFirst(), general, state, slot, outbox);

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
@@ -25,8 +24,6 @@ class ResultsApartTest {
   record Seen(int n) {}
 
   record Basket(List<Integer> items) {}
-
-  record Shown(List<Integer> items) {}
 
   static final class Line {
     long cents;
@@ -69,100 +66,21 @@ class ResultsApartTest {
   }
 
   @Test
-  void aStepDoesNotChangeTheListOfARecordInState() {
-    for (int more : new int[] {1, 2000}) {
-      assertThat(
-              behind(
-                  Basket.class,
-                  Basket.class,
-                  (_, state, out) -> {
-                    var basket = new Basket(longer(state.get(), more));
-                    out.emit(basket);
-                    state.set(basket);
-                  },
-                  it -> emptied(it.items)))
-          .containsExactly(more, 2 * more);
-      assertThat(
-              behind(
-                  Basket.class,
-                  Shown.class,
-                  (_, state, out) -> {
-                    List<Integer> items = longer(state.get(), more);
-                    state.set(new Basket(Collections.unmodifiableList(items)));
-                    out.emit(new Shown(items.subList(0, items.size())));
-                  },
-                  it -> emptied(it.items)))
-          .containsExactly(more, 2 * more);
-    }
-  }
-
-  @Test
-  void aListThatIsStoredAfterItIsEmittedIsKeptApartToo() {
-    assertThat(
-            behind(
-                Basket.class,
-                Shown.class,
-                (_, state, out) -> {
-                  List<Integer> items = longer(state.get(), 1);
-                  out.emit(new Shown(items));
-                  state.set(new Basket(items));
-                },
-                it -> emptied(it.items)))
-        .containsExactly(1, 2);
-  }
-
-  @Test
-  @SuppressWarnings("ReferenceEquality")
-  void aTableThatIsLoadedLateIsNotCopiedBesideARecordInState() {
-    var table = new AtomicReference<List<Integer>>();
-    assertThat(
-            behind(
-                Basket.class,
-                Shown.class,
-                (_, state, out) -> {
-                  table.compareAndSet(null, longer(null, 2000));
-                  state.set(new Basket(longer(state.get(), 1)));
-                  out.emit(new Shown(table.get()));
-                },
-                it -> it.items == table.get() ? 1 : 0))
-        .containsExactly(1, 1);
-  }
-
-  @Test
   void aCacheThatGrowsDoesNotDecideWhatIsCopied() {
     record Quote(Map<Integer, Integer> rates, List<Integer> stops) {}
-    for (Class<?> state : List.of(Basket.class, Account.class)) {
-      Map<Integer, Integer> rates = new ConcurrentHashMap<>();
-      assertThat(
-              behind(
-                  state,
-                  Quote.class,
-                  (_, _, out) -> {
-                    var quote = new Quote(rates, longer(null, 1));
-                    out.emit(quote);
-                    out.emit(quote);
-                    Stream.iterate(0, n -> n + 1).limit(2000).forEach(n -> rates.put(n, n));
-                  },
-                  it -> emptied(it.stops)))
-          .containsExactly(1, 1, 1, 1);
-    }
-  }
-
-  @Test
-  @SuppressWarnings("ReferenceEquality")
-  void aLongListOfDecodedStateIsNotCopied() {
-    var emitted = new AtomicReference<Basket>();
+    Map<Integer, Integer> rates = new ConcurrentHashMap<>();
     assertThat(
             behind(
-                Basket.class,
-                Basket.class,
-                (_, state, out) -> {
-                  emitted.set(state.orElse(new Basket(List.of())));
-                  out.emit(emitted.get());
-                  state.set(new Basket(longer(null, 2000)));
+                Account.class,
+                Quote.class,
+                (_, _, out) -> {
+                  var quote = new Quote(rates, longer(null, 1));
+                  out.emit(quote);
+                  out.emit(quote);
+                  Stream.iterate(0, n -> n + 1).limit(2000).forEach(n -> rates.put(n, n));
                 },
-                it -> it == emitted.get() ? 1 : 0))
-        .containsExactly(1, 1);
+                it -> emptied(it.stops)))
+        .containsExactly(1, 1, 1, 1);
   }
 
   @Test

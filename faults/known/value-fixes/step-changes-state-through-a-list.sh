@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# A process keeps a record with a List as its state, and emits that record beside a lambda. A map behind it removes entries from the list that it is given.
+# A process keeps a record with a List as its state, and emits that record. A map behind it removes entries from the list that it is given.
 # Right: "A function may change the objects that it is given, and their arrays and collections, with no effect on ... state" (docs/types.md), so the state keeps all items.
-# Beside a state of records, only a result that is all records and collections is copied. CONTROL=1 has the map work on a copy.
+# The result is only kept apart from state if a decoded state could change, but this list is the code's own. CONTROL=1 has the map work on a copy.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
 cat >Baskets.java <<'JAVA'
 package com.example;
@@ -10,18 +10,17 @@ import java.util.*;
 public final class Baskets implements PipelineDefinition {
   public record Add(String user, String item) {}
   public record Basket(List<String> items) {}
-  record Offer(Basket basket, java.util.function.Predicate<String> hidden) {}
   public void define(Pipeline p) {
     boolean control = p.parameter("control").equals("1");
     p.read("in", Add.class).untimed().keyBy(Add::user)
-        .process("baskets", Basket.class, Offer.class, (add, state, out) -> {
+        .process("baskets", Basket.class, Basket.class, (add, state, out) -> {
           var items = new ArrayList<>(state.orElse(new Basket(List.of())).items());
           items.add(add.item());
-          out.emit(new Offer(state.set(new Basket(items)), item -> item.startsWith("gift")));
+          out.emit(state.set(new Basket(items)));
         })
-        .map(Basket.class, offer -> {
-          Basket shown = control ? new Basket(new ArrayList<>(offer.basket().items())) : offer.basket();
-          shown.items().removeIf(offer.hidden());
+        .map(Basket.class, basket -> {
+          Basket shown = control ? new Basket(new ArrayList<>(basket.items())) : basket;
+          shown.items().removeIf(item -> item.startsWith("gift"));
           return shown;
         })
         .writeTo("out");
