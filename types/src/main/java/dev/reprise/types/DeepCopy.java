@@ -197,18 +197,17 @@ public final class DeepCopy {
     var made = new DeepCopy(storable, storable.negate());
     made.code = code;
     T copy = made.whole(value);
-    if (copy == null || copy == value || !(made.isTorn(copy) || made.isTiedNearby(copy))) {
+    if (copy == null || copy == value || !made.isTorn(copy)) {
       return copy;
     }
+    Object held = state.get();
     Set<Object> shown = made.behindViews();
-    return holds(state.get(), it -> made.wasCopied(it) || shown.contains(it)) ? copy : value;
-  }
-
-  private static boolean holds(@Nullable Object state, Predicate<Object> part) {
-    Predicate<Object> shows = it -> ObjectParts.withViewed(it).stream().anyMatch(part);
-    return state != null
-        && (shows.test(state)
-            || ObjectParts.leadTo(shows, state, Integer.MAX_VALUE, DeepCopy::isFixed));
+    Predicate<Object> reached = it -> made.wasCopied(it) || shown.contains(it);
+    return held != null
+            && (reached.test(held)
+                || ObjectParts.leadTo(reached, held, Integer.MAX_VALUE, DeepCopy::isFixed))
+        ? copy
+        : value;
   }
 
   /** What the views that were copied point to, also through other views. */
@@ -232,14 +231,17 @@ public final class DeepCopy {
   }
 
   /**
-   * Finds the ties in small objects that {@link #isTorn} passes over, such as those of the code.
-   * What the copy shares has one allowance of values, beyond which a table is judged by its first
-   * entry.
+   * Whether an inner object, a lambda, a transient field or a view is tied to an original. What the
+   * copy shares has one allowance of values, beyond which a table is judged by its first entry.
    */
-  private boolean isTiedNearby(Object copy) {
+  private boolean isTorn(Object copy) {
     var waiting = new ArrayDeque<>(List.of(copy));
+    behindViews().stream()
+        .filter(it -> wasCopied(it) && !ObjectParts.isView(it))
+        .forEach(waiting::add);
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<Object> own = ownObjects();
+    Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>());
+    copies.keySet().stream().filter(this::wasCopied).map(copies::get).forEach(own::add);
     int left = MOST_VALUES;
     while (!waiting.isEmpty() && seen.size() < MOST_VALUES) {
       Object next = waiting.remove();
@@ -254,44 +256,6 @@ public final class DeepCopy {
       }
     }
     return false;
-  }
-
-  /**
-   * Whether an inner object, a lambda, a transient field or a view is tied to an original. All that
-   * was copied is searched. Each object that it shares has an allowance of its own, which is
-   * divided among its parts, so the size of one part never decides what is found in another.
-   */
-  private boolean isTorn(Object copy) {
-    if (behindViews().stream().anyMatch(it -> wasCopied(it) && !ObjectParts.isView(it))) {
-      return true;
-    }
-    record Visit(Object object, int allowance) {}
-    var waiting = new ArrayDeque<>(List.of(new Visit(copy, Integer.MAX_VALUE)));
-    Set<Object> own = ownObjects();
-    var searched = new IdentityHashMap<Object, Integer>();
-    while (!waiting.isEmpty()) {
-      Visit next = waiting.remove();
-      if (wasCopied(next.object)) {
-        return true;
-      }
-      boolean isOwn = own.contains(next.object);
-      int allowance = isOwn ? Integer.MAX_VALUE : next.allowance;
-      if (allowance > searched.getOrDefault(next.object, 0)
-          && (isOwn || !code.contains(next.object))) {
-        searched.put(next.object, allowance);
-        List<Object> ties =
-            ObjectParts.ties(next.object, allowance).stream().filter(it -> !isFixed(it)).toList();
-        ties.forEach(
-            it -> waiting.add(new Visit(it, isOwn ? MOST_VALUES : (allowance - 1) / ties.size())));
-      }
-    }
-    return false;
-  }
-
-  private Set<Object> ownObjects() {
-    Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>());
-    copies.keySet().stream().filter(this::wasCopied).map(copies::get).forEach(own::add);
-    return own;
   }
 
   private static boolean isFixed(@Nullable Object value) {

@@ -238,21 +238,6 @@ final class ObjectParts {
         && !type.getName().matches(".*(Immutable|Singleton|Copies|Arrays).*");
   }
 
-  /** An object, and if it is a view the collections that it shows, also through other views. */
-  static Set<Object> withViewed(Object value) {
-    Set<Object> all = Collections.newSetFromMap(new IdentityHashMap<>(2));
-    var waiting = new ArrayDeque<>(List.of(value));
-    while (!waiting.isEmpty()) {
-      Object next = waiting.remove();
-      if (all.add(next) && isView(next)) {
-        ties(next, 1).stream()
-            .filter(it -> it instanceof Collection || it instanceof Map)
-            .forEach(waiting::add);
-      }
-    }
-    return all;
-  }
-
   /** All that an object points to, also by the fields that a copy passes over. */
   static List<Object> ties(Object value, int most) {
     if (value instanceof CopyOfView it) {
