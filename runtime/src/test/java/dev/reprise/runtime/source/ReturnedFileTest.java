@@ -118,7 +118,7 @@ class ReturnedFileTest {
     run.readAll().commit();
     assertThat(rows()).isEqualTo(11);
     delete();
-    comeAndGo(first + records(1, 2), false);
+    comeAndGo(first.replace("7\n", "8\n") + records(0, 1), false);
     assertThat(rows()).isEqualTo(13);
   }
 
