@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -646,8 +647,11 @@ public final class DeepCopy {
     }
     fill(() -> {
       made.clear();
+      // A Hashtable puts a new entry first in its bucket.
+      boolean backwards = made.getClass() == Hashtable.class;
       for (int i = 0; i < entries.size(); i += 2) {
-        made.put(entries.get(i), entries.get(i + 1));
+        int at = backwards ? entries.size() - 2 - i : i;
+        made.put(entries.get(at), entries.get(at + 1));
       }
     });
     return made;

@@ -1,5 +1,8 @@
 package dev.reprise.types;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -10,6 +13,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -63,6 +68,15 @@ final class EmptyLike {
         }
       };
 
+  private static final ClassValue<Map<String, Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> type) {
+          return ClosedFields.all(type).stream()
+              .collect(toMap(Field::getName, it -> it, (own, _) -> own));
+        }
+      };
+
   private EmptyLike() {}
 
   /** Whether it is the JDK's, or stands for one of the JDK's in a decoded value. */
@@ -110,11 +124,11 @@ final class EmptyLike {
         && cloneOrSame(value) instanceof Collection clone
         && isNew(clone, value)) {
       clone.clear();
-      return clone;
+      return withTableOf(value, clone);
     }
     Collection concurrent = concurrent(value);
     if (concurrent != null && concurrent.getClass() == value.getClass()) {
-      return concurrent;
+      return withTableOf(value, concurrent);
     }
     Collection plain =
         switch (value) {
@@ -159,7 +173,9 @@ final class EmptyLike {
     }
     if (hasOwnClone(value) && cloneOrSame(value) instanceof Map clone && isNew(clone, value)) {
       clone.clear();
-      return clone;
+      return withTableOf(value, clone);
+    } else if (value.getClass() == ConcurrentHashMap.class) {
+      return withTableOf(value, new ConcurrentHashMap());
     }
     Map plain =
         value instanceof SortedMap<?, ?> it
@@ -168,6 +184,29 @@ final class EmptyLike {
     return value instanceof CopyOfView || standsFor(plain, value)
         ? plain
         : (Map) constructed(value);
+  }
+
+  /** The order of a hashed collection follows from the length of its table. */
+  private static <T> T withTableOf(Object value, T empty) {
+    Class<?> type = empty.getClass();
+    if (type == HashSet.class || type == ConcurrentHashMap.KeySetView.class) {
+      Field map = field(type, "map");
+      withTableOf(
+          requireNonNull(ClosedFields.get(map, value)),
+          requireNonNull(ClosedFields.get(map, empty)));
+    } else if ((type == HashMap.class || type == ConcurrentHashMap.class)
+        && type.isInstance(value)
+        && ClosedFields.get(field(type, "table"), value) instanceof Object[] table) {
+      // While it has no table, either class keeps there the length of the first.
+      ClosedFields.set(field(type, "table"), empty, null);
+      ClosedFields.set(
+          field(type, type == HashMap.class ? "threshold" : "sizeCtl"), empty, table.length);
+    }
+    return empty;
+  }
+
+  private static Field field(Class<?> type, String name) {
+    return requireNonNull(FIELDS.get(type).get(name));
   }
 
   /** A subclass's clone shares its fields, and a view's shares the collection behind it. */

@@ -1,0 +1,10 @@
+# A copy of a hash map came in another order
+
+- **Found by** a tester of fixes, a model, in landing 5. It was a regression from this round's copies of results and at forks.
+- **How it showed.** A `process` emitted a `HashMap`, and a list that it had made by going through the map. A later step paired the two wrongly. That took no fault.
+- **Cause.** The copy started from a clone, whose table is sized to its entries, and the order follows from the table's length.
+- **Fix.** The copy of a `HashMap`, `HashSet`, `ConcurrentHashMap` or its key set gets a table as long as the original's. A `Hashtable` is filled backwards.
+- **Test.** `CopiedOrderTest`, whose two tests failed first.
+- **What remains.** Keys that are hashed by identity get new hashes when they are copied. The order within a bucket that has become a tree may differ too.
+- **What failed on the way.** Copying into a `LinkedHashMap` was dropped on paper, as it changes the class, and the place of later entries.
+- **Cost.** A copy of a map that was once large has its large table. It was not measured.
