@@ -17,3 +17,5 @@ The upgrade is refused where both versions added the same two items and got diff
 So a change passes if no capture reaches it, if the items changed too, or if their type could not be stored.
 
 **Cost.** An upgrade spends up to 15 s more on each such operator. Adding to a total tests one more field for null.
+
+**What it caused.** Two bugs are open: [a total with I/O gets other operators refused](total-with-io-refuses-other-operators.md), and [some harmless upgrades are refused](unchanged-total-is-refused.md).

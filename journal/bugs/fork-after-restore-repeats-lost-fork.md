@@ -17,3 +17,5 @@ A store that has forgotten the first gives another time, and the check that fold
 Nor is a lost fork noticed if the backup already has an earlier one in the same place, which wrote nothing. We did not try to mend either.
 
 **Cost.** One more small object for a pipeline that is carried on. After a restore, a fork's output also stops if the lost fork had published nothing.
+
+**What it caused.** [A second fork into a moved folder stops](second-fork-in-a-moved-folder-stops.md), which is open.
