@@ -66,7 +66,7 @@ public record Milestones(long next, String sums, String records) {
   /** Call it before {@link #plus}, with bytes that start at a record which follows its length. */
   public Milestones plusRecords(long from, int crc32c, Bytes bytes, Framing framing)
       throws IOException {
-    if (next <= from || from >= FIRST_RECORDS_BYTES) {
+    if (next <= from || from >= FIRST_RECORDS_BYTES || (from > 0 && records.isEmpty())) {
       return this;
     }
     var more = new StringBuilder(records);
