@@ -13,3 +13,5 @@
 **Test.** `RewiredChainTest.aNewOperatorOnTheWayCannotBeJudged` failed without the fix.
 
 **Cost.** A chain that diverges is played once more.
+
+**A regression.** A tester, a model, found that an operator which an upgrade had added was called new. One that the chain has a part of no longer is.

@@ -6,3 +6,4 @@
 - **Fix.** `SourceRun` compares the highest watermark that its input has had with that in production's snapshots. Once they have differed, its consumers go by its own word alone. The guess now only says where that word comes among the batches.
 - **Test.** `OtherInputTest.aDeletedFileDoesNotBringBackProductionsWrongTime`. Its first two versions failed in their set-up.
 - **Cost.** None known.
+- **A regression.** A tester, a model, found that this fix stalled the watermark within batches after one mended dead letter. A consumer now goes by the word of such a source alone only between its batches.

@@ -13,3 +13,5 @@
 **Test.** `RewiredChainTest.aKeyThatAWideChainLacksCannotBeJudged` failed without the fix.
 
 **Cost.** Such a fix needs `try`, or a chain of fewer epochs.
+
+**A regression.** A tester, a model, found that the copies of a new row of a table were taken for missing keys. `Strays` now ignores what a table sends.

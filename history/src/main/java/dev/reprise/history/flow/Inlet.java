@@ -289,7 +289,7 @@ final class Inlet {
 
   private void settle() {
     boolean own =
-        hasOwnTime() || waiting.isRetimed() || (overstated && waiting.peek() instanceof Sent);
+        hasOwnTime() || (waiting.peek() instanceof Sent ? overstated : waiting.isRetimed());
     is = Math.max(is, Math.max(own ? stand.is() : said, implied));
     last = Math.max(last, EndOfInput.last(is));
   }

@@ -27,11 +27,13 @@ final class Strays {
   }
 
   void note(HandledEvent sender, String target) {
-    if (missed != null) {
+    // A chain takes one copy of a change to a table, so the other copies are not missed.
+    if (missed != null || sender.writes().operator().kind() == Plan.Kind.BROADCAST) {
       return;
     }
     long epoch = sender.log().epoch();
-    if (sender.reads().plan().operators().stream().noneMatch(it -> it.name().equals(target))) {
+    if (!firstEpochs.containsKey(target)
+        && sender.reads().plan().operators().stream().noneMatch(it -> it.name().equals(target))) {
       if (leadsBack(sender.writes().plan(), target, epoch)) {
         missed =
             "%s is new in this code and feeds operators of the chain, whose replay runs only those that production had. Judge this code with try"
