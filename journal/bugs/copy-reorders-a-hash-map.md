@@ -6,5 +6,5 @@
 - **Fix.** The copy of a `HashMap`, `HashSet`, `ConcurrentHashMap` or its key set gets a table as long as the original's. A `Hashtable` is filled backwards.
 - **Test.** `CopiedOrderTest`, whose two tests failed first.
 - **What remains.** Keys that are hashed by identity get new hashes when they are copied. The order within a bucket that has become a tree may differ too.
-- **What failed on the way.** Copying into a `LinkedHashMap` was dropped on paper, as it changes the class, and the place of later entries.
+- **What failed on the way.** The first fix let the copy grow as it was filled, so a map of 13 keys that `merge` had made still changed its order. Another tester of fixes showed that, and it has a third test. Copying into a `LinkedHashMap` was dropped on paper, as it changes the class, and the place of later entries.
 - **Cost.** A copy of a map that was once large has its large table. It was not measured.

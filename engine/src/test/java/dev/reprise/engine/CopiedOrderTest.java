@@ -35,6 +35,16 @@ class CopiedOrderTest {
     }
   }
 
+  /** {@code merge} lets a table get fuller than {@code put} does. */
+  @Test
+  void soHasACopyOfOneThatWasFilledByMerging() {
+    Map<String, Long> map = new HashMap<>();
+    for (int i = 0; i < 60; i++) {
+      map.merge("k" + random.nextLong(), 1L, Long::sum);
+      assertThat(List.copyOf(DeepCopy.of(map).keySet())).isEqualTo(List.copyOf(map.keySet()));
+    }
+  }
+
   @Test
   void aCopyOfAHashedSetHasItsOrder() {
     for (int i = 0; i < 200; i++) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.reprise.types.compiled.CompiledClasses;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.AbstractList;
@@ -197,10 +198,15 @@ final class EmptyLike {
     } else if ((type == HashMap.class || type == ConcurrentHashMap.class)
         && type.isInstance(value)
         && ClosedFields.get(field(type, "table"), value) instanceof Object[] table) {
-      // While it has no table, either class keeps there the length of the first.
-      ClosedFields.set(field(type, "table"), empty, null);
       ClosedFields.set(
-          field(type, type == HashMap.class ? "threshold" : "sizeCtl"), empty, table.length);
+          field(type, "table"),
+          empty,
+          Array.newInstance(table.getClass().getComponentType(), table.length));
+      // It must not grow as it is filled, though the original may be just past its limit.
+      ClosedFields.set(
+          field(type, type == HashMap.class ? "threshold" : "sizeCtl"),
+          empty,
+          Math.max(table.length - table.length / 4, ((Map<?, ?>) value).size() + 1));
     }
     return empty;
   }
