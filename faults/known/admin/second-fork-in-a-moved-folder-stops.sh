@@ -2,7 +2,6 @@
 # A cancelled pipeline's output folder is moved. A fork to it has a bug, writes nothing and is cancelled. A second fork has the fix.
 # Right: it publishes; nothing was restored. CONTROL=1 leaves the folder where it was.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
-node() { "$R" node --dir "$D/n$1" --listen "127.0.0.1:$((${PORT:-27100} + $1))" >>"$D/n$1.log" 2>&1 & STARTED+=($!); within 60 "$R" nodes >/dev/null 2>&1 || broken "no cluster"; }
 cat >Copy.java <<'J'
 package com.example;
 import dev.reprise.api.*;
@@ -16,7 +15,7 @@ public final class Copy implements PipelineDefinition {
 J
 build copy Copy
 mkdir in; echo '{"id":1}' >in/a.jsonl
-node 0
+up 1
 "$R" submit copy.jar --name old --epoch 1s --parallelism 1 --in "items=$D/in?follow=true" --out "copies=$D/out" >/dev/null || broken "no pipeline"
 within 40 has_lines 1 && "$R" cancel old >/dev/null || broken "no output"
 echo '{"id":2}' >>in/a.jsonl

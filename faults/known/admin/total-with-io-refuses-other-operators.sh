@@ -2,7 +2,6 @@
 # A last process keeps a total and has a side effect. The window beside it does no I/O, and the upgrade changes no key or aggregate.
 # Right: it is accepted; a total "is not refused for being untried" (upgrades.md). CONTROL=1 leaves the side effect out.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
-node() { "$R" node --dir "$D/n$1" --listen "127.0.0.1:$((${PORT:-27100} + $1))" >>"$D/n$1.log" 2>&1 & STARTED+=($!); within 60 "$R" nodes >/dev/null 2>&1 || broken "no cluster"; }
 cat >Weights.java <<'J'
 package com.example;
 import dev.reprise.api.*;
@@ -32,7 +31,7 @@ J
 build v1 Weights; build v2 Weights 's/"v1"/"v2"/'
 scan() { echo "{\"parcel\":\"a\",\"ts\":$((1767225600000 + $1)),\"grams\":$2}" >>in/a.jsonl; }
 mkdir in; scan 1 500; scan 2 700
-node 0
+up 1
 AUDIT=$D/audit.log; [ -z "${CONTROL:-}" ] || AUDIT=none
 "$R" submit v1.jar --name p --set "audit=$AUDIT" --epoch 1s --parallelism 1 --in "scans=$D/in?follow=true" --out "totals=$D/out" --out "hours=$D/hours" >said 2>&1 || broken "no pipeline: $(<said)"
 listed() { "$R" captures p --json | jq -se 'any(.status == "listed" and .events > 0)' >/dev/null; }

@@ -3,7 +3,6 @@
 # item: the function adds other items, whose field has another name. uuid: the function draws one more id, and the aggregate is as it was.
 # Right: each is accepted. CONTROL=1 changes only a string.
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
-node() { "$R" node --dir "$D/n$1" --listen "127.0.0.1:$((${PORT:-27100} + $1))" >>"$D/n$1.log" 2>&1 & STARTED+=($!); within 60 "$R" nodes >/dev/null 2>&1 || broken "no cluster"; }
 cat >W.java <<'J'
 package com.example;
 import dev.reprise.api.*;
@@ -39,7 +38,7 @@ if [ -n "${CONTROL:-}" ]; then for c in float item uuid; do build $c W 's/"v1"/"
   build uuid W 's/"v1"/UUID.randomUUID().toString()/'
 fi
 mkdir in; printf '{"parcel":"a","ts":176722560000%d,"grams":%d}\n' 1 300 2 700 >in/a.jsonl
-node 0
+up 1
 listed() { "$R" captures $1 --json | jq -se 'any(.status == "listed" and .events > 0)' >/dev/null; }
 for c in float item uuid; do
   "$R" submit v1.jar --name $c --set case=$c --epoch 1s --parallelism 1 --in "scans=$D/in?follow=true" --out "totals=$D/out-$c" >said 2>&1 || broken "$(<said)"
