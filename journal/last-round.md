@@ -1,26 +1,46 @@
 # The last round
 
-This page is the state of the round, which is for correctness alone. **This is landing 4 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
+This page is the state of the round, which is for correctness alone. **This is landing 5, the last.** CI refused landing 4 for [a race in a test](bugs/node-stops-before-its-uploads.md), so its work lands with this one. Every tester and fixer is a model. [bugs/](bugs) has each fix, and
 [faults/known](../faults/known) each open bug's case.
 
 ## Where it stands
 
 - Of the 321 listed scripts, three are known still to show their bugs: `ignored-field-still-published` (B), `backup-of-a-running-store-cannot-run` and `one-keys-timers-hold-the-epoch` (C). The starred `capture-delays-records` [misses now and then](bugs/capture-delays-records.md).
-- Landing 4's testers reported 43 finds, of which one is no bug. **Most came from this round's own fixes.** Landing 3's found about 109.
-- There are 39 open cases, in the README's known issues: 25 of class A, 1 of B, 7 of C and 6 of D. Most are narrower forms of bugs that were mended.
-- **Nine of them are regressions from 0.3.0.** `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn` and [three of ties in a result](bugs/table-hides-a-results-tie.md) give wrong answers. The others are `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output`.
-- Seven fixes were undone, as each caused something as bad or worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, 925a78a6, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
+- Every pass of testers found new bugs, to the end. Landing 5's first three found 20, of which 16 are in 0.3.0 too. Its testers of fixes found more than 30, about half of them caused by those fixes. Landing 4's found 43, and landing 3's about 109.
+- There are 54 open cases, in the README's known issues: 32 of class A, 1 of B, 10 of C and 11 of D. Most are narrower forms of bugs that were mended.
+- **Thirteen are known regressions from 0.3.0.** `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn` and [three of ties in a result](bugs/table-hides-a-results-tie.md) give wrong answers. `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output` stall or stop.
+  Landing 5's fixes added four that refuse or stop and lose nothing: `total-with-io-refuses-other-operators`, `unchanged-total-is-refused`, `second-fork-in-a-moved-folder-stops` and `repair-cannot-pass-an-outage-of-0.3.0`. Those fixes stay, since the bugs that they mend were worse.
+- Nine fixes were undone, as each caused something as bad or worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, 925a78a6, 38e2e4f2, most of 1d6b21aa, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
 - **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's,** as measured in landing 3. [Performance](../docs/performance.md#what-the-fixes-of-040-cost) has every run.
   On 3M events and shared cores, order-ledger took 60 s of CPU, 23 and 26 s in a build without the copies at forks, and 20 s on 0.3.0. With kernels on it took 92 s. Nothing was tuned.
 
 | The open cases of class A | Which |
 |---|---|
-| A real attempt failed | `late-write-moves-the-group-back`, `step-of-its-own-makes-timers-depend-on-speed`, `digest-is-ignored-once-the-name-is-reused`, `forgotten-file-copied-back-is-read-twice`, `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn`, `step-changes-state-that-is-set-after-the-emit`, `tie-behind-a-table-is-cut`, `array-in-a-result-hides-a-tie`, `long-result-hides-a-tie` |
-| What is left of a bug that was mended | `large-part-is-shared`, `iterator-of-a-stream-is-shared`, `fork-cuts-a-view-from-its-collection`, `made-key-hides-dropped-lines`, `late-node-skips-a-file-whose-name-was-used-again`, `aborted-upload-behind-a-reader`, `destroyed-copy-at-the-instant-of-its-rename` |
+| A real attempt failed | `late-write-moves-the-group-back`, `step-of-its-own-makes-timers-depend-on-speed`, `digest-is-ignored-once-the-name-is-reused`, `forgotten-file-copied-back-is-read-twice`, `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn`, `step-changes-state-that-is-set-after-the-emit`, `tie-behind-a-table-is-cut`, `array-in-a-result-hides-a-tie`, `long-result-hides-a-tie`, `step-changes-state-through-a-list`, `overdue-timer-makes-windows-depend-on-speed`, `aborted-upload-behind-a-reader` |
+| What is left of a bug that was mended | `large-part-is-shared`, `iterator-of-a-stream-is-shared`, `fork-cuts-a-view-from-its-collection`, `made-key-hides-dropped-lines`, `late-node-skips-a-file-whose-name-was-used-again`, `destroyed-copy-at-the-instant-of-its-rename`, `file-deleted-under-0.3.0-copied-back-is-read-twice`, `fast-broker-clock-doubles-an-epoch-of-0.3.0` |
 | No fix is possible, as a second model agreed | `slow-s3-rename`, `restore-without-any-note-skips-deleted-input` |
-| Found in landing 4, and no code was tried | `fast-broker-clock-doubles-an-epoch`, `overdue-timer-makes-windows-depend-on-speed`, `step-changes-state-through-a-list`, `fork-shares-a-builder-in-a-char-sequence`, `delimited-copy-that-pauses-early-is-read-twice`, `file-of-0.3.0-copied-back-is-read-twice` |
+| Found in landing 5, and no code was tried | `fast-broker-clock-repeats-compacted-records`, `late-node-repeats-an-epoch-whose-note-is-swept`, `half-written-epoch-hides-a-restore`, `fork-repeats-a-lost-fork-that-republished`, `find-takes-lost-history-for-a-gap`, `repair-does-not-pace-added-records-after-waking`, `replay-ignores-a-new-header`, `repair-leaves-a-row-that-repeats-a-false-header`, `added-record-in-time-order-takes-a-uuid` |
 
 "Right" in the last table means that the script passed once after its fix, unless its journal file says more.
+
+## Checks of landing 5
+
+| Check | On | Result |
+|---|---|---|
+| The check of promises, seed 7351, with Kafka | 25716cfd | 19 of 20 held, and exercised 99 of the 147 promises. **`operators-history` on S3 broke `RECOVERS`**, and ran out of time in its last replays; its output was right. The tester showed from the record that the checker's reader took 204 s between two listings while commits went on. It was not run again. |
+| Three testers: the core, clients, the operator's tools | 25716cfd | 4, 8 and 8 finds, in 61, 41 and 55 minutes. Another took the clients' part for 30 minutes more. |
+| Eight testers of the fixes: six for 25 to 35 minutes, one for 14 and the last for 7 | As batches landed | The first seven had 7, 9, 7, 3, 2, 3 and 2 finds. The redaction and the wrapped lookups of 59d317ff were only read, and their scripts run. |
+| The changes to `KafkaIT`, `Kafka`, `Brokers` and `Commit` since 0.3.0, read by the tester of clients | 25716cfd | No limit, timing, workload, seed or assertion became less strict. |
+| This landing's changes to tests, read by a tester | 813d5683 | `UpgradeTest` keeps its assertions. Surefire's logging of a folder that it can't delete removes an incidental alarm for writes that outlive a close. `StoppingTest` shows only that a node waits, and for how long. |
+| The integration tests of `cli`, with each capture's upload delayed by 600 ms | f0a2ffbb | All 47 passed. The same delay showed a race in `UpgradeTest`. Stalls showed that a case of `RealRunTest` failed now and then for [a real bug](bugs/try-adds-records-before-an-empty-task-has-spoken.md). |
+| `.ci/run`, on 17 shared cores | 813d5683 | **Failed.** In `ProtobufIT`, two new nodes never both showed, and their logs were deleted with the test's folder. The cause is not proved. Cases used to kill the ids of processes that had ended, and ids were reused every two minutes; that is mended. 8,029 starts of two nodes at once in one JVM, and 145 as processes, all formed a cluster. |
+| `.ci/run`, on 23 shared cores | 739843ea | Passed in 24 minutes, with no skipped test. |
+| `faults/kafka/run faults` | 53a61fc3, with three brokers; 59d317ff | Passed both times. |
+| `faults/kafka/run sink` | 53d53955 | Passed, through 12 blows. |
+| `faults/run --round N --no-trace`, rounds 1 and 2; 3 and 4 | 59d317ff; 53d53955 | Every promise held through 88 faults. |
+| Lanes of the listed scripts, by fixers | Their branches | `inputs` 48 of 48; `time` 31 of 32, with the known `one-keys-timers-hold-the-epoch`; the scripts of `repair` and `try` 18 of 18. |
+
+The whole check of promises, `faults/run pressure` and all 321 scripts were not run again after this landing's fixes, nor were costs measured. The checks that ran after this page was last changed are in the landing's closing note.
 
 ## Checks of landing 4
 
@@ -35,14 +55,14 @@ This page is the state of the round, which is for correctness alone. **This is l
 | 0.3.0 killed under load on a directory and on S3, and 0.2.0 on a directory | adce61a1 | Output was right, and audits and old bundles were identical. Two of the finds above came of it. |
 | `.ci/run`, on 18 shared cores | adce61a1 | Passed, in 32 minutes. All 23 cases showed their bugs. |
 | The check of promises, seed 48306, with Kafka | 48f48c6e | All 20 held. |
-| The same, seed 71219 | 48f48c6e | The first 18 held. `operators-history` and `operators-kafka` were still running. |
+| The same, seed 71219 | 48f48c6e | 19 of 20 held. **`operators-history` on S3 broke `RECOVERS`**, with 135 s, and ran out of time. |
 | `faults/run pressure` | 48f48c6e | All nine scenarios passed. |
 | `faults/run --round N --no-trace`, rounds 1 to 12, on 7 cores each | 8c0f4968 | Every promise held through 264 faults. Of 10,548 epochs, 10,531 were listed, and all 10,067 captures that were audited before they expired were identical. |
 | Flink, on the same 45M scans | aff82e8e | Reprise was 2.17, 2.49 and 3.47 times as fast, on a busy machine. |
-| The 321 listed scripts | aff82e8e | The first 144 were right, and the rest were still running. |
+| The 321 listed scripts | aff82e8e | 320 were right; the other is `one-keys-timers-hold-the-epoch`. |
 | `duplicates`, since landing 3 | 925a78a6 | It found 13 pairs. Those that it listed are in tests and cases, and were left. |
-
-The product's code is that of aff82e8e. After 48f48c6e it changed only by the undoing of d20b1399, and by ce4a08e1 and aff82e8e. The checks that ran after this page was last changed are in the landing's closing note.
+| `faults/run`, rounds 13 to 23 and the one under strace; `faults/kafka/run faults` | aff82e8e; 925a78a6 | Every promise held. |
+| `.ci/run` | 25716cfd | It passed here, and **failed in CI**, in `ForkTest`. |
 
 ## Checks of landing 3
 
@@ -129,9 +149,12 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 ## What falls short of the round's rules
 
 - b1d4c39b, 8965072a and fe1118e8 changed a format or a query before `faults/run` had run on them, and so did landing 4's fdaf8fbd, 84fb0abe, d3607e77 and ce4a08e1. It ran afterwards.
-- A tester rejected the argument that `aborted-upload-behind-a-reader` can't be mended: a receipt would do, at the cost of false stops. In landing 4 that was weighed again, on paper only.
+- A tester rejected the argument that `aborted-upload-behind-a-reader` can't be mended: a receipt would do, at the cost of false stops. Landing 5 built it, and it stopped the output after 10 of 22 plain kills.
   Another agreed that an envelope under no usual name is no bug, but noted that Stripe's `data.object` could be caught.
-- Six wrong answers that landing 4 found had no real attempt. The table above names them.
+- Nine wrong answers that landing 5 found had no real attempt. The table above names them.
+- Landing 5's changes of format and protocol reached its main branch before `faults/run` had run on them, and only four rounds ran afterwards.
+- Some of landing 5's tests were written with their fixes, and seen to fail with the fixes taken out. `repair-keeps-wrong-watermark`'s script passes only with a longer last wait, which a second tester checked.
+- Limits of landing 5's fixes that have no case are in their journal files, such as a total that can't be tried, and captures of 0.3.0 that keep an added record's old random values.
 - 84fb0abe has a price. If no node tells a restored store, and its outputs stay quiet past the retention, a new `--out` is accepted where it was rightly refused.
 - `WakingBehindAStepTest` and one case of `RealRunTest` do not stage their races, and so catch their bugs only in some runs.
 - **Many tests of landing 1 were not seen to fail first,** and some of later landings. Their journal files say so.
@@ -141,6 +164,8 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 
 ## Leads
 
+- One `try` made eight results of an outer join's timers late, on one saved store. A repair across a renamed input withdrew all the old input's lines, once. Two runs of a fuzzer of repairs differed from a real run, on both builds.
+- A binary value of 13 MB in an envelope failed the limit of 16 MiB, which is measured after Base64. With S3 frozen, a node takes 29 s to stop.
 - A restart starts the grace of idle partitions afresh.
 - Watermarks may starve while barriers wait for equal S3 objects one after another. A task was busy all the time after 4,000 objects were put back.
 - `try --set` with an unused parameter says "diverged" on captures of 0.3.0 that have timers behind a join. Those logs also have no clock for a partition that falls idle.
@@ -750,11 +775,11 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `never-restored-pipeline-is-refused-a-new-output` | mended in landing 4, or narrowed to another case: [journal](bugs/never-restored-pipeline-is-refused-a-new-output.md) |
 | Found or mended in landing 4 | | `avro-copy-that-pauses-early-is-read-twice` | mended, or narrowed to another case: [journal](bugs/avro-copy-that-pauses-early-is-read-twice.md) |
 | Found or mended in landing 4 | | `copy-tears-a-result-apart` | mended, or narrowed to another case: [journal](bugs/copy-tears-a-result-apart.md) |
-| Found or mended in landing 4 | | `delimited-copy-that-pauses-early-is-read-twice` | open: [case](../faults/known/inputs/delimited-copy-that-pauses-early-is-read-twice.sh), [journal](bugs/delimited-copy-that-pauses-early-is-read-twice.md) |
+| Found or mended in landing 4 | | `delimited-copy-that-pauses-early-is-read-twice` | mended in landing 5, or narrowed to another case: [journal](bugs/delimited-copy-that-pauses-early-is-read-twice.md) |
 | Found or mended in landing 4 | | `empty-daily-avro-file-stops-the-pipeline` | mended, or narrowed to another case: [journal](bugs/empty-daily-avro-file-stops-the-pipeline.md) |
 | Found or mended in landing 4 | | `empty-enum-set-default-makes-a-bad-record` | mended, or narrowed to another case: [journal](bugs/empty-enum-set-default-makes-a-bad-record.md) |
-| Found or mended in landing 4 | | `fast-broker-clock-doubles-an-epoch` | open: [case](../faults/known/brokers/fast-broker-clock-doubles-an-epoch.sh), [journal](bugs/fast-broker-clock-doubles-an-epoch.md) |
-| Found or mended in landing 4 | | `file-of-0.3.0-copied-back-is-read-twice` | open: [case](../faults/known/inputs/file-of-0.3.0-copied-back-is-read-twice.sh), [journal](bugs/file-of-0.3.0-copied-back-is-read-twice.md) |
+| Found or mended in landing 4 | | `fast-broker-clock-doubles-an-epoch` | mended in landing 5, or narrowed to another case: [journal](bugs/fast-broker-clock-doubles-an-epoch.md) |
+| Found or mended in landing 4 | | `file-of-0.3.0-copied-back-is-read-twice` | mended in landing 5, or narrowed to another case: [journal](bugs/file-of-0.3.0-copied-back-is-read-twice.md) |
 | Found or mended in landing 4 | | `fluent-accessor-unhides-an-ignored-getter` | mended, or narrowed to another case: [journal](bugs/fluent-accessor-unhides-an-ignored-getter.md) |
 | Found or mended in landing 4 | | `fork-misses-a-change-that-is-equal` | mended, or narrowed to another case: [journal](bugs/fork-misses-a-change-that-is-equal.md) |
 | Found or mended in landing 4 | | `iterator-is-shared` | mended, or narrowed to another case: [journal](bugs/iterator-is-shared.md) |
@@ -779,7 +804,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found during the round | | `cache-in-a-static-final-map-is-torn` | open: [case](../faults/known/value-fixes/cache-in-a-static-final-map-is-torn.sh) |
 | Found during the round | | `destroyed-copy-at-the-instant-of-its-rename` | open: [case](../faults/known/restores/destroyed-copy-at-the-instant-of-its-rename.sh) |
 | Found during the round | | `fork-cuts-a-view-from-its-collection` | open: [case](../faults/known/value-fixes/fork-cuts-a-view-from-its-collection.sh) |
-| Found during the round | | `fork-shares-a-builder-in-a-char-sequence` | open: [case](../faults/known/value-fixes/fork-shares-a-builder-in-a-char-sequence.sh) |
+| Found during the round | | `fork-shares-a-builder-in-a-char-sequence` | mended in landing 5, or narrowed to another case: [journal](bugs/fork-shares-a-builder-in-a-char-sequence.md) |
 | Found during the round | | `iterator-of-a-stream-is-shared` | open: [case](../faults/known/value-fixes/iterator-of-a-stream-is-shared.sh) |
 | Found during the round | | `late-cache-is-copied-without-its-lock` | open: [case](../faults/known/value-fixes/late-cache-is-copied-without-its-lock.sh) |
 | Found during the round | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
@@ -792,3 +817,54 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 4 | | `tie-behind-a-table-is-cut` | open: [case](../faults/known/value-fixes/tie-behind-a-table-is-cut.sh), [journal](bugs/table-hides-a-results-tie.md) |
 | Found in landing 4 | | `array-in-a-result-hides-a-tie` | open: [case](../faults/known/value-fixes/array-in-a-result-hides-a-tie.sh), [journal](bugs/table-hides-a-results-tie.md) |
 | Found in landing 4 | | `long-result-hides-a-tie` | open: [case](../faults/known/value-fixes/long-result-hides-a-tie.sh), [journal](bugs/table-hides-a-results-tie.md) |
+| Found in landing 5 | | `added-record-in-time-order-takes-a-uuid` | open: [case](../faults/known/time-fixes/added-record-in-time-order-takes-a-uuid.sh), [journal](bugs/added-record-in-time-order-takes-a-uuid.md) |
+| Found in landing 5 | | `added-record-takes-the-next-ones-uuid` | mended, or narrowed to another case: [journal](bugs/added-record-takes-the-next-ones-uuid.md) |
+| Found in landing 5 | | `backup-of-a-running-store-cannot-run` | open: [case](../faults/known/admin/backup-of-a-running-store-cannot-run.sh), [journal](bugs/backup-of-a-running-store-cannot-run.md) |
+| Found in landing 5 | | `chain-drops-all-behind-an-added-operator` | mended, or narrowed to another case: [journal](bugs/chain-drops-all-behind-an-added-operator.md) |
+| Found in landing 5 | | `chain-mixes-up-channels-after-a-union` | mended, or narrowed to another case: [journal](bugs/chain-mixes-up-channels-after-a-union.md) |
+| Found in landing 5 | | `changed-total-field-passes-upgrade` | mended, or narrowed to another case: [journal](bugs/changed-total-field-passes-upgrade.md) |
+| Found in landing 5 | | `copy-reorders-a-hash-map` | mended, or narrowed to another case: [journal](bugs/copy-reorders-a-hash-map.md) |
+| Found in landing 5 | | `csv-object-with-an-unended-row-is-read-twice` | mended, or narrowed to another case: [journal](bugs/csv-object-with-an-unended-row-is-read-twice.md) |
+| Found in landing 5 | | `delimited-file-of-the-last-build-is-read-twice` | mended, or narrowed to another case: [journal](bugs/delimited-file-of-the-last-build-is-read-twice.md) |
+| Found in landing 5 | | `failed-call-hides-a-restore` | mended, or narrowed to another case: [journal](bugs/failed-call-hides-a-restore.md) |
+| Found in landing 5 | | `fast-broker-clock-doubles-an-epoch-of-0.3.0` | open: [case](../faults/known/brokers/fast-broker-clock-doubles-an-epoch-of-0.3.0.sh) |
+| Found in landing 5 | | `fast-broker-clock-repeats-compacted-records` | open: [case](../faults/known/brokers/fast-broker-clock-repeats-compacted-records.sh) |
+| Found in landing 5 | | `file-deleted-under-0.3.0-copied-back-is-read-twice` | open: [case](../faults/known/inputs/file-deleted-under-0.3.0-copied-back-is-read-twice.sh), [journal](bugs/file-deleted-under-0.3.0-copied-back-is-read-twice.md) |
+| Found in landing 5 | | `find-takes-lost-history-for-a-gap` | open: [case](../faults/known/restores/find-takes-lost-history-for-a-gap.sh), [journal](bugs/find-takes-lost-history-for-a-gap.md) |
+| Found in landing 5 | | `fork-after-restore-repeats-lost-fork` | mended, or narrowed to another case: [journal](bugs/fork-after-restore-repeats-lost-fork.md) |
+| Found in landing 5 | | `fork-repeats-a-lost-fork-that-republished` | open: [case](../faults/known/restores/fork-repeats-a-lost-fork-that-republished.sh) |
+| Found in landing 5 | | `fork-reuses-record-ids` | mended, or narrowed to another case: [journal](bugs/fork-reuses-record-ids.md) |
+| Found in landing 5 | | `half-written-epoch-hides-a-restore` | open: [case](../faults/known/sinks/half-written-epoch-hides-a-restore.sh), [journal](bugs/half-written-epoch-hides-a-restore.md) |
+| Found in landing 5 | | `hold-up-shows-a-secret` | mended, or narrowed to another case: [journal](bugs/hold-up-shows-a-secret.md) |
+| Found in landing 5 | | `ignored-field-still-published` | open: [case](../faults/known/admitted/ignored-field-still-published.sh), [journal](bugs/ignored-field-still-published.md) |
+| Found in landing 5 | | `late-node-repeats-an-epoch-whose-note-is-swept` | open: [case](../faults/known/brokers/late-node-repeats-an-epoch-whose-note-is-swept.sh), [journal](bugs/late-node-repeats-an-epoch-whose-note-is-swept.md) |
+| Found in landing 5 | | `long-first-line-of-0.3.0-is-read-twice` | mended, or narrowed to another case: [journal](bugs/long-first-line-of-0.3.0-is-read-twice.md) |
+| Found in landing 5 | | `lookup-outage-makes-dead-letters` | mended, or narrowed to another case: [journal](bugs/lookup-outage-makes-dead-letters.md) |
+| Found in landing 5 | | `near-url-of-a-store-becomes-a-folder` | open: [case](../faults/known/admin/near-url-of-a-store-becomes-a-folder.sh), [journal](bugs/near-url-of-a-store-becomes-a-folder.md) |
+| Found in landing 5 | | `negative-timestamp-becomes-none` | mended, or narrowed to another case: [journal](bugs/negative-timestamp-becomes-none.md) |
+| Found in landing 5 | | `new-object-with-an-unended-row-is-held` | open: [case](../faults/known/inputs/new-object-with-an-unended-row-is-held.sh), [journal](bugs/new-object-with-an-unended-row-is-held.md) |
+| Found in landing 5 | | `node-stops-before-its-uploads` | mended, or narrowed to another case: [journal](bugs/node-stops-before-its-uploads.md) |
+| Found in landing 5 | | `odd-scheme-becomes-a-folder` | mended, or narrowed to another case: [journal](bugs/odd-scheme-becomes-a-folder.md) |
+| Found in landing 5 | | `one-keys-timers-hold-the-epoch` | open: [case](../faults/known/load/one-keys-timers-hold-the-epoch.sh), [journal](bugs/one-keys-timers-hold-the-epoch.md) |
+| Found in landing 5 | | `published-idle-window-holds-later-windows` | open: [case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
+| Found in landing 5 | | `redirect-after-restore-refuses-a-repeat` | open: [case](../faults/known/sinks/redirect-after-restore-refuses-a-repeat.sh), [journal](bugs/redirect-after-restore-refuses-a-repeat.md) |
+| Found in landing 5 | | `refused-epoch-is-said-to-be-published` | mended, or narrowed to another case: [journal](bugs/refused-epoch-is-said-to-be-published.md) |
+| Found in landing 5 | | `repair-cannot-pass-an-outage-of-0.3.0` | open: [case](../faults/known/admin/repair-cannot-pass-an-outage-of-0.3.0.sh), [journal](bugs/repair-cannot-pass-an-outage-of-0.3.0.md) |
+| Found in landing 5 | | `repair-does-not-pace-added-records-after-waking` | open: [case](../faults/known/time-fixes/repair-does-not-pace-added-records-after-waking.sh), [journal](bugs/repair-does-not-pace-added-records-after-waking.md) |
+| Found in landing 5 | | `repair-does-not-wait-for-the-table` | mended, or narrowed to another case: [journal](bugs/repair-does-not-wait-for-the-table.md) |
+| Found in landing 5 | | `repair-drops-mended-dead-letters` | mended, or narrowed to another case: [journal](bugs/repair-drops-mended-dead-letters.md) |
+| Found in landing 5 | | `repair-keeps-loss-of-0.3.0` | mended, or narrowed to another case: [journal](bugs/repair-keeps-loss-of-0.3.0.md) |
+| Found in landing 5 | | `repair-keeps-wrong-watermark` | mended, or narrowed to another case: [journal](bugs/repair-keeps-wrong-watermark.md) |
+| Found in landing 5 | | `repair-leaves-a-row-that-repeats-a-false-header` | open: [case](../faults/known/inputs/repair-leaves-a-row-that-repeats-a-false-header.sh), [journal](bugs/repair-leaves-a-row-that-repeats-a-false-header.md) |
+| Found in landing 5 | | `repair-reads-csv-without-its-header` | mended, or narrowed to another case: [journal](bugs/repair-reads-csv-without-its-header.md) |
+| Found in landing 5 | | `repair-runs-without-an-added-input` | mended, or narrowed to another case: [journal](bugs/repair-runs-without-an-added-input.md) |
+| Found in landing 5 | | `replay-ignores-a-new-header` | open: [case](../faults/known/inputs/replay-ignores-a-new-header.sh), [journal](bugs/replay-ignores-a-new-header.md) |
+| Found in landing 5 | | `second-fork-in-a-moved-folder-stops` | open: [case](../faults/known/admin/second-fork-in-a-moved-folder-stops.sh), [journal](bugs/second-fork-in-a-moved-folder-stops.md) |
+| Found in landing 5 | | `shorter-csv-object-is-never-read` | mended, or narrowed to another case: [journal](bugs/shorter-csv-object-is-never-read.md) |
+| Found in landing 5 | | `sink-that-counts-loses-after-restore` | mended, or narrowed to another case: [journal](bugs/sink-that-counts-loses-after-restore.md) |
+| Found in landing 5 | | `skipping-parallel-sink-stops-for-good` | mended, or narrowed to another case: [journal](bugs/skipping-parallel-sink-stops-for-good.md) |
+| Found in landing 5 | | `tombstones-keep-own-source-awake` | open: [case](../faults/known/time-fixes/tombstones-keep-own-source-awake.sh), [journal](bugs/tombstones-keep-own-source-awake.md) |
+| Found in landing 5 | | `total-with-io-refuses-other-operators` | open: [case](../faults/known/admin/total-with-io-refuses-other-operators.sh), [journal](bugs/total-with-io-refuses-other-operators.md) |
+| Found in landing 5 | | `try-adds-records-before-an-empty-task-has-spoken` | mended, or narrowed to another case: [journal](bugs/try-adds-records-before-an-empty-task-has-spoken.md) |
+| Found in landing 5 | | `unchanged-total-is-refused` | open: [case](../faults/known/admin/unchanged-total-is-refused.sh), [journal](bugs/unchanged-total-is-refused.md) |
+| Found in landing 5 | | `wide-chain-across-rescale-loses-new-keys` | mended, or narrowed to another case: [journal](bugs/wide-chain-across-rescale-loses-new-keys.md) |
