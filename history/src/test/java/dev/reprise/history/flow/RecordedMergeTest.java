@@ -177,6 +177,19 @@ class RecordedMergeTest {
   }
 
   @Test
+  void aRetimedSourceDoesNotStallTheWatermarkAmongItsRecords() throws IOException {
+    var window = new Window("old");
+    window.traffic.channel(window.wiring.is.tasks("b").getFirst(), 0).noteRetimed();
+    window.send("b", record(1, 5), record(1, 5), stand(80, 80, false, 5, Course.RECORDED));
+    window.hear("old", Batch.IDLE, 0, 1);
+
+    assertThat(window.hear("b", 40, 40, 5, 1)).isEqualTo(40);
+    assertThat(window.hear("b", 80, 80, 5, 1)).isEqualTo(80);
+    // Between its batches, production's word still counts for nothing.
+    assertThat(window.hear("b", 500, 500, 6)).isEqualTo(80);
+  }
+
+  @Test
   void aLogThatLacksIdleMarksTakesThemFromTheSender() throws IOException {
     var window = new Window("old", true);
     window.merge.noteUnmarked();
