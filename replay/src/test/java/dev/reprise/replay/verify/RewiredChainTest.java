@@ -75,6 +75,61 @@ class RewiredChainTest {
     }
   }
 
+  /** Adds up payments to a cap. An upgrade can put "once" on their way. */
+  public static final class Capped extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      long cap = Long.parseLong(pipeline.parameter("cap", "50"));
+      var all = pipeline.read("in", Payment.class).untimed();
+      Flow<Payment> first = Totals.passed(all, "first");
+      Totals.passed(
+              pipeline.parameter("once", "").isEmpty() ? first : Totals.passed(first, "once"),
+              "check")
+          .keyBy(Payment::branch)
+          .process(
+              "total",
+              Long.class,
+              Running.class,
+              (it, sum, out) -> {
+                long total = sum.set(sum.orElse(0L) + Math.min(it.amount(), cap));
+                out.emit(new Running(it.id(), it.branch(), total));
+              })
+          .writeTo("running");
+      List.of("large", "posted", "turnover").forEach(all.filter(_ -> false)::writeTo);
+    }
+  }
+
+  /** Prices payments by a table that lacks the rows above a cap, and passes them on. */
+  public static final class Priced extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      long cap = Long.parseLong(pipeline.parameter("cap", "50"));
+      var all = pipeline.read("in", Payment.class).untimed();
+      var rates =
+          all.filter(it -> it.account().equals("clerk") && it.amount() < cap)
+              .keyBy(Payment::branch)
+              .broadcast("rates", Integer.class, (it, _) -> it.amount());
+      all.filter(it -> !it.account().equals("clerk"))
+          .keyBy(Payment::account)
+          .reading(rates)
+          .process(
+              "check",
+              Long.class,
+              Running.class,
+              (it, _, out) ->
+                  out.emit(new Running(it.id(), "", Objects.requireNonNullElse(rates.get("x"), 1))))
+          .keyBy(_ -> "x")
+          .process(
+              "total",
+              Long.class,
+              Running.class,
+              (it, sum, out) ->
+                  out.emit(new Running(it.id(), "x", sum.set(sum.orElse(0L) + it.total()))))
+          .writeTo("running");
+      List.of("large", "posted", "turnover").forEach(all.filter(_ -> false)::writeTo);
+    }
+  }
+
   @BeforeAll
   static void record() throws Exception {
     run = new Recording(dir, 1, Totals.class).start(1, OPERATORS);
@@ -130,5 +185,41 @@ class RewiredChainTest {
   @Test
   void aFurtherRecordForAKeyThatItHasGetsThrough() {
     assertThat(printed("refunded", "ann")).contains("{\"id\":5,\"branch\":\"x\",\"total\":70}");
+  }
+
+  @Test
+  void theCopiesOfANewRowAreNotTakenForMissingKeys(@TempDir Path other) throws Exception {
+    try (var rescaled = new Recording(other, 1, Priced.class).start(1, OPERATORS)) {
+      rescaled.feed(List.of(new Payment(1, "clerk", "x", 1, 10))).commitAfter(3);
+      rescaled.feed(List.of(new Payment(2, "ann", "x", 2, 1))).commitAfter(3);
+      rescaled.start(2, OPERATORS);
+      rescaled.feed(List.of(new Payment(3, "clerk", "x", 3, 100))).commitAfter(1);
+      rescaled.feed(List.of(new Payment(4, "ann", "x", 4, 1))).commitAfter(3).stop();
+      String line = rescaled.find("{\"id\":4,\"branch\":\"x\"").getLast().id();
+      Path across = rescaled.fetch(new Selection.Chain(line, null, Selection.Chain.Width.ALL));
+      var fix = new Answers().set(Map.of("cap", "500"));
+      var printed = new ByteArrayOutputStream();
+
+      assertThat(Replay.run(across, null, fix, printed).toString()).startsWith("diverged");
+      assertThat(printed.toString(UTF_8)).contains("{\"id\":4,\"branch\":\"x\",\"total\":110}");
+    }
+  }
+
+  @Test
+  void anOperatorThatAnUpgradeAddedIsNotNew(@TempDir Path other) throws Exception {
+    try (var upgraded = new Recording(other, 1, Capped.class)) {
+      upgraded.start(1, Set.of("in", "first", "check", "total"));
+      upgraded.feed(List.of(new Payment(1, "ann", "x", 1, 10))).commitAfter(4);
+      upgraded.restartWith(Map.of("once", "yes"));
+      upgraded.start(1, Set.of("in", "first", "once", "check", "total"));
+      upgraded.feed(List.of(new Payment(2, "ann", "x", 2, 100))).commitAfter(5).stop();
+      String line = upgraded.find("{\"id\":2,\"branch\"").getLast().id();
+      Path across = upgraded.fetch(new Selection.Chain(line, null, Selection.Chain.Width.LINE));
+      var fix = new Answers().set(Map.of("once", "yes", "cap", "500"));
+      var printed = new ByteArrayOutputStream();
+
+      assertThat(Replay.run(across, null, fix, printed).toString()).startsWith("diverged");
+      assertThat(printed.toString(UTF_8)).contains("{\"id\":2,\"branch\":\"x\",\"total\":110}");
+    }
   }
 }
