@@ -8,7 +8,7 @@ This page is the state of the round, which is for correctness alone. **This is l
 - Of the 321 listed scripts, three are known still to show their bugs: `ignored-field-still-published` (B), `backup-of-a-running-store-cannot-run` and `one-keys-timers-hold-the-epoch` (C). The starred `capture-delays-records` [misses now and then](bugs/capture-delays-records.md).
 - Every pass of testers found new bugs, to the end. Landing 5's first three found 20, of which 16 are in 0.3.0 too. Its testers of fixes found more than 30, about half of them caused by those fixes. Landing 4's found 43, and landing 3's about 109.
 - There are 54 open cases, in the README's known issues: 32 of class A, 1 of B, 10 of C and 11 of D. Most are narrower forms of bugs that were mended.
-- **Thirteen are known regressions from 0.3.0.** `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn` and [three of ties in a result](bugs/table-hides-a-results-tie.md) give wrong answers. `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output` stall or stop.
+- **Thirteen were caused by this round's fixes.** `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn` and [three of ties in a result](bugs/table-hides-a-results-tie.md) give wrong answers. `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output` stall or stop.
   Landing 5's fixes added four that refuse or stop and lose nothing: `total-with-io-refuses-other-operators`, `unchanged-total-is-refused`, `second-fork-in-a-moved-folder-stops` and `repair-cannot-pass-an-outage-of-0.3.0`. Those fixes stay, since the bugs that they mend were worse.
 - Nine fixes were undone, as each caused something as bad or worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, 925a78a6, 38e2e4f2, most of 1d6b21aa, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
 - **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's,** as measured in landing 3. [Performance](../docs/performance.md#what-the-fixes-of-040-cost) has every run.
@@ -28,8 +28,8 @@ This page is the state of the round, which is for correctness alone. **This is l
 | Check | On | Result |
 |---|---|---|
 | The check of promises, seed 7351, with Kafka | 25716cfd | 19 of 20 held, and exercised 99 of the 147 promises. **`operators-history` on S3 broke `RECOVERS`**, and ran out of time in its last replays; its output was right. The tester showed from the record that the checker's reader took 204 s between two listings while commits went on. It was not run again. |
-| Three testers: the core, clients, the operator's tools | 25716cfd | 4, 8 and 8 finds, in 61, 41 and 55 minutes. Another took the clients' part for 30 minutes more. |
-| Eight testers of the fixes: six for 25 to 35 minutes, one for 14 and the last for 7 | As batches landed | The first seven had 7, 9, 7, 3, 2, 3 and 2 finds. The redaction and the wrapped lookups of 59d317ff were only read, and their scripts run. |
+| Three testers: the core, clients, the operator's tools | 25716cfd | 4, 8 and 8 finds, in about 60, 40 and 55 minutes. Another took the clients' part for 30 minutes more. |
+| Eight testers of the fixes: six for 20 to 30 minutes, one for 15 and the last for 7 | As batches landed | The first seven had 7, 9, 7, 3, 2, 3 and 2 finds. The redaction and the wrapped lookups of 59d317ff were only read, and their scripts run. |
 | The changes to `KafkaIT`, `Kafka`, `Brokers` and `Commit` since 0.3.0, read by the tester of clients | 25716cfd | No limit, timing, workload, seed or assertion became less strict. |
 | This landing's changes to tests, read by a tester | 813d5683 | `UpgradeTest` keeps its assertions. Surefire's logging of a folder that it can't delete removes an incidental alarm for writes that outlive a close. `StoppingTest` shows only that a node waits, and for how long. |
 | The integration tests of `cli`, with each capture's upload delayed by 600 ms | f0a2ffbb | All 47 passed. The same delay showed a race in `UpgradeTest`. Stalls showed that a case of `RealRunTest` failed now and then for [a real bug](bugs/try-adds-records-before-an-empty-task-has-spoken.md). |

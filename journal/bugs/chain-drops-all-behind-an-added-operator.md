@@ -15,3 +15,5 @@
 **Cost.** A chain that diverges is played once more.
 
 **A regression.** A tester, a model, found that an operator which an upgrade had added was called new. One that the chain has a part of no longer is.
+
+Its test is `RewiredChainTest.anOperatorThatAnUpgradeAddedIsNotNew`, which another model wrote, and saw fail without the cure.

@@ -7,3 +7,4 @@
 - **Test.** `OtherInputTest.aDeletedFileDoesNotBringBackProductionsWrongTime`. Its first two versions failed in their set-up.
 - **Cost.** None known.
 - **A regression.** A tester, a model, found that this fix stalled the watermark within batches after one mended dead letter. A consumer now goes by the word of such a source alone only between its batches.
+- **Its test** is `RecordedMergeTest.aRetimedSourceDoesNotStallTheWatermarkAmongItsRecords`, which another model wrote, and saw fail without the cure.

@@ -15,3 +15,5 @@
 **Cost.** Such a fix needs `try`, or a chain of fewer epochs.
 
 **A regression.** A tester, a model, found that the copies of a new row of a table were taken for missing keys. `Strays` now ignores what a table sends.
+
+Its test is `RewiredChainTest.theCopiesOfANewRowAreNotTakenForMissingKeys`, which another model wrote, and saw fail without the cure.
