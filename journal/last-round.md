@@ -29,7 +29,7 @@ This page is the state of the round, which is for correctness alone. **This is l
 |---|---|---|
 | The check of promises, seed 7351, with Kafka | 25716cfd | 19 of 20 held, and exercised 99 of the 147 promises. **`operators-history` on S3 broke `RECOVERS`**, and ran out of time in its last replays; its output was right. The tester showed from the record that the checker's reader took 204 s between two listings while commits went on. It was not run again. |
 | Three testers: the core, clients, the operator's tools | 25716cfd | 4, 8 and 8 finds, in about 60, 40 and 55 minutes. Another took the clients' part for 30 minutes more. |
-| Eight testers of the fixes: six for 20 to 30 minutes, one for 15 and the last for 7 | As batches landed | The first seven had 7, 9, 7, 3, 2, 3 and 2 finds. The redaction and the wrapped lookups of 59d317ff were only read, and their scripts run. |
+| Eight testers of the fixes: six for 20 to 30 minutes, one for 15 and the last for 7 | As batches landed | They had 7, 9, 7, 3, 2, 3, 2 and 1 finds. The cure of that last find had no tester. The redaction and the wrapped lookups of 59d317ff were only read, and their scripts run. |
 | The changes to `KafkaIT`, `Kafka`, `Brokers` and `Commit` since 0.3.0, read by the tester of clients | 25716cfd | No limit, timing, workload, seed or assertion became less strict. |
 | This landing's changes to tests, read by a tester | 813d5683 | `UpgradeTest` keeps its assertions. Surefire's logging of a folder that it can't delete removes an incidental alarm for writes that outlive a close. `StoppingTest` shows only that a node waits, and for how long. |
 | The integration tests of `cli`, with each capture's upload delayed by 600 ms | f0a2ffbb | All 47 passed. The same delay showed a race in `UpgradeTest`. Stalls showed that a case of `RealRunTest` failed now and then for [a real bug](bugs/try-adds-records-before-an-empty-task-has-spoken.md). |

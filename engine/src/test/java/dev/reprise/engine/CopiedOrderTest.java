@@ -46,6 +46,18 @@ class CopiedOrderTest {
   }
 
   @Test
+  void aCopyOfAFullMapGrowsWhenTheOriginalDoes() {
+    Map<String, Long> map = new HashMap<>();
+    for (long i = 0; i < 60; i++) {
+      Map<String, Long> copy = DeepCopy.of(map);
+      String key = "k" + random.nextLong();
+      map.put(key, i);
+      copy.put(key, i);
+      assertThat(List.copyOf(copy.keySet())).isEqualTo(List.copyOf(map.keySet()));
+    }
+  }
+
+  @Test
   void aCopyOfAHashedSetHasItsOrder() {
     for (int i = 0; i < 200; i++) {
       for (Set<String> set :

@@ -206,7 +206,7 @@ final class EmptyLike {
       ClosedFields.set(
           field(type, type == HashMap.class ? "threshold" : "sizeCtl"),
           empty,
-          Math.max(table.length - table.length / 4, ((Map<?, ?>) value).size() + 1));
+          Math.max(table.length - table.length / 4, ((Map<?, ?>) value).size()));
     }
     return empty;
   }
