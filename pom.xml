@@ -158,7 +158,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- As on a node, an exception keeps its message however hot the code that throws it. -->
-          <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.math=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/jdk.internal.reflect=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Xmx2g</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.math=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Xmx2g</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <!-- A node stops within a few seconds even if a write has not ended. In a test's JVM, that write can then outlive the test's folder. -->

@@ -61,7 +61,7 @@ final class SteppedKeyed extends SteppedTask {
   private void open(TaskStart start, List<Cell> tables, long watermark) {
     TaskStart.Opened opened =
         start.open(stepper.define(), header(watermark, List.of()), tables, stepper::state);
-    task = likeProduction(opened.task());
+    task = opened.task();
     state = opened.state();
     clockTimerIndex = opened.clockTimerIndex();
   }

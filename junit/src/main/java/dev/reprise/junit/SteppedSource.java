@@ -27,9 +27,8 @@ final class SteppedSource extends SteppedTask {
 
   private SourceTask open(List<Position> positions) {
     long watermark = positions.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
-    return likeProduction(
-        new SourceTask(stepper.define(), stepper.plan, header(watermark, positions))
-            .refusingFutureTimes());
+    return new SourceTask(stepper.define(), stepper.plan, header(watermark, positions))
+        .refusingFutureTimes();
   }
 
   private List<Position> readable() {

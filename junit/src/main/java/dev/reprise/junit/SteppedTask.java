@@ -41,14 +41,6 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
 
   abstract Task task();
 
-  /** Two tasks in three may use kernels, so that a test sees both them and the functions. */
-  final <T extends Task> T likeProduction(T task) {
-    if ((self.index() + epoch) % 3 != 0) {
-      task.allowKernels();
-    }
-    return task;
-  }
-
   abstract boolean hasCause();
 
   /** Draws one of the causes that production could apply now, and applies it. */

@@ -136,7 +136,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Interrupts.strayUntil(owner::closed);
     try {
       task = open(define());
-      task.allowKernels();
       granting = shipper = new Shipper(this, task);
       beginEpoch();
       loop();

@@ -42,14 +42,6 @@ public final class InlineBytes {
     return Ascii.ofWords(first >>> 8 | second << 56, second >>> 8, (int) first >>> 1 & 0xF);
   }
 
-  /** One piece after another. Either makes it overflow if it is not inline. */
-  static InlineBytes joining(long first, long second, long first2, long second2) {
-    var both = new InlineBytes();
-    both.append(first, second << 8 >>> 8, inlineLength(second));
-    both.append(first2, second2 << 8 >>> 8, inlineLength(second2));
-    return both;
-  }
-
   /** Whether all that was appended fits. If not, the piece holds rubbish. */
   public boolean isInline() {
     return length <= MAX_INLINE;
@@ -106,5 +98,25 @@ public final class InlineBytes {
       high |= first << shift;
     }
     length += bytes;
+  }
+
+  /** The first word of a string whose canonical bytes start this word, if it is inline. */
+  static long firstOfCanonical(long word) {
+    int bits = 8 + 4 * ((int) word & 0xFE);
+    return bits >= Long.SIZE ? word : word & ~(-1L << bits);
+  }
+
+  /** The second word of such a string, given the word that follows if it has over seven bytes. */
+  static long secondOfCanonical(long word, long next) {
+    int length = ((int) word & 0xFF) >>> 1;
+    long rest = length < 8 ? 0 : next & ~(-1L << (8 * (length - 7)));
+    return length < MAX_INLINE && Ascii.isAscii(firstOfCanonical(word) | rest)
+        ? rest | (length + 1L) << 56
+        : ELSEWHERE;
+  }
+
+  /** The hash of an inline key. */
+  static long hash(long first, long second) {
+    return Keys.hash(first, second << 8 >>> 8, inlineLength(second));
   }
 }

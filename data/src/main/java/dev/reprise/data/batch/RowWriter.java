@@ -35,7 +35,6 @@ public final class RowWriter extends Rows {
 
   private long secondKeyWord;
 
-  /** For one row, which {@link Cells#reuse} fills again and again. */
   public RowWriter(RowLayout layout) {
     this.layout = layout;
     stride = layout.rowBytes();
@@ -43,21 +42,14 @@ public final class RowWriter extends Rows {
   }
 
   public RowWriter(RowCodec<?> codec) {
-    layout = codec.layout();
-    stride = layout.rowBytes();
-    reserve(stride);
+    this(codec.layout());
   }
 
   /** Starts a row, in place of any that was started but did not {@link #end}. */
   public void begin(long time, InlineBytes inlineKey) {
-    begin(time, inlineKey.low, inlineKey.secondWord());
-  }
-
-  /** Likewise with the two words of an inline key. */
-  public void begin(long time, long firstOfKey, long secondOfKey) {
     put(TIME, time);
-    firstKeyWord = firstOfKey;
-    secondKeyWord = secondOfKey;
+    firstKeyWord = inlineKey.low;
+    secondKeyWord = inlineKey.secondWord();
     putKey(KEY);
   }
 
@@ -168,9 +160,9 @@ public final class RowWriter extends Rows {
   /** Puts a string's canonical bytes, which have two words' room after them in their array. */
   void putText(int cell, byte[] from, int offset, int length) {
     long word = Unchecked.getLong(from, offset);
-    long second = Cells.secondOfCanonical(word, Unchecked.getLong(from, offset + 8L));
+    long second = InlineBytes.secondOfCanonical(word, Unchecked.getLong(from, offset + 8L));
     if (second >= 0) {
-      put(cell, Cells.firstOfCanonical(word));
+      put(cell, InlineBytes.firstOfCanonical(word));
       put(cell + 8, second);
     } else {
       beginPiece().writeFew(from, offset, length);

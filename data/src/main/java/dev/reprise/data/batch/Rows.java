@@ -161,7 +161,7 @@ public sealed class Rows permits RowWriter {
       long second = Unchecked.getLong(from, next + 8);
       offsets[i] = (int) next;
       lengths[i] = InlineBytes.inlineLength(second);
-      hashes[i] = Cells.hash(Unchecked.getLong(from, next), second);
+      hashes[i] = InlineBytes.hash(Unchecked.getLong(from, next), second);
     }
   }
 
@@ -233,10 +233,6 @@ public sealed class Rows permits RowWriter {
   final ByteReader piece(int cell) {
     int offset = offsetOf(cell);
     return reader.reset(arrayOf(cell), offset, offset + lengthOf(cell));
-  }
-
-  final ByteReader pieceAt(int offset, int length) {
-    return reader.reset(pieces.array(), offset, offset + length);
   }
 
   final String string(int cell) {

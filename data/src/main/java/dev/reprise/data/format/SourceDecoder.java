@@ -1,7 +1,6 @@
 package dev.reprise.data.format;
 
 import dev.reprise.api.Format;
-import dev.reprise.data.batch.RowLayout;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
@@ -69,21 +68,11 @@ public final class SourceDecoder<T> {
 
   /** Precedes the lines of each read, with what the format needs to decode them. */
   public void begin(Bytes context, Bytes lines) {
-    var _ = begin(context, lines, null);
-  }
-
-  /**
-   * Likewise, and returns what reads plain lines into rows, if anything does.
-   *
-   * @param layout that of the record, if it is flat and a row of it would do
-   */
-  @SuppressWarnings({"unchecked", "ReferenceEquality"})
-  public @Nullable SkeletonReader<T> begin(Bytes context, Bytes lines, @Nullable RowLayout layout) {
     any.context(context);
     packer.begin(lines);
-    return json != null && json.begin(lines, json == plain ? layout : null)
-        ? (SkeletonReader<T>) json
-        : null;
+    if (json != null) {
+      json.begin(lines);
+    }
   }
 
   /** Follows the lines of each read. */

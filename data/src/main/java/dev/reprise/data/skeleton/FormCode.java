@@ -3,7 +3,6 @@ package dev.reprise.data.skeleton;
 import static dev.reprise.data.codec.ClassMaker.call;
 import static java.lang.constant.ConstantDescs.CD_int;
 
-import dev.reprise.data.batch.Cells;
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.data.codec.DecodedList;
 import dev.reprise.data.codec.Kind;
@@ -18,8 +17,6 @@ import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -226,9 +223,6 @@ final class FormCode {
       if (makes(Kind.MAP)) {
         call(code, MakingSteps.class, "ofMap");
       }
-    } else if (fillsRow()) {
-      call(code.lload(gathered).loadConstant((1L << fields.size()) - 1), RowSteps.class, "require");
-      maker.push(code, Skeleton.FITS, Object.class);
     } else {
       long required = form.caseName().isEmpty() ? 0 : 1L << Form.CASE_BIT;
       for (int i = 0; i < values.length; i++) {
@@ -255,21 +249,6 @@ final class FormCode {
     code.areturn();
   }
 
-  /** Only a line's own record can, since one that has a layout holds no other. */
-  boolean fillsRow() {
-    return all.layout != null && makes(Kind.RECORD);
-  }
-
-  /** Where a member goes in the row. */
-  int cell(Item item) {
-    return Cells.offset(Objects.requireNonNull(all.layout), item.field());
-  }
-
-  private String rowKind(Item item) {
-    String kind = fields.get(item.field()).kind().name();
-    return kind.charAt(0) + kind.substring(1).toLowerCase(Locale.ROOT);
-  }
-
   private boolean makes(Kind kind) {
     return form.made() != null && form.made().kind() == kind;
   }
@@ -291,9 +270,7 @@ final class FormCode {
       maker.push(to.aload(gathered), item.name(), String.class);
       call(to, MakingSteps.class, "put");
     } else if (item.field() >= 0) {
-      if (item.target() != null && fillsRow()) {
-        call(to.aload(CURSOR).loadConstant(cell(item)), RowSteps.class, "put" + rowKind(item));
-      } else if (item.target() != null) {
+      if (item.target() != null) {
         to.storeLocal(carrier(item.field()), values[item.field()]);
       }
       call(to.lload(gathered).loadConstant(1L << item.field()), MakingSteps.class, "once");

@@ -12,17 +12,13 @@ import static dev.reprise.data.bytes.Unchecked.putByte;
 import static dev.reprise.data.bytes.Unchecked.putLong;
 import static dev.reprise.data.skeleton.MatchingSteps.NO;
 
-import dev.reprise.data.batch.Cells;
-import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.Days;
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.Varints;
-import dev.reprise.data.codec.Kind;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.JsonValues;
 import java.time.Month;
 import java.time.Year;
-import java.util.List;
 
 /**
  * What a task's generated parser works on: the value that it has just matched, and the rows that it
@@ -43,9 +39,6 @@ final class LineCursor {
   private static final long CASE_FIELD = new Template('"' + JsonLines.CASE_FIELD + '"').fixed[0];
 
   final JsonValues general = new JsonValues();
-
-  /** Takes a line's fields, if the parser makes no record of them. */
-  RowWriter row = new RowWriter(Cells.layoutOf(List.of(Kind.STRING)));
 
   /** Where the line starts. */
   int start;

@@ -1,6 +1,5 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.data.batch.RowLayout;
 import dev.reprise.data.skeleton.Form.Item;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,9 +23,6 @@ final class Skeleton {
     final Vocabulary words;
     final boolean packs;
 
-    /** If there is one, the line's record is not made, but put in {@link LineCursor#row}. */
-    final @Nullable RowLayout layout;
-
     /** Each piece's holes, as they are stored. */
     final List<byte[]> pieces = new ArrayList<>();
 
@@ -35,10 +31,9 @@ final class Skeleton {
     private final IdentityHashMap<List<Item>, Integer> numbers = new IdentityHashMap<>();
     private final IdentityHashMap<List<Form>, Code> places = new IdentityHashMap<>();
 
-    private Compiled(Skeleton skeleton, boolean packs, @Nullable RowLayout layout) {
+    private Compiled(Skeleton skeleton, boolean packs) {
       this.words = skeleton.words;
       this.packs = packs;
-      this.layout = layout;
       this.line = codeFor(skeleton.forms);
     }
 
@@ -75,7 +70,7 @@ final class Skeleton {
 
   private final List<Form> forms;
   private final Vocabulary words;
-  private final @Nullable Compiled[] compiled = new Compiled[4];
+  private final @Nullable Compiled[] compiled = new Compiled[2];
 
   private Skeleton(List<Form> forms, Vocabulary words) {
     this.forms = forms;
@@ -111,19 +106,11 @@ final class Skeleton {
     return forms.getFirst().made() != null;
   }
 
-  /** A layout must be that of the skeleton's record. The code may do without it. */
-  synchronized Compiled compiled(boolean packs, @Nullable RowLayout layout) {
-    int variant = (packs ? 1 : 0) + (layout == null ? 0 : 2);
+  synchronized Compiled compiled(boolean packs) {
+    int variant = packs ? 1 : 0;
     Compiled code = compiled[variant];
     if (code == null) {
-      try {
-        code = new Compiled(this, packs, layout);
-      } catch (IllegalArgumentException tooLong) {
-        if (layout == null) {
-          throw tooLong;
-        }
-        code = compiled(packs, null);
-      }
+      code = new Compiled(this, packs);
       compiled[variant] = code;
     }
     return code;

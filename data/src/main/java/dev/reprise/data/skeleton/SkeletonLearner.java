@@ -110,7 +110,7 @@ public final class SkeletonLearner {
       boolean makes = Constructors.areRepeatable(target) && StandIn.initialsOf(type).isEmpty();
       Skeleton next = Skeleton.learn(lesson, makes ? target : null);
       if (next != null) {
-        next.compiled(packs, null);
+        next.compiled(packs);
       }
       return next;
     } catch (RuntimeException | LinkageError e) {

@@ -1,9 +1,5 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.data.batch.Cells;
-import dev.reprise.data.batch.RowLayout;
-import dev.reprise.data.batch.RowWriter;
-import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.LineReader;
@@ -46,15 +42,6 @@ public final class SkeletonReader<T> implements LineReader<T> {
 
   /** Precedes the lines of each read, and follows {@link LinePacker#begin}. */
   public void begin(Bytes lines) {
-    begin(lines, null);
-  }
-
-  /**
-   * Likewise, and says whether the lines are to be read by {@link #readRow}.
-   *
-   * @param layout that of the record, if it is flat and a row of it would do
-   */
-  public boolean begin(Bytes lines, @Nullable RowLayout layout) {
     array = lines.array();
     padded =
         SourceLines.endOfWhole(
@@ -62,21 +49,14 @@ public final class SkeletonReader<T> implements LineReader<T> {
     Skeleton skeleton = learner.skeleton();
     packs = packer.isPacking();
     makesRecords = skeleton != null && skeleton.makesRecords();
-    RowLayout filled = makesRecords ? layout : null;
     code = null;
     if (skeleton != null && (packs || makesRecords)) {
-      Skeleton.Compiled compiled = skeleton.compiled(packs, filled);
+      Skeleton.Compiled compiled = skeleton.compiled(packs);
       code = compiled.line;
-      filled = compiled.layout;
       if (packs) {
         packer.use(compiled);
       }
     }
-    if (filled != null && !Cells.areAlike(filled, Cells.layout(cursor.row))) {
-      cursor.row = new RowWriter(filled);
-    }
-    makesRecords &= filled == null;
-    return filled != null;
   }
 
   /** Follows the lines of each read. */
@@ -93,28 +73,12 @@ public final class SkeletonReader<T> implements LineReader<T> {
   @Override
   @SuppressWarnings("unchecked")
   public @Nullable T read(ByteReader in) {
-    Cells.reuse(cursor.row);
     Object made = parse(in);
     if (made == null || !makesRecords) {
       return general.read(in);
     }
     in.position(cursor.end);
     return (T) made;
-  }
-
-  /** Puts a line's fields in a row. It returns null if they don't fit, and the line is unread. */
-  public @Nullable Rows readRow(ByteReader in) {
-    Cells.reuse(cursor.row);
-    if (parse(in) == null) {
-      return null;
-    }
-    in.position(cursor.end);
-    return cursor.row;
-  }
-
-  /** Makes the record of a line that {@link #readRow} has seen. */
-  public @Nullable T readAgain(ByteReader in) {
-    return general.read(in);
   }
 
   @SuppressWarnings("ReferenceEquality")

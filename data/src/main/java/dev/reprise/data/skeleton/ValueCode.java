@@ -89,12 +89,7 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
   }
 
   private Class<?> makeString() {
-    boolean text = item.hole() instanceof Hole.Text;
-    if (form.fillsRow() && (text || ValueLearner.isPlain(item.before()))) {
-      from.push(code.aload(CURSOR).loadConstant(form.cell(item)).aload(LINE));
-      to.push(code);
-      call(code, RowSteps.class, text ? "placeText" : "placePlain");
-    } else if (text) {
+    if (item.hole() instanceof Hole.Text) {
       from.push(code.aload(CURSOR).aload(LINE));
       to.push(code);
       call(code, LineCursor.class, "matchedText");

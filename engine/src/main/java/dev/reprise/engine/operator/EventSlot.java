@@ -6,8 +6,6 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.EndOfInput;
-import dev.reprise.engine.kernel.Exits;
-import dev.reprise.engine.kernel.Kernel;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
@@ -200,15 +198,9 @@ public final class EventSlot {
     present = false;
   }
 
-  /** Takes the changes that a {@link Kernel} has worked out for the open key. */
-  public void take(int outcome, Exits exits) {
-    wake = exits.wake;
-    if (outcome == Kernel.SET) {
-      replace().writeFew(exits.value.array(), 0, exits.value.size());
-      checkSize();
-    } else if (outcome == Kernel.REMOVED) {
-      remove();
-    }
+  /** The wake time that asking for a time gives. The extremes mean "none" and "no watermark". */
+  static long wakeTime(long asked) {
+    return Math.clamp(asked, Long.MIN_VALUE + 1, KeyedState.NO_WAKE - 1);
   }
 
   /** Makes a value that is too large the event's failure, and not the store's. */

@@ -13,7 +13,6 @@ import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Logic;
-import dev.reprise.engine.kernel.Exits;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.collection.PartTree;
@@ -432,7 +431,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public void wakeAt(long timeMillis) {
-    wake = Exits.wakeTime(timeMillis);
+    wake = EventSlot.wakeTime(timeMillis);
     wakesSet++;
     changed = true;
   }

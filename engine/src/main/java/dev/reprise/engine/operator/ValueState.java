@@ -3,7 +3,6 @@ package dev.reprise.engine.operator;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.StateField;
 import dev.reprise.engine.graph.Logic;
-import dev.reprise.engine.kernel.Exits;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import java.util.Objects;
@@ -58,7 +57,7 @@ final class ValueState<S> implements KeyState<S> {
 
   @Override
   public void wakeAt(long timeMillis) {
-    slot.wake = Exits.wakeTime(timeMillis);
+    slot.wake = EventSlot.wakeTime(timeMillis);
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.reprise.api.Emitter;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
-import dev.reprise.engine.kernel.Exits;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.collection.TimeOrderedView;
@@ -21,7 +20,7 @@ record WaitingRecords<T>(TimeOrderedView records, Codec<T> codec, Emitter<? supe
     var bytes = new ByteWriter();
     codec.write(record, bytes);
     records.add(
-        Exits.wakeTime(outbox.time()), new ByteReader().reset(bytes.array(), 0, bytes.size()));
+        EventSlot.wakeTime(outbox.time()), new ByteReader().reset(bytes.array(), 0, bytes.size()));
   }
 
   /** The time of the first, or {@link KeyedState#NO_WAKE}. */

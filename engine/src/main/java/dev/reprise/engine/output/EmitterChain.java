@@ -24,8 +24,7 @@ public final class EmitterChain {
   public final Stage stage;
   public final Outbox outbox;
   public final Specialized specialized;
-  public final Class<?> definition;
-  public final int keyGroups;
+  private final int keyGroups;
   private final LogHeader start;
   private final int taskIndex;
   private final List<Plan.Port> ports;
@@ -40,7 +39,6 @@ public final class EmitterChain {
     this.stage = dataflow.stage(start.operator()).runBy(start);
     this.outbox = new Outbox(plan.routes(plan.tasks(stage.name()).get(start.task())), start);
     this.specialized = new Specialized(dataflow.definedBy(), stage.name());
-    this.definition = dataflow.definedBy();
     this.keyGroups = recorded.keyGroups();
     this.start = start;
     this.taskIndex = start.task();
@@ -145,15 +143,15 @@ public final class EmitterChain {
   /**
    * All that a task writes to one output in one encoding takes one route, and so stays in order.
    */
-  public int sinkRoute(int port) {
+  private int sinkRoute(int port) {
     return firstRoute(oneRoute ? ports.indexOf(ports.get(port)) : port);
   }
 
-  public int consumers(int port) {
+  private int consumers(int port) {
     return firstRoute(port + 1) - firstRoute(port);
   }
 
-  public int firstRoute(int port) {
+  private int firstRoute(int port) {
     return (int) outbox.routes().stream().filter(route -> route.port() < port).count();
   }
 }

@@ -11,7 +11,6 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,11 +90,6 @@ public final class Outbox {
       rows[i] = edge.rows;
     }
     return rows;
-  }
-
-  /** Where the next row of a route to an operator goes. */
-  public RowWriter rows(int route) {
-    return Objects.requireNonNull(edges[route]).rows;
   }
 
   public TraceWriter trace() {

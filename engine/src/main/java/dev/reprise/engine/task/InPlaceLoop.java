@@ -31,10 +31,10 @@ final class InPlaceLoop implements KeyedTask.RowHandler {
   }
 
   @Override
-  public void handle(Rows rows, int first, int from, int to, long[] hashes) {
+  public void handle(Rows rows, int first, int count, long[] hashes) {
     TraceWriter trace = outbox.trace();
     OpenValue value = prefetched.inPlace();
-    for (int i = from; i < to; i++) {
+    for (int i = 0; i < count; i++) {
       rows.moveTo(first + i);
       long hash = hashes[i];
       Outcome outcome = Outcome.DECLINED;

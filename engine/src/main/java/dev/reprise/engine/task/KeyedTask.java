@@ -20,7 +20,6 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
-import dev.reprise.engine.kernel.LazyKernel;
 import dev.reprise.engine.operator.ClockTimers;
 import dev.reprise.engine.operator.EventSlot;
 import dev.reprise.engine.operator.FieldsLogic;
@@ -38,17 +37,14 @@ import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
-import java.util.List;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a keyed operator's records and timers against its state. */
 public final class KeyedTask implements Task {
-  /**
-   * Handles a range of the rows that start at the {@code first}, whose keys were just prefetched.
-   */
+  /** Handles {@code count} rows from the {@code first}, whose keys were just prefetched. */
   interface RowHandler {
-    void handle(Rows rows, int first, int from, int to, long[] hashes);
+    void handle(Rows rows, int first, int count, long[] hashes);
   }
 
   /** How many records' keys the state is told of ahead. */
@@ -60,9 +56,7 @@ public final class KeyedTask implements Task {
   private final TraceWriter trace;
   private final RowCodec<?> inputCodec;
   private final KeyedLogic logic;
-  final List<LazyKernel> kernels;
   private final RowHandler loop;
-  private final @Nullable TimerKernel timerKernel;
   private final TableCopies tables;
   private final ByteWriter movedClockTimers;
   private final Schema inputSchema;
@@ -102,25 +96,10 @@ public final class KeyedTask implements Task {
     this.keySchema = Codecs.of(keyed.keyType()).schema();
     this.inputCodec = keyed.input().rows(keyed.keyType(), inputSchema);
     this.logic = link(chain, keyed, inputCodec);
-    RowHandler general =
+    this.loop =
         logic instanceof InPlaceLogic it && it.worksInPlace() && !start.hasOldRules()
             ? chain.specialized.create(InPlaceLoop.class, it, state.prefetched(), slot, outbox)
             : chain.specialized.create(RowLoop.class, logic, slot, outbox);
-    if (keyed instanceof Logic.Processed<?, ?, ?, ?> process
-        && process.isPlain()
-        && inputSchema.equals(process.input().schema())
-        && !start.hasOldRules()) {
-      this.kernels =
-          List.of(LazyKernel.ofRecords(chain, process), LazyKernel.ofTimers(chain, process));
-      this.loop =
-          chain.specialized.create(
-              KernelLoop.class, kernels.getFirst(), general, state, slot, outbox);
-      this.timerKernel = new TimerKernel(kernels.getLast(), state.prefetched(), slot, outbox);
-    } else {
-      this.kernels = List.of();
-      this.loop = general;
-      this.timerKernel = null;
-    }
     ClockTimers clockTimers = logic.clockTimers();
     this.movedClockTimers = clockTimers == null ? new ByteWriter() : clockTimers.moved;
     this.tables =
@@ -203,7 +182,7 @@ public final class KeyedTask implements Task {
       noteKeys(count);
       state.prefetch(rows.keys(), keyOffsets, keyLengths, hashes, count);
       try {
-        loop.handle(rows, first, 0, count, hashes);
+        loop.handle(rows, first, count, hashes);
       } catch (RowFailed e) {
         throw recordFailed(input.channel(), e.thrown);
       }
@@ -263,9 +242,7 @@ public final class KeyedTask implements Task {
     slot.wake = NO_WAKE;
     outbox.time(time);
     try {
-      if (timerKernel == null || !timerKernel.fire(dueKey, hash)) {
-        logic.onTimer();
-      }
+      logic.onTimer();
       slot.checkSize();
     } catch (Throwable e) {
       throw timerFailed(time, e);
@@ -376,11 +353,6 @@ public final class KeyedTask implements Task {
   /** Whoever starts the task must load these before its first cause. */
   public TableCopies tables() {
     return tables;
-  }
-
-  @Override
-  public void allowKernels() {
-    kernels.forEach(LazyKernel::allow);
   }
 
   @Override

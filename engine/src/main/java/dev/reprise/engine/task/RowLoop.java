@@ -21,8 +21,8 @@ final class RowLoop implements KeyedTask.RowHandler {
   }
 
   @Override
-  public void handle(Rows rows, int first, int from, int to, long[] hashes) {
-    for (int i = from; i < to; i++) {
+  public void handle(Rows rows, int first, int count, long[] hashes) {
+    for (int i = 0; i < count; i++) {
       rows.moveTo(first + i);
       outbox.time(rows.time());
       slot.open(i, rows.keys(), rows.keyOffset(), rows.keyLength(), hashes[i]);

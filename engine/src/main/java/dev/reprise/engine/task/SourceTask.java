@@ -13,15 +13,12 @@ import dev.reprise.data.format.SourceDecoder;
 import dev.reprise.data.record.Rule;
 import dev.reprise.data.skeleton.LinePacker;
 import dev.reprise.data.skeleton.SkeletonLearner;
-import dev.reprise.data.skeleton.SkeletonReader;
 import dev.reprise.engine.effects.AnswerPending;
 import dev.reprise.engine.effects.Redirected;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.InputUses;
 import dev.reprise.engine.graph.Logic;
-import dev.reprise.engine.kernel.Kernel;
-import dev.reprise.engine.kernel.LazyKernel;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.formats.Formats;
@@ -43,9 +40,6 @@ public final class SourceTask implements Task {
   /** Handles the line at the cursor, and returns the watermark that it allows. */
   interface LineHandler {
     long handle(ByteReader line);
-
-    /** Has the next lines read as rows for a kernel, or if either is null as records. */
-    void use(@Nullable SkeletonReader<?> rows, @Nullable Kernel kernel);
   }
 
   private final Plan.Operator operator;
@@ -57,7 +51,6 @@ public final class SourceTask implements Task {
               .thenComparingInt(Position::partition));
   private final Outbox outbox;
   private final SourceDecoder<?> decoder;
-  final LazyKernel lazy;
   private final LineHandler handler;
   private final @Nullable DeadLetters deadLetters;
   private final ByteReader in = new ByteReader();
@@ -109,13 +102,11 @@ public final class SourceTask implements Task {
                 it.logic() instanceof Logic.Source<?> other
                     && other.eventTime() != null
                     && other.eventTime().allowsFutureTimes());
-    this.lazy = LazyKernel.ofLines(chain, source);
     this.handler =
         chain.specialized.create(
             LineLogic.class,
             decoder.plain(),
             decoder.any(),
-            lazy,
             eventTime,
             watermarkDelay,
             outbox,
@@ -187,8 +178,7 @@ public final class SourceTask implements Task {
     long reached = before == null ? Long.MIN_VALUE : before.watermark();
     outbox.enter();
     Bytes bytes = chunk.lines();
-    Kernel kernel = lazy.get();
-    handler.use(decoder.begin(chunk.context(), bytes, lazy.layout()), kernel);
+    decoder.begin(chunk.context(), bytes);
     in.reset(bytes.array(), bytes.from(), bytes.to());
     long eventsBefore = outbox.events();
     readingAlone = watermarkDelay > 0 && isAlone(chunk.partition());
@@ -196,7 +186,6 @@ public final class SourceTask implements Task {
     readingAlone = false;
     highest = Math.max(highest, EndOfInput.last(reached));
     decoder.end();
-    lazy.count(outbox.events() - eventsBefore);
     long line = chunk.firstLine() + outbox.events() - eventsBefore;
     moveTo(
         new Position(
@@ -388,11 +377,6 @@ public final class SourceTask implements Task {
   /** The partitions that are neither idle nor ended, lowest watermark first. */
   public Iterable<Position> active() {
     return furthestBehindFirst;
-  }
-
-  @Override
-  public void allowKernels() {
-    lazy.allow();
   }
 
   @Override

@@ -33,10 +33,4 @@ public sealed interface Task permits SourceTask, KeyedTask {
 
   /** The watermark of the task's output, which stays behind its unfired timers. */
   long emittedWatermark();
-
-  /**
-   * Lets kernels stand in for the pipeline's functions, as production does. A replay calls the
-   * functions themselves, so that a debugger stops in them, and so that it checks the kernels.
-   */
-  void allowKernels();
 }

@@ -130,7 +130,6 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
         tape == null ? headerOfNew(run.capture()) : ((Frame.Opening) next(tape)).header();
     Start start = start(production);
     player = new Player(setting.code, opening(run, production, start), state(), player);
-    player.task().allowKernels();
     player.supply(this::answer);
     player.drawAsIn(production);
     wasEmitted = production.emittedWatermark();

@@ -50,15 +50,6 @@ public final class OpenValue {
     return Native.getLong(address + checked(at));
   }
 
-  /**
-   * As {@link #word}, with zeros beyond the end. The cache line after the value's last has not been
-   * prefetched, and this never waits for it.
-   */
-  public long wordWithin(int at) {
-    long from = Math.min(checked(at), length - (long) Long.BYTES);
-    return Native.getLong(address + from) >>> (Byte.SIZE * (at - from));
-  }
-
   /** Writes a word back, whose bytes beyond the value's end must be as they were read. */
   public void word(int at, long word) {
     Native.putLong(address + checked(at), word);

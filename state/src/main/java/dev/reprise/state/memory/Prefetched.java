@@ -112,11 +112,6 @@ public final class Prefetched {
         && MemoryEntry.hasShortKey(at, row.firstOfKey(), second, length);
   }
 
-  /** Likewise for the key whose timer has just been found due. */
-  public boolean openDueInPlace(byte[] key, int length, long hash) {
-    return openAt(due, key, 0, length, hash);
-  }
-
   private boolean openAt(long place, byte[] key, int offset, int length, long hash) {
     long at = EntryLog.addressOf(place);
     long layout = MemoryEntry.layout(at);
