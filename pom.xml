@@ -18,22 +18,25 @@
   <modules>
     <module>api</module>
     <module>fixtures</module>
+    <module>host</module>
     <module>store</module>
     <module>types</module>
-    <module>host</module>
     <module>data</module>
     <module>formats</module>
     <module>state</module>
     <module>capture</module>
     <module>effects</module>
     <module>engine</module>
+    <module>connect</module>
     <module>runtime</module>
-    <module>bundle</module>
     <module>replay</module>
+    <module>incident</module>
     <module>history</module>
     <module>junit</module>
     <module>s3</module>
     <module>kafka</module>
+    <module>protocol</module>
+    <module>client</module>
     <module>cluster</module>
     <module>console</module>
     <module>examples/parcel-eta</module>

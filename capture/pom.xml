@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
+      <artifactId>reprise-formats</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
       <artifactId>reprise-state</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -24,11 +24,6 @@
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-host</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.reprise</groupId>
       <artifactId>reprise-store</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -54,4 +49,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- The tests of formats use the same sample records. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -17,11 +17,6 @@
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-formats</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.reprise</groupId>
       <artifactId>reprise-fixtures</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

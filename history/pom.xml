@@ -12,12 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-replay</artifactId>
+      <artifactId>reprise-incident</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-replay</artifactId>
+      <artifactId>reprise-incident</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-replay</artifactId>
+      <artifactId>reprise-incident</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,127 +7,13 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>reprise-replay</artifactId>
-  <description>Finds, fetches and replays captures.</description>
+  <description>Reads captures, holds them as bundles, and replays them.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-bundle</artifactId>
+      <artifactId>reprise-runtime</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.reprise</groupId>
-      <artifactId>reprise-fixtures</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <!-- The tests of history use the same recordings and sample pipelines. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
-
-  <profiles>
-    <!-- Mutation testing of the code that gives verdicts. It is too slow for CI. -->
-    <profile>
-      <id>mutation</id>
-      <!-- PIT mutates only a module's direct dependencies. -->
-      <dependencies>
-        <dependency>
-          <groupId>dev.reprise</groupId>
-          <artifactId>reprise-capture</artifactId>
-          <version>${project.version}</version>
-        </dependency>
-      </dependencies>
-      <build>
-        <plugins>
-          <plugin>
-            <groupId>org.pitest</groupId>
-            <artifactId>pitest-maven</artifactId>
-            <version>1.30.2</version>
-            <dependencies>
-              <dependency>
-                <groupId>org.pitest</groupId>
-                <artifactId>pitest-junit5-plugin</artifactId>
-                <version>1.2.3</version>
-              </dependency>
-            </dependencies>
-            <configuration>
-              <crossModule>true</crossModule>
-              <targetClasses>
-                <param>dev.reprise.capture.log.Fingerprint</param>
-                <param>dev.reprise.capture.log.Trace</param>
-                <param>dev.reprise.capture.log.TraceWriter</param>
-                <param>dev.reprise.replay.audit.Auditor*</param>
-                <param>dev.reprise.replay.audit.EpochAudit*</param>
-                <param>dev.reprise.replay.audit.Sampler</param>
-                <param>dev.reprise.replay.bundle.Step</param>
-                <param>dev.reprise.replay.stored.EdgePlace</param>
-                <param>dev.reprise.replay.stored.LogWalker</param>
-                <param>dev.reprise.replay.stored.StepReader</param>
-                <param>dev.reprise.replay.stored.StoredTape</param>
-                <param>dev.reprise.replay.verify.Comparison</param>
-                <param>dev.reprise.replay.verify.Player</param>
-                <param>dev.reprise.replay.verify.Replay</param>
-                <param>dev.reprise.replay.verify.Verifier</param>
-                <param>dev.reprise.replay.verify.WholeHashes</param>
-              </targetClasses>
-              <targetTests>
-                <param>dev.reprise.replay.audit.*</param>
-                <param>dev.reprise.replay.*CheckTest</param>
-                <param>dev.reprise.replay.verify.ReplayTest</param>
-              </targetTests>
-              <!-- Each condition is forced both ways, which is how a check gets switched off. -->
-              <mutators>
-                <mutator>REMOVE_CONDITIONALS</mutator>
-                <mutator>VOID_METHOD_CALLS</mutator>
-                <mutator>RETURNS</mutator>
-              </mutators>
-              <!-- These only word a verdict, print, prefetch or cut bundles. -->
-              <excludedMethods>
-                <param>toString</param>
-                <param>print</param>
-                <param>*withStack*</param>
-                <param>*environment*</param>
-                <param>compared</param>
-                <param>totals</param>
-                <param>fired</param>
-                <param>expect</param>
-                <param>singly</param>
-                <param>has</param>
-                <param>position</param>
-              </excludedMethods>
-              <mutationUnitSize>12</mutationUnitSize>
-              <threads>6</threads>
-              <timeoutConstant>20000</timeoutConstant>
-              <outputFormats>
-                <format>HTML</format>
-                <format>XML</format>
-              </outputFormats>
-            </configuration>
-            <executions>
-              <execution>
-                <phase>process-test-classes</phase>
-                <goals>
-                  <goal>mutationCoverage</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -7,12 +7,12 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>reprise-runtime</artifactId>
-  <description>Runs tasks on a node, with their sources and sinks. It knows no network.</description>
+  <description>Runs tasks on a node. It knows no network.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-engine</artifactId>
+      <artifactId>reprise-connect</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,8 +1,8 @@
 package dev.reprise.cli;
 
-import dev.reprise.cluster.protocol.Sampling;
-import dev.reprise.data.host.Threads;
-import dev.reprise.replay.audit.Sampler.Sampled;
+import dev.reprise.host.Threads;
+import dev.reprise.incident.audit.Sampler.Sampled;
+import dev.reprise.protocol.Sampling;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;

@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.NoCluster;
 import dev.reprise.cluster.node.EarlierRelease;
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.Member;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import java.io.IOException;

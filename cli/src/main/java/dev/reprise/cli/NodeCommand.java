@@ -6,7 +6,7 @@ import dev.reprise.cli.terminal.Units;
 import dev.reprise.cluster.node.Node;
 import dev.reprise.console.Console;
 import dev.reprise.console.WebServer;
-import dev.reprise.engine.effects.RecordedDefaults;
+import dev.reprise.effects.RecordedDefaults;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;

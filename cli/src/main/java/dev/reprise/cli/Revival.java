@@ -2,7 +2,7 @@ package dev.reprise.cli;
 
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cluster.node.Node;
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Threads;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package dev.reprise.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.protocol.Sampling.Result;
-import dev.reprise.replay.audit.Sampler.Sampled;
+import dev.reprise.incident.audit.Sampler.Sampled;
+import dev.reprise.protocol.Sampling.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.connect.Connector;
 import dev.reprise.cli.unruly.Unruly;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;

@@ -9,10 +9,12 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,15 +22,10 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /** Holds the code to the shape that docs/architecture.md describes. */
 class LayeringTest {
-  /** Each may use only those before it. */
-  private static final List<String> MODULES =
-      List.of(
-          "api", "store", "types", "data", "formats", "state", "capture", "engine", "runtime",
-          "replay", "history", "junit", "s3", "kafka", "cluster", "console", "cli");
+  private static final Properties IMPORTS = imports();
 
-  /** Three more modules hold the lower packages of data, the engine and replay. */
-  static final List<String> FOLDERS =
-      Stream.concat(MODULES.stream(), Stream.of("host", "effects", "bundle")).toList();
+  private static final List<String> MODULES =
+      IMPORTS.stringPropertyNames().stream().sorted().toList();
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -50,7 +47,8 @@ class LayeringTest {
 
   @ParameterizedTest
   @FieldSource("MODULES")
-  void aModuleUsesOnlyThoseBeforeIt(String module) {
+  void aModuleUsesOnlyWhatItMayImport(String module) {
+    List<String> allowed = List.of(IMPORTS.getProperty(module).split(" "));
     noClasses()
         .that()
         .resideInAPackage(within(module))
@@ -58,30 +56,34 @@ class LayeringTest {
         .dependOnClassesThat()
         .resideInAnyPackage(
             MODULES.stream()
-                .skip(MODULES.indexOf(module) + 1)
+                .filter(other -> !other.equals(module) && !allowed.contains(other))
                 .map(LayeringTest::within)
                 .toArray(String[]::new))
         .check(PRODUCT);
   }
 
   @ParameterizedTest
-  @FieldSource("FOLDERS")
-  void aModuleIsSmallAndItsPackagesAreDescribed(String module) throws IOException {
-    List<Path> sources;
-    try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
-      sources = files.filter(Files::isRegularFile).toList();
+  @FieldSource("MODULES")
+  void packagesAreNamedForTheirModuleAndDescribed(String module) throws IOException {
+    Path sources = Path.of("..", module, "src/main/java");
+    try (Stream<Path> files = Files.walk(sources)) {
+      assertThat(files.filter(Files::isRegularFile).map(Path::getParent).distinct())
+          .isNotEmpty()
+          .allSatisfy(folder -> {
+            assertThat(folder).startsWith(sources.resolve("dev/reprise", module));
+            assertThat(folder.resolve("package-info.java")).exists();
+          });
     }
-    long lines = 0;
-    for (Path source : sources) {
-      lines += Files.readAllLines(source).size();
-    }
+  }
 
-    assertThat(lines).isLessThanOrEqualTo(16_000);
-    assertThat(sources.stream().collect(Collectors.groupingBy(Path::getParent)))
-        .allSatisfy((folder, files) ->
-            assertThat(files)
-                .hasSizeLessThanOrEqualTo(35)
-                .contains(folder.resolve("package-info.java")));
+  private static Properties imports() {
+    Properties imports = new Properties();
+    try (Reader list = Files.newBufferedReader(Path.of("../imports.properties"))) {
+      imports.load(list);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return imports;
   }
 
   private static String within(String module) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.cli.operate.WaitCommand;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Terminal;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Setbacks;

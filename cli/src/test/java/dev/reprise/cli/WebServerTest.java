@@ -3,9 +3,9 @@ package dev.reprise.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.net.Strangers;
 import dev.reprise.console.Site;
 import dev.reprise.console.WebServer;
+import dev.reprise.protocol.net.Strangers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

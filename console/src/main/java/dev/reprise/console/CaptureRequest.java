@@ -1,14 +1,14 @@
 package dev.reprise.console;
 
+import dev.reprise.incident.fetch.BundleFetcher;
+import dev.reprise.incident.search.Finder;
+import dev.reprise.incident.search.KeyHistory;
+import dev.reprise.incident.search.SearchTerms;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.Span;
 import dev.reprise.replay.TimeParser;
-import dev.reprise.replay.fetch.BundleFetcher;
-import dev.reprise.replay.search.Finder;
-import dev.reprise.replay.search.KeyHistory;
-import dev.reprise.replay.search.SearchTerms;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.store.Store;

@@ -1,7 +1,7 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;

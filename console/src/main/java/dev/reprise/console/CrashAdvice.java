@@ -1,7 +1,7 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.manifest.Crash;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Sampling;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Sampling;
 import dev.reprise.runtime.OperatorGauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;

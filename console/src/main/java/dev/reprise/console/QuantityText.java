@@ -1,6 +1,6 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.manifest.Setbacks;
 import java.text.NumberFormat;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.protocol.PipelineStatus;
 import java.util.ArrayList;
 import java.util.List;
 

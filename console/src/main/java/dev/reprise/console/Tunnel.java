@@ -2,7 +2,7 @@ package dev.reprise.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.cluster.node.Node;
 import dev.reprise.store.Json;
 import java.io.DataInputStream;

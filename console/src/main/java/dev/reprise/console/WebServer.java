@@ -2,9 +2,9 @@ package dev.reprise.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.cluster.net.Strangers;
-import dev.reprise.cluster.net.Tls;
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Threads;
+import dev.reprise.protocol.net.Strangers;
+import dev.reprise.protocol.net.Tls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

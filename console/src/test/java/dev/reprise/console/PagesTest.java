@@ -3,7 +3,7 @@ package dev.reprise.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;

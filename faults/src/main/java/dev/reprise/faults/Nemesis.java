@@ -2,8 +2,7 @@ package dev.reprise.faults;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.faults.check.ManifestWatch;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.check.ReplayCheck;
@@ -13,6 +12,7 @@ import dev.reprise.faults.load.LedgerJob;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.NodeProcess;
 import dev.reprise.faults.rig.Wait;
+import dev.reprise.protocol.Reply;
 import dev.reprise.store.manifest.Epoch;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,9 +4,9 @@ import dev.reprise.api.Format;
 import dev.reprise.api.LookupFailed;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.Rule;
+import dev.reprise.formats.decoding.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a pipeline's own format. */

@@ -2,11 +2,11 @@ package dev.reprise.formats;
 
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.Decoder;
-import dev.reprise.data.format.Decoders;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.Rule;
+import dev.reprise.formats.decoding.Decoder;
+import dev.reprise.formats.decoding.Decoders;
 import dev.reprise.formats.protobuf.InputUse;
 import dev.reprise.formats.protobuf.ProtobufScreen;
 import dev.reprise.types.StandIn;

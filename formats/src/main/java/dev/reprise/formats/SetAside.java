@@ -2,9 +2,9 @@ package dev.reprise.formats;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.decoding.UnreadableLine;
 import dev.reprise.store.Checked;
 import java.util.HashSet;
 import java.util.List;

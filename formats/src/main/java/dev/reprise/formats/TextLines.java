@@ -7,9 +7,9 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Utf8;
-import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.decoding.Decoder;
 import java.util.Arrays;
 
 /** Records that are lines of UTF-8. */

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.history.lines.OutputChange;
+import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
-import dev.reprise.replay.Recording;
 import dev.reprise.replay.sample.EveryOperator;
 import dev.reprise.replay.sample.Rated;
 import dev.reprise.store.MemoryStore;
@@ -31,7 +31,7 @@ class EarlierReleasesTest {
     var store = new MemoryStore();
     try (var zip =
         new ZipInputStream(
-            Files.newInputStream(Path.of("../replay/src/test/resources/samples", sample)))) {
+            Files.newInputStream(Path.of("../incident/src/test/resources/samples", sample)))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         store.put(entry.getName(), ByteBuffer.wrap(zip.readAllBytes()));
       }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
+import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
-import dev.reprise.replay.Recording;
 import dev.reprise.replay.sample.Bank;
 import java.nio.file.Path;
 import java.util.List;

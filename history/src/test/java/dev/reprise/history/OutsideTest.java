@@ -2,9 +2,9 @@ package dev.reprise.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
-import dev.reprise.replay.Recording;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.verify.Replay;

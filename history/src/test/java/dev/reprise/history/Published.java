@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.reprise.replay.Recording;
+import dev.reprise.incident.Recording;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;

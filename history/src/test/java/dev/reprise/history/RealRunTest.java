@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
+import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
-import dev.reprise.replay.Recording;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.store.Json;
 import java.io.IOException;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
-import dev.reprise.replay.Recording;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.Fixes;

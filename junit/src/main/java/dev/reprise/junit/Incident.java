@@ -1,12 +1,12 @@
 package dev.reprise.junit;
 
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.code.Reloaded;
+import dev.reprise.effects.code.Reloaded;
+import dev.reprise.incident.keep.Approval;
+import dev.reprise.incident.keep.Transcript;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.EventId;
-import dev.reprise.replay.keep.Approval;
-import dev.reprise.replay.keep.Transcript;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.reprise.junit;
 
-import dev.reprise.replay.keep.Approval;
+import dev.reprise.incident.keep.Approval;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;

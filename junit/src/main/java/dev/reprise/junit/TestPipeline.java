@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.code.Reloaded;
+import dev.reprise.effects.code.Reloaded;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.replay.show.Listing;
+import dev.reprise.incident.show.Listing;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.Decoder;
 import dev.reprise.formats.Formats;
+import dev.reprise.formats.decoding.Decoder;
 import kotlin.Metadata;
 import kotlin.jvm.internal.DefaultConstructorMarker;
 import kotlinx.serialization.internal.SerializationConstructorMarker;

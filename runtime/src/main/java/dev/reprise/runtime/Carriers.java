@@ -1,7 +1,7 @@
 package dev.reprise.runtime;
 
-import dev.reprise.data.host.Background;
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Background;
+import dev.reprise.host.Threads;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
 import java.util.ArrayList;

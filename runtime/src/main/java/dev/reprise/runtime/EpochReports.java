@@ -1,10 +1,10 @@
 package dev.reprise.runtime;
 
 import dev.reprise.capture.recorder.Recording;
-import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.upload.Uploads;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.reprise.runtime;
 
-import dev.reprise.engine.effects.Compartment;
-import dev.reprise.engine.effects.Poll;
+import dev.reprise.effects.Compartment;
+import dev.reprise.effects.Poll;
 import dev.reprise.store.manifest.Submission;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;

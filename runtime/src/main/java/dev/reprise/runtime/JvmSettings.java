@@ -1,7 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.connect.Connectors;
 import dev.reprise.store.manifest.Submission;
 import java.nio.charset.Charset;
 import java.time.ZoneId;

@@ -4,7 +4,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.engine.effects.LiveOutside;
+import dev.reprise.effects.LiveOutside;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.exchange.Inbox;

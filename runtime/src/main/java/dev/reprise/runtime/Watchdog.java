@@ -1,7 +1,7 @@
 package dev.reprise.runtime;
 
-import dev.reprise.data.host.Threads;
-import dev.reprise.engine.effects.Poll;
+import dev.reprise.effects.Poll;
+import dev.reprise.host.Threads;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;

@@ -8,7 +8,7 @@ import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
-import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.connect.Connectors;
 import java.io.IOError;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;

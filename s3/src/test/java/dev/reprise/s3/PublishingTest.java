@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import dev.reprise.connect.folder.OutputFolder;
 import dev.reprise.fixtures.Minio;
 import dev.reprise.fixtures.NeedsMinio;
 import dev.reprise.store.Checked;
@@ -14,7 +15,6 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
-import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;

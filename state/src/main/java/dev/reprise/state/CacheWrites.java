@@ -2,7 +2,7 @@ package dev.reprise.state;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Threads;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

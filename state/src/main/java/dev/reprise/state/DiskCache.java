@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.data.bytes.Malformed;
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Threads;
 import dev.reprise.state.run.RunSource;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;

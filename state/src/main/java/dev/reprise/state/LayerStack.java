@@ -2,14 +2,14 @@ package dev.reprise.state;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.reprise.data.host.Background;
+import dev.reprise.host.Background;
 import dev.reprise.state.memory.Generation;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.Layer;
 import dev.reprise.state.run.Layers;
 import dev.reprise.state.run.RunReader;
-import dev.reprise.state.upload.Uploads.Priority;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.upload.Uploads.Priority;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.reprise.state;
 
-import dev.reprise.data.host.Interrupts;
+import dev.reprise.host.Interrupts;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.RunSource;
 import dev.reprise.store.Damaged;

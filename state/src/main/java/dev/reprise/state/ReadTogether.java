@@ -1,7 +1,7 @@
 package dev.reprise.state;
 
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.host.Interrupts;
+import dev.reprise.host.Interrupts;
 import dev.reprise.state.run.Reads;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -3,7 +3,7 @@ package dev.reprise.state;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.host.Interrupts;
+import dev.reprise.host.Interrupts;
 import dev.reprise.state.memory.CellTable;
 import dev.reprise.state.memory.Generation;
 import dev.reprise.state.memory.MemoryBudget;

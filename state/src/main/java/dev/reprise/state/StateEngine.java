@@ -1,6 +1,6 @@
 package dev.reprise.state;
 
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Threads;
 import dev.reprise.state.memory.MemoryBudget;
 import dev.reprise.state.run.IndexCache;
 import dev.reprise.store.Store;

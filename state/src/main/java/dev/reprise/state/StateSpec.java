@@ -1,8 +1,8 @@
 package dev.reprise.state;
 
 import dev.reprise.state.run.HashRange;
-import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.upload.Uploads;
 import java.util.List;
 import java.util.function.LongFunction;
 

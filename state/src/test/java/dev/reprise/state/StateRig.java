@@ -2,11 +2,11 @@ package dev.reprise.state;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.RunNames;
+import dev.reprise.store.upload.Uploads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package dev.reprise.bench;
 
 import static dev.reprise.bench.RunOptions.PIPELINE;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package dev.reprise.bench;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.fixtures.Minio;
 import dev.reprise.fixtures.Throttle;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;

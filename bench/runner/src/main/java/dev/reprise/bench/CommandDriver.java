@@ -3,7 +3,7 @@ package dev.reprise.bench;
 import static dev.reprise.bench.RunOptions.PIPELINE;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.Job;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.reprise.bench;
 
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.Job;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

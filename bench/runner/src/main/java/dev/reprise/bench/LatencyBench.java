@@ -4,8 +4,8 @@ import static dev.reprise.bench.StampedParcelEta.EVERY;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.bench.referee.Folders;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;

@@ -6,7 +6,7 @@ import dev.reprise.bench.referee.Reference;
 import dev.reprise.cli.operate.EpochTime;
 import dev.reprise.cli.operate.SubmitCommand;
 import dev.reprise.cli.terminal.Units;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.Job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

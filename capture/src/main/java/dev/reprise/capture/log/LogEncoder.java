@@ -3,8 +3,8 @@ package dev.reprise.capture.log;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
-import dev.reprise.data.skeleton.LinePacker;
-import dev.reprise.data.skeleton.LineUnpacker;
+import dev.reprise.formats.skeleton.LinePacker;
+import dev.reprise.formats.skeleton.LineUnpacker;
 import dev.reprise.store.Json;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Utf8;
-import dev.reprise.data.skeleton.LineUnpacker;
+import dev.reprise.formats.skeleton.LineUnpacker;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.io.InputStream;

@@ -8,7 +8,7 @@ import dev.reprise.capture.log.Mark;
 import dev.reprise.capture.log.SegmentFilter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.skeleton.LinePacker;
+import dev.reprise.formats.skeleton.LinePacker;
 import dev.reprise.store.Checked;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.reprise.capture.recorder;
 
 import dev.reprise.capture.buffer.ChunkPool;
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Threads;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;

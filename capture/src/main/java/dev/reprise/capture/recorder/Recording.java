@@ -2,12 +2,12 @@ package dev.reprise.capture.recorder;
 
 import dev.reprise.capture.buffer.ChunkPool;
 import dev.reprise.capture.log.LogIndex;
-import dev.reprise.data.host.Background;
-import dev.reprise.state.upload.Uploads;
+import dev.reprise.host.Background;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.TaskLog;
+import dev.reprise.store.upload.Uploads;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -7,7 +7,7 @@ package dev.reprise.capture.recorder;
  * <ol>
  *   <li>Logs are compressed only while no record waits for a core, and only if that pays.
  *   <li>A log waits for its node's state and output, in {@link
- *       dev.reprise.state.upload.UploadQueue}.
+ *       dev.reprise.store.upload.UploadQueue}.
  *   <li>Once memory runs short, the newest logs move to the disk.
  *   <li>Once the room is nearly full, leaders record no new epoch until half of it is free. So
  *       captures come in runs.

@@ -1,11 +1,11 @@
 package dev.reprise.capture.recorder;
 
 import dev.reprise.capture.buffer.ChunkPool;
-import dev.reprise.data.host.Threads;
-import dev.reprise.state.upload.Uploads;
+import dev.reprise.host.Threads;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.upload.Uploads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

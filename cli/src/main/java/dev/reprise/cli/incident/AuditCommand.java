@@ -4,7 +4,7 @@ import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.Terminal;
-import dev.reprise.replay.audit.Auditor;
+import dev.reprise.incident.audit.Auditor;
 import dev.reprise.store.Store;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

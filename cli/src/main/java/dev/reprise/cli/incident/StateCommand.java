@@ -4,7 +4,7 @@ import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.Terminal;
-import dev.reprise.replay.search.StoredState;
+import dev.reprise.incident.search.StoredState;
 import dev.reprise.store.Store;
 import java.time.Instant;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
-import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.history.EpochRange;
 import dev.reprise.history.Trial;
 import dev.reprise.history.TrialOrder;

@@ -1,8 +1,8 @@
 package dev.reprise.cli.operate;
 
 import dev.reprise.cli.terminal.Terminal;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

@@ -2,8 +2,8 @@ package dev.reprise.cli.operate;
 
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.Terminal;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

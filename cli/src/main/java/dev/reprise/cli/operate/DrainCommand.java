@@ -3,7 +3,7 @@ package dev.reprise.cli.operate;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.StoreOption;
 import dev.reprise.cli.terminal.Terminal;
-import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.util.concurrent.Callable;

@@ -1,7 +1,7 @@
 package dev.reprise.cli.operate;
 
 import dev.reprise.cli.terminal.Units;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.Job;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

@@ -7,7 +7,7 @@ import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cli.terminal.TimeRange;
-import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.HeldRange;
 import dev.reprise.replay.stored.Archive;

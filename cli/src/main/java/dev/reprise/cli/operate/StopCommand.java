@@ -1,7 +1,7 @@
 package dev.reprise.cli.operate;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

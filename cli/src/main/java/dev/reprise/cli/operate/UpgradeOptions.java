@@ -1,8 +1,8 @@
 package dev.reprise.cli.operate;
 
 import dev.reprise.cli.terminal.Pairs;
-import dev.reprise.cluster.client.Upgrade;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.client.Upgrade;
+import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

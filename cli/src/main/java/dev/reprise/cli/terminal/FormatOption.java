@@ -1,6 +1,6 @@
 package dev.reprise.cli.terminal;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.protocol.PipelineStatus;
 import picocli.CommandLine.Option;
 
 /** The choice between text for people and JSON for programs. */

@@ -1,8 +1,8 @@
 package dev.reprise.cli.terminal;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.protocol.Term;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.history.remote.Remote;
+import dev.reprise.protocol.Term;
 import dev.reprise.store.Store;
 import java.io.FilterInputStream;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.reprise.cli.terminal;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.cluster.protocol.Sampling;
 import dev.reprise.console.CrashAdvice;
 import dev.reprise.console.QuantityText;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Sampling;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;

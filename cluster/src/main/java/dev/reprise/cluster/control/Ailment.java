@@ -1,6 +1,6 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Checkup;
+import dev.reprise.protocol.Checkup;
 import dev.reprise.runtime.ProcessorShare;
 import java.util.Collection;
 import java.util.function.ToDoubleFunction;

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.leader.MovePolicy;
-import dev.reprise.cluster.protocol.ControlMessage.Demand;
-import dev.reprise.cluster.protocol.ControlMessage.Move;
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.ControlMessage.Demand;
+import dev.reprise.protocol.ControlMessage.Move;
+import dev.reprise.protocol.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

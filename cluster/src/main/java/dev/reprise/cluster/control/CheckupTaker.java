@@ -1,8 +1,8 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Checkup;
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage.Condition;
+import dev.reprise.protocol.Checkup;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage.Condition;
 import org.jspecify.annotations.Nullable;
 
 /** This node's side of {@link NodeHealth}: it takes the checkups that the controller asks for. */

@@ -1,18 +1,18 @@
 package dev.reprise.cluster.control;
 
-import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
+import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage.Advice;
-import dev.reprise.cluster.protocol.ControlMessage.Heartbeat;
-import dev.reprise.cluster.protocol.ControlMessage.Move;
-import dev.reprise.cluster.protocol.ControlMessage.Orders;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Placement;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
-import dev.reprise.cluster.protocol.Rest;
-import dev.reprise.cluster.protocol.Roster;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage.Advice;
+import dev.reprise.protocol.ControlMessage.Heartbeat;
+import dev.reprise.protocol.ControlMessage.Move;
+import dev.reprise.protocol.ControlMessage.Orders;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Placement;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.protocol.Rest;
+import dev.reprise.protocol.Roster;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Manifest;

@@ -1,6 +1,6 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.Member;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -1,18 +1,18 @@
 package dev.reprise.cluster.control;
 
-import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
-import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
+import static dev.reprise.protocol.Context.BEAT_MILLIS;
+import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage.Canvass;
-import dev.reprise.cluster.protocol.ControlMessage.Canvassed;
-import dev.reprise.cluster.protocol.Environment;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.OpenRequest;
-import dev.reprise.cluster.protocol.Padding;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
-import dev.reprise.cluster.protocol.Term;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage.Canvass;
+import dev.reprise.protocol.ControlMessage.Canvassed;
+import dev.reprise.protocol.Environment;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.OpenRequest;
+import dev.reprise.protocol.Padding;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.protocol.Term;
 import dev.reprise.store.Store;
 import java.util.HashSet;
 import java.util.List;

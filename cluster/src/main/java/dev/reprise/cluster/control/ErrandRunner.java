@@ -1,11 +1,11 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage;
-import dev.reprise.cluster.protocol.ControlMessage.ErrandNews;
-import dev.reprise.cluster.protocol.Environment;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.runtime.sink.PublishingErrand;
+import dev.reprise.connect.sink.PublishingErrand;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.ControlMessage.ErrandNews;
+import dev.reprise.protocol.Environment;
+import dev.reprise.protocol.Member;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;

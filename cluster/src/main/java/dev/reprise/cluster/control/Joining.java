@@ -1,11 +1,11 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
-import dev.reprise.cluster.protocol.StoreProof;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.protocol.StoreProof;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Checkup;
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage.Condition;
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.Checkup;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage.Condition;
+import dev.reprise.protocol.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

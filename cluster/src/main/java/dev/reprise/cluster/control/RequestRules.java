@@ -1,6 +1,6 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Roster;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Roster;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;

@@ -1,14 +1,14 @@
 package dev.reprise.cluster.control;
 
-import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
-import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
+import static dev.reprise.protocol.Context.BEAT_MILLIS;
+import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage;
-import dev.reprise.cluster.protocol.ControlMessage.Deploy;
-import dev.reprise.cluster.protocol.ControlMessage.Steer;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.data.host.Thrown;
+import dev.reprise.host.Thrown;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.ControlMessage.Deploy;
+import dev.reprise.protocol.ControlMessage.Steer;
+import dev.reprise.protocol.Member;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;

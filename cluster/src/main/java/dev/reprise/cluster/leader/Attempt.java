@@ -1,22 +1,22 @@
 package dev.reprise.cluster.leader;
 
-import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
-import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
+import static dev.reprise.protocol.Context.BEAT_MILLIS;
+import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.reprise.api.connect.Sink;
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage;
-import dev.reprise.cluster.protocol.ControlMessage.Progress;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Seating;
-import dev.reprise.cluster.protocol.WantedLogs;
+import dev.reprise.connect.FolderUrl;
+import dev.reprise.connect.source.RenamedFiles;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.ControlMessage.Progress;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Seating;
+import dev.reprise.protocol.WantedLogs;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
-import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.source.RenamedFiles;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;

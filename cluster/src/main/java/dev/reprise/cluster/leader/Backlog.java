@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.PipelineStatus.Behind;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;

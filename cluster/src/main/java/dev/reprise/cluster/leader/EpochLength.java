@@ -1,6 +1,6 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.Member;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.BlockingJob;
-import dev.reprise.cluster.protocol.Context;
+import dev.reprise.protocol.BlockingJob;
+import dev.reprise.protocol.Context;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.Entry;

@@ -2,9 +2,9 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Source.Cursor;
-import dev.reprise.cluster.protocol.BlockingJob;
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.connect.Connectors;
+import dev.reprise.protocol.BlockingJob;
+import dev.reprise.protocol.Context;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Position;

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.BlockingJob;
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.connect.FolderUrl;
+import dev.reprise.protocol.BlockingJob;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Member;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage.Demand;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Placement;
-import dev.reprise.cluster.protocol.Seating;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage.Demand;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Placement;
+import dev.reprise.protocol.Seating;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.History;
 import java.util.HashMap;

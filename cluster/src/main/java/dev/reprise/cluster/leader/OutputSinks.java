@@ -1,12 +1,12 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.Environment;
-import dev.reprise.runtime.connect.Connectors;
-import dev.reprise.runtime.connect.OutputUrl;
-import dev.reprise.runtime.sink.ConnectorSink;
-import dev.reprise.runtime.sink.Destination;
-import dev.reprise.runtime.sink.FolderSink;
-import dev.reprise.runtime.sink.PartSink;
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.sink.ConnectorSink;
+import dev.reprise.connect.sink.Destination;
+import dev.reprise.connect.sink.FolderSink;
+import dev.reprise.connect.sink.PartSink;
+import dev.reprise.protocol.Environment;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;

@@ -2,8 +2,8 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.cluster.leader.Attempt.Phase;
-import dev.reprise.cluster.protocol.BlockingJob;
-import dev.reprise.cluster.protocol.Context;
+import dev.reprise.protocol.BlockingJob;
+import dev.reprise.protocol.Context;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;

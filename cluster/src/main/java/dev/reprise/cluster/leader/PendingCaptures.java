@@ -1,11 +1,11 @@
 package dev.reprise.cluster.leader;
 
-import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
+import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.ControlMessage;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.WantedLogs;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.WantedLogs;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Entry;

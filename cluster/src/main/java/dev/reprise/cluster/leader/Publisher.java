@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.leader.OutputSinks.Target;
-import dev.reprise.cluster.protocol.BlockingJob;
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.runtime.connect.Connectors;
-import dev.reprise.runtime.connect.OutputUrl;
-import dev.reprise.runtime.sink.Destination;
-import dev.reprise.runtime.sink.PartSink;
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.sink.Destination;
+import dev.reprise.connect.sink.PartSink;
+import dev.reprise.protocol.BlockingJob;
+import dev.reprise.protocol.Context;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.leader.Attempt.Outcome;
-import dev.reprise.cluster.protocol.Context;
+import dev.reprise.protocol.Context;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;

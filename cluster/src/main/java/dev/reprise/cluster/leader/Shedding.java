@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.capture.recorder.RecordingPolicy;
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.Request;
-import dev.reprise.runtime.UpgradeCheck;
-import dev.reprise.runtime.connect.ReadSince;
+import dev.reprise.connect.ReadSince;
+import dev.reprise.protocol.Request;
+import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;

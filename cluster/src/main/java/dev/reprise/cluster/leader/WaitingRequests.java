@@ -1,10 +1,10 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.OpenRequest;
-import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.OpenRequest;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;

@@ -3,8 +3,8 @@ package dev.reprise.cluster.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.reprise.cluster.protocol.Checkup;
-import dev.reprise.cluster.protocol.Checkup.Write;
+import dev.reprise.protocol.Checkup;
+import dev.reprise.protocol.Checkup.Write;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Store;

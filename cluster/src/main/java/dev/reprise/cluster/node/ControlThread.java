@@ -1,6 +1,6 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.data.host.Threads;
+import dev.reprise.host.Threads;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;

@@ -1,8 +1,8 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.cluster.net.Exchange;
-import dev.reprise.cluster.net.Transport;
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.net.Exchange;
+import dev.reprise.protocol.net.Transport;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.Farewell;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Term;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Farewell;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Term;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,14 +1,14 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.cluster.client.ReadNote;
-import dev.reprise.cluster.net.Secret;
-import dev.reprise.data.host.Threads;
+import dev.reprise.client.ReadNote;
+import dev.reprise.connect.folder.OutputFolder.Progress;
+import dev.reprise.host.Threads;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.OutputFolder.Progress;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

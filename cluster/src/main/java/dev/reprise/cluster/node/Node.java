@@ -4,10 +4,10 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.reprise.capture.recorder.LogDisk;
-import dev.reprise.cluster.net.Secret;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Padding;
-import dev.reprise.cluster.protocol.Sampling;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Padding;
+import dev.reprise.protocol.Sampling;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Anchors;
 import dev.reprise.store.DirectoryStore;

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.cluster.net.Secret;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.StoreProof;
-import dev.reprise.cluster.protocol.Term;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.StoreProof;
+import dev.reprise.protocol.Term;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;

@@ -1,19 +1,19 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.cluster.client.ReadNote;
-import dev.reprise.cluster.net.Secret;
-import dev.reprise.runtime.connect.FolderUrl;
-import dev.reprise.runtime.connect.ReadSince;
-import dev.reprise.runtime.forgotten.ForgottenFiles;
-import dev.reprise.runtime.source.ReadByAnother;
-import dev.reprise.runtime.source.SeenFiles;
+import dev.reprise.client.ReadNote;
+import dev.reprise.connect.FolderUrl;
+import dev.reprise.connect.ReadSince;
+import dev.reprise.connect.folder.OutputFolder.Progress;
+import dev.reprise.connect.forgotten.ForgottenFiles;
+import dev.reprise.connect.source.ReadByAnother;
+import dev.reprise.connect.source.SeenFiles;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.OutputFolder.Progress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.reprise.cluster.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;

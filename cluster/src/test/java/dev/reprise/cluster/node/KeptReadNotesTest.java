@@ -3,8 +3,8 @@ package dev.reprise.cluster.node;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.net.Secret;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.StoredObject;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.cluster.lingering.Lingering;
-import dev.reprise.engine.effects.ContextLoader;
+import dev.reprise.effects.ContextLoader;
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.NoCluster;
-import dev.reprise.cluster.net.Secret;
-import dev.reprise.cluster.protocol.Farewell;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Term;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.NoCluster;
+import dev.reprise.protocol.Farewell;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Term;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.VersionedJson;

@@ -4,8 +4,8 @@ import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Upgrade;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;

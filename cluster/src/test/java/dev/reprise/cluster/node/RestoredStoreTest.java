@@ -4,10 +4,10 @@ import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;

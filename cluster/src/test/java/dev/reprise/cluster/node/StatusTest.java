@@ -3,10 +3,10 @@ package dev.reprise.cluster.node;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.cluster.pipelines.Counting;
-import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;

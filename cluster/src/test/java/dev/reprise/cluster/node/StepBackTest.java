@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Position;

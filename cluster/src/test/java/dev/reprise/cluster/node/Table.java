@@ -6,11 +6,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.toMap;
 
 import dev.reprise.api.connect.Connector;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.cluster.pipelines.Tabling;
-import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.client.NoCluster;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.Store;

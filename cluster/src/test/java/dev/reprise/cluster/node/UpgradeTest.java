@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.api.connect.Connector;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Signing;
 import dev.reprise.cluster.pipelines.Tallying;
-import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;

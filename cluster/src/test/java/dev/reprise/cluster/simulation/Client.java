@@ -1,10 +1,10 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.cluster.protocol.ControlMessage;
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
-import dev.reprise.cluster.protocol.Term;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.protocol.Term;
 import java.io.IOException;
 import java.util.function.Consumer;
 

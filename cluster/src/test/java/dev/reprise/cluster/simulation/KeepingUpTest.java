@@ -2,8 +2,8 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.protocol.PipelineStatus.Behind;
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.PipelineStatus.Behind;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Setbacks;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -3,8 +3,8 @@ package dev.reprise.cluster.simulation;
 import static dev.reprise.cluster.simulation.Rig.EPOCH_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Retention;
 import java.util.ArrayList;

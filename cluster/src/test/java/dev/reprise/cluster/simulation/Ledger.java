@@ -3,7 +3,7 @@ package dev.reprise.cluster.simulation;
 import static dev.reprise.cluster.simulation.Violation.check;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.Member;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;

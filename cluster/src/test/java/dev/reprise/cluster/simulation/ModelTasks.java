@@ -2,18 +2,18 @@ package dev.reprise.cluster.simulation;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.sink.Destination;
+import dev.reprise.connect.sink.EarlyCopy;
+import dev.reprise.connect.sink.OutgoingPart;
+import dev.reprise.protocol.Member;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
-import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
-import dev.reprise.runtime.sink.Destination;
-import dev.reprise.runtime.sink.EarlyCopy;
-import dev.reprise.runtime.sink.OutgoingPart;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.StoreFull;

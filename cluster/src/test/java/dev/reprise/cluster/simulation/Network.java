@@ -1,7 +1,7 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.cluster.protocol.ControlMessage;
-import dev.reprise.cluster.protocol.Member;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Retention;

@@ -2,9 +2,9 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;

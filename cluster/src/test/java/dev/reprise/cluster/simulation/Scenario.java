@@ -2,9 +2,9 @@ package dev.reprise.cluster.simulation;
 
 import static dev.reprise.cluster.simulation.Violation.check;
 
-import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;

@@ -1,10 +1,10 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Reply;
-import dev.reprise.cluster.protocol.Request;
-import dev.reprise.cluster.protocol.Term;
 import dev.reprise.data.record.Rule;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.protocol.Term;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;

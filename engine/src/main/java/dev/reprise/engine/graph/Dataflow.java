@@ -1,7 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.effects.ContextLoader;
+import dev.reprise.effects.ContextLoader;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;

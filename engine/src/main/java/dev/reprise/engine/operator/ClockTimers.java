@@ -4,7 +4,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
-import dev.reprise.engine.effects.Redirected;
+import dev.reprise.effects.Redirected;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.collection.TimerSet;

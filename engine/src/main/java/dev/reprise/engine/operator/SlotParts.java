@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
-import dev.reprise.engine.effects.DraftState;
+import dev.reprise.effects.DraftState;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.collection.Parts;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.reprise.engine.task;
 
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.data.host.Thrown;
+import dev.reprise.host.Thrown;
 import dev.reprise.state.Cell;
 import org.jspecify.annotations.Nullable;
 

@@ -14,7 +14,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
-import dev.reprise.engine.effects.AnswerPending;
+import dev.reprise.effects.AnswerPending;
 import dev.reprise.engine.graph.BroadcastTable;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;

@@ -2,10 +2,10 @@ package dev.reprise.engine.task;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.format.RecordLines;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.formats.decoding.RecordLines;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a line, gives it its event time, and emits it. */

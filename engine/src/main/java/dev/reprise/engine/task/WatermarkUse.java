@@ -2,7 +2,7 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.reprise.engine.code.RedirectingLoader;
+import dev.reprise.effects.code.RedirectingLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URISyntaxException;

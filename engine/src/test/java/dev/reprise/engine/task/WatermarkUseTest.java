@@ -3,7 +3,7 @@ package dev.reprise.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.KeyState;
-import dev.reprise.engine.code.RedirectingLoader;
+import dev.reprise.effects.code.RedirectingLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.ToLongFunction;

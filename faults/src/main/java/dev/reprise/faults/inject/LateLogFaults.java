@@ -3,7 +3,7 @@ package dev.reprise.faults.inject;
 import static dev.reprise.faults.inject.Fault.Need.NETWORK;
 import static dev.reprise.faults.inject.Fault.Need.S3;
 
-import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.inject.Stage.Role;
 import dev.reprise.faults.rig.NodeProcess;

@@ -2,13 +2,13 @@ package dev.reprise.faults.inject;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.faults.check.Findings;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.check.ReplayCheck;
 import dev.reprise.faults.load.LedgerJob;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.NodeProcess;
+import dev.reprise.protocol.Reply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -5,9 +5,9 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Varints;
-import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Records;
+import dev.reprise.formats.decoding.UnreadableLine;
 import java.io.IOException;
 
 /** Records that each follow their length as an unsigned varint, as Protocol Buffers' files do. */

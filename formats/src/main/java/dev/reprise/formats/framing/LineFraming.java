@@ -4,10 +4,10 @@ import static dev.reprise.formats.TextLines.afterByteOrderMark;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Records;
 import dev.reprise.formats.TextLines;
+import dev.reprise.formats.decoding.UnreadableLine;
 import java.util.Arrays;
 
 /**

@@ -3,7 +3,7 @@ package dev.reprise.history.flow;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.RecordLines;
+import dev.reprise.formats.decoding.RecordLines;
 import dev.reprise.formats.framing.Framing;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.bundle.Step;

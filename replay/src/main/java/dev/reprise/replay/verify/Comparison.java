@@ -4,9 +4,9 @@ import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.SameBytes;
-import dev.reprise.data.host.Thrown;
-import dev.reprise.engine.effects.UnansweredCall;
+import dev.reprise.effects.UnansweredCall;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.host.Thrown;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Plurals;
@@ -201,11 +201,11 @@ public final class Comparison {
         : exception(recorded.firstEvent(), was, played.failure());
   }
 
-  /** The engine's own exceptions had other packages in release 0.2.0. */
+  /** Crash evidence names the engine's own exceptions by the packages that they had at the time. */
   private static boolean sameType(Class<?> is, String was) {
     return is.getName().equals(was)
         || (was.startsWith("dev.reprise.engine.")
-            && is.getName().startsWith("dev.reprise.data.")
+            && is.getName().matches("dev\\.reprise\\.(data|effects)\\..*")
             && was.endsWith("." + is.getSimpleName()));
   }
 

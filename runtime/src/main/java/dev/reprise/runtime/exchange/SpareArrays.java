@@ -1,6 +1,6 @@
 package dev.reprise.runtime.exchange;
 
-import dev.reprise.data.host.SpareBuffers;
+import dev.reprise.host.SpareBuffers;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,6 @@
 package dev.reprise.state.memory;
 
-import dev.reprise.data.host.Background;
+import dev.reprise.host.Background;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.RadixSort;
 import dev.reprise.state.run.RunWriter;

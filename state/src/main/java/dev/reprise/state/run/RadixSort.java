@@ -1,7 +1,7 @@
 package dev.reprise.state.run;
 
-import dev.reprise.data.host.Background;
-import dev.reprise.data.host.SpareBuffers;
+import dev.reprise.host.Background;
+import dev.reprise.host.SpareBuffers;
 
 /** A stable sort of numbers by their high bits, which carry a payload in their low ones. */
 public final class RadixSort {

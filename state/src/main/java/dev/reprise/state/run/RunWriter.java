@@ -4,9 +4,9 @@ import static dev.reprise.state.run.Timer.NO_WAKE;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
-import dev.reprise.data.host.Background;
-import dev.reprise.data.host.SpareBuffers;
 import dev.reprise.data.record.Keys;
+import dev.reprise.host.Background;
+import dev.reprise.host.SpareBuffers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;

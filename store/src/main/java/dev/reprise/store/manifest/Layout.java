@@ -19,7 +19,7 @@ public final class Layout {
   public record Data(String name, long attempt, long epoch, Kind kind) {}
 
   static final String PIPELINES = "pipelines/";
-  static final int DIGITS = 10;
+  public static final int DIGITS = 10;
 
   private static final Pattern DATA =
       Pattern.compile("/data/(\\d{10})/(\\d{10})/(STATE|OUTPUT|LOG|CRASH|SEEN)-");

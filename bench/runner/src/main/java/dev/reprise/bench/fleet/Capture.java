@@ -1,8 +1,8 @@
 package dev.reprise.bench.fleet;
 
 import dev.reprise.cli.operate.SubmitCommand;
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Upgrade;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.util.List;

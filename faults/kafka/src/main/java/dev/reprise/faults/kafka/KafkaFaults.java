@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.bench.referee.Checker;
 import dev.reprise.bench.referee.Generator;
 import dev.reprise.bench.referee.Options;
-import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.client.ClusterClient;
 import dev.reprise.faults.rig.Cli;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.NodeProcess;

@@ -3,8 +3,8 @@ package dev.reprise.faults.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.client.Job;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.faults.ledger.LedgerJar;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.Wait;

@@ -1,0 +1,519 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.graph.ZoneHistory;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.protocol.Term;
+import dev.reprise.protocol.net.Secret;
+import dev.reprise.runtime.planning.Planner;
+import dev.reprise.store.Anchors;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreIdentity;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commands for the cluster that runs on a store. Calls block, are thread-safe, and carry on through
+ * a failover. Every exception's message is for the user: an {@link IllegalArgumentException} if the
+ * request can't be met, and {@link NoCluster} if no node is running.
+ */
+public final class ClusterClient implements AutoCloseable {
+  private static final long MAX_JAR_BYTES = 512 << 20;
+  private static final long PULSE_AGE_MILLIS = 2_000;
+  private static final int UPGRADE_TRIES = 4;
+  private static final int MAX_DEFAULT_PARALLELISM = 8;
+
+  private final Store store;
+  private final NodeCalls calls;
+  private final Router router;
+
+  private ClusterClient(Store store, Secret secret) {
+    this.store = store;
+    this.calls = new NodeCalls(secret);
+    this.router = new Router(store, calls);
+  }
+
+  /** The store stays the caller's to close. */
+  public static ClusterClient connect(Store store) throws IOException {
+    try {
+      Store tied = Anchors.tieIfUsed(store);
+      return new ClusterClient(tied, Secret.read(tied));
+    } catch (NoSuchFileException e) {
+      throw NoCluster.neverStarted(store);
+    } catch (AccessDeniedException e) {
+      throw new IOException(
+          "commands for the cluster need read access to %s in %s"
+              .formatted(Secret.OBJECT, store.url()),
+          e);
+    }
+  }
+
+  /** The controller, the live nodes, and each pipeline's leader. */
+  public Reply.Cluster overview() throws IOException {
+    return (Reply.Cluster) router.ask(new Request.Overview());
+  }
+
+  /** The live nodes, oldest first. */
+  public List<Member> nodes() throws IOException {
+    return overview().nodes();
+  }
+
+  /**
+   * Checks and plans the job by running its definition here, stores its jar, and starts it. Once
+   * this returns, the pipeline is in the manifest, and outlives any node.
+   */
+  public PipelineStatus submit(Job job) throws IOException {
+    return ask(prepare(job));
+  }
+
+  /** As {@link #submit}, but once the request is made, no outage of the cluster ends the wait. */
+  public PipelineStatus submitPatiently(Job job) throws IOException {
+    return statusIn(router.askUntilAnswered(prepare(job)), job.name());
+  }
+
+  private Request.Submit prepare(Job job) throws IOException {
+    checkJar(job.jar());
+    Urls.refuseCredentials(job.parameters());
+    try (PipelineCode code = PipelineCode.load(job.jar())) {
+      Dataflow.of(code.get(), job.parameters())
+          .parameterUse()
+          .refuseMisspelt(job.parameters().keySet());
+    }
+    FolderCheck.checkPlaces(job, store);
+    int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
+    Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of(), true, Set.of());
+    if (!ZoneHistory.zonesOf(plan).isEmpty()) {
+      new ZoneSurvey(storeJar(job, ""), job.parameters()).check(this, plan, Map.of());
+    }
+    List<String> captured = captured(job, plan);
+    // A name that is taken is the leader's to refuse.
+    if (!isTaken(job.name())) {
+      FolderCheck.claim(job, store, _ -> true);
+    }
+    Submission submission =
+        submission(job, storeJar(job, ""), captured, Map.of(), StoreIdentity.fresh(), job.name());
+    return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
+  }
+
+  /** A name may have a leader and no pipeline, if a command stored a jar and got no further. */
+  boolean isTaken(String name) throws IOException {
+    return new Manifest(store, name).read().state() != History.State.ABSENT;
+  }
+
+  static List<String> captured(Job job, Plan plan) {
+    Stream<Plan.Operator> operators =
+        job.capture() == null || job.capture().equals(Job.EVERY_OPERATOR)
+            ? plan.operators().stream()
+            : job.capture().stream().distinct().map(plan::operator);
+    return operators.map(Plan.Operator::name).toList();
+  }
+
+  static Submission submission(
+      Job job,
+      StoredObject code,
+      List<String> captured,
+      Map<String, Long> redirected,
+      @Nullable String id,
+      @Nullable String family) {
+    return new Submission(
+        job.name(),
+        code,
+        job.parameters(),
+        job.inputs(),
+        job.outputs(),
+        job.epoch().toMillis(),
+        captured,
+        job.retention(),
+        redirected.isEmpty() ? null : redirected,
+        id,
+        family);
+  }
+
+  /** Returns once the new version has started, or at once if the pipeline is stopped. */
+  public PipelineStatus upgrade(String name, Upgrade change) throws IOException {
+    return untilCurrent(() -> new Upgrader(this, store, history(name), name, change).run());
+  }
+
+  private interface Preparation {
+    PipelineStatus run() throws IOException;
+  }
+
+  private static PipelineStatus untilCurrent(Preparation upgrade) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return upgrade.run();
+      } catch (Outdated e) {
+        if (tries == UPGRADE_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** The leader has turned a request down, because of what happened while it was prepared. */
+  static final class Outdated extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    Outdated(String name, String why) {
+      super("%s changed while the command was on its way (%s); try again".formatted(name, why));
+    }
+  }
+
+  /** As {@link #upgrade}, with the code and the state that {@code reprise repair} has written. */
+  public PipelineStatus upgradeRepaired(String name, Path folder, Upgrade change)
+      throws IOException {
+    return untilCurrent(
+        () -> new Upgrader(this, store, history(name), name, change).runRepaired(folder));
+  }
+
+  /** Starts a pipeline called {@code fork} from the state of another. */
+  public PipelineStatus fork(String name, String fork, Upgrade change) throws IOException {
+    if (fork.equals(name)) {
+      throw new IllegalArgumentException("a fork needs a name of its own");
+    }
+    return new Upgrader(this, store, history(name), fork, change).run();
+  }
+
+  /** Sends the record that a source is stuck at to its dead letters, and then says which it was. */
+  public PipelineStatus setAside(String name, Map<String, String> outputs, Consumer<Crash> which)
+      throws IOException {
+    return untilCurrent(() -> setAsideOnce(name, outputs, which));
+  }
+
+  private PipelineStatus setAsideOnce(
+      String name, Map<String, String> outputs, Consumer<Crash> which) throws IOException {
+    History history = history(name);
+    var stuck = StuckRecord.of(store, history);
+    var change =
+        Upgrade.of(null, stuck.parameter(history.version().submission().parameters()), outputs);
+    PipelineStatus status = new Upgrader(this, store, history, name, change).run();
+    which.accept(stuck.crash());
+    return status;
+  }
+
+  /**
+   * Returns once no task runs and all that was committed is published, or throws if it can't be.
+   */
+  public PipelineStatus stop(String name) throws IOException {
+    PipelineStatus status = ask(new Request.Switch(name, true, history(name).switches()));
+    if (status.state() == PipelineStatus.State.ENDING && status.published() < status.epoch()) {
+      throw new IOException(
+          "%s has stopped, but its output from epoch %d on is not published, and its leader keeps trying: %s"
+              .formatted(name, status.published() + 1, status.problem()));
+    }
+    if (status.state() == PipelineStatus.State.ENDING && history(name).cursorsOwed()) {
+      throw new IOException(
+          "%s has stopped, but an input does not yet know where, and its leader keeps trying: %s"
+              .formatted(name, status.problem()));
+    }
+    return status;
+  }
+
+  public PipelineStatus resume(String name) throws IOException {
+    return ask(new Request.Switch(name, false, history(name).switches()));
+  }
+
+  private History history(String name) throws IOException {
+    status(name); // Refuses a name that is unknown, or a cluster that is down.
+    return new Manifest(store, name).read();
+  }
+
+  /** Returns once the node has no work left. After {@code undo}, it takes work again. */
+  public void drain(String address, boolean undo) throws IOException {
+    if (router.ask(new Request.Drain(address, undo)) instanceof Reply.Refused(String why)) {
+      throw new IllegalArgumentException(why);
+    }
+  }
+
+  /** Every pipeline, by name. */
+  public List<PipelineStatus> status() throws IOException {
+    var leaders = List.copyOf(new TreeMap<>(overview().leaders()).entrySet());
+    List<Reply> replies =
+        Parallel.map(
+            Thread.ofPlatform().daemon()::start,
+            leaders,
+            leader -> router.ask(new Request.Status(leader.getKey()), leader.getValue()));
+    List<PipelineStatus> all = new ArrayList<>();
+    for (int i = 0; i < replies.size(); i++) {
+      Reply reply = replies.get(i);
+      if (reply instanceof Reply.Done(PipelineStatus status)) {
+        all.add(status);
+      } else if (reply instanceof Reply.Refused(String why)) {
+        var led = leaders.get(i);
+        all.add(PipelineStatus.broken(led.getKey(), led.getValue().address(), why));
+      }
+    }
+    return all;
+  }
+
+  public PipelineStatus status(String name) throws IOException {
+    return ask(new Request.Status(name));
+  }
+
+  /** Stops the pipeline, and returns once its committed output is published or can't be. */
+  public PipelineStatus cancel(String name) throws IOException {
+    return ask(new Request.Cancel(name));
+  }
+
+  /** Waits until the pipeline has finished or been cancelled, even if every node is restarted. */
+  public PipelineStatus await(String name) throws IOException {
+    Job.checkName(name);
+    return statusIn(router.askUntilAnswered(new Request.Await(name)), name);
+  }
+
+  /** Returns once the pipeline runs at the new parallelism. */
+  public PipelineStatus rescale(String name, int parallelism) throws IOException {
+    return ask(new Request.Rescale(name, parallelism, Request.Seen.in(history(name), List.of())));
+  }
+
+  /**
+   * Keeps the captures from {@code from} to {@code to} until {@code until}; a past one releases.
+   */
+  public PipelineStatus hold(String name, Instant from, Instant to, Instant until)
+      throws IOException {
+    checkRange(from, to);
+    Hold hold = new Hold(from.toEpochMilli(), to.toEpochMilli(), until.toEpochMilli());
+    while (true) {
+      try {
+        return ask(new Request.Keep(name, hold, history(name).change()));
+      } catch (Outdated _) {
+        // Another hold has got in first, so each try that fails is another's that succeeds.
+      }
+    }
+  }
+
+  /** Erases the captures from {@code from} to {@code to}, or refuses if the store would not. */
+  public PipelineStatus purge(String name, Instant from, Instant to) throws IOException {
+    if (store.keepsVersions()) {
+      throw new IllegalArgumentException(
+          "the bucket of %s has or had versioning, so a purge would hide the captures and leave their data in old versions. Add --leave-versions, and then delete the old versions under %s yourself, or with a lifecycle rule"
+              .formatted(store.url(), Layout.pipeline(name)));
+    }
+    return purgeLeavingVersions(name, from, to);
+  }
+
+  /** Deletes those captures, though a bucket with versioning keeps their data. */
+  public PipelineStatus purgeLeavingVersions(String name, Instant from, Instant to)
+      throws IOException {
+    checkRange(from, to);
+    Job.checkName(name);
+    deleteLeftovers(name);
+    return ask(purging(store, name, from, to));
+  }
+
+  static Request.Purge purging(Store store, String name, Instant from, Instant to)
+      throws IOException {
+    // A range that went on would take each new epoch too, for as long as the request is repeated.
+    // This machine's clock may be slow, so the present is also taken from the controller's pulse.
+    long pulse = Term.current(store).map(Term::pulseMillis).orElse(0L);
+    long now = Math.max(System.currentTimeMillis(), pulse + PULSE_AGE_MILLIS);
+    long end = Math.max(from.toEpochMilli(), Math.min(to.toEpochMilli(), now));
+    return new Request.Purge(name, from.toEpochMilli(), end);
+  }
+
+  /** A fork that was interrupted leaves copies of state under a name that no leader sweeps. */
+  private void deleteLeftovers(String name) throws IOException {
+    if (isTaken(name)) {
+      return;
+    }
+    List<Store.Listed> copies = store.list(Layout.data(name, 0, 0), "");
+    if (!copies.isEmpty() && !isTaken(name)) {
+      Parallel.forEach(Thread::startVirtualThread, copies, it -> store.delete(it.name()));
+      throw new IllegalArgumentException(
+          "no pipeline is called '%s', but an interrupted fork had left %d objects of state under that name, which are now deleted"
+              .formatted(name, copies.size()));
+    }
+  }
+
+  /**
+   * Puts a request to the service of any one node, and streams its reply, which the caller closes.
+   * If the service throws or the node is lost, so does reading: a reply is never just short.
+   */
+  public InputStream query(byte[] request) throws IOException {
+    List<Member> nodes = nodes();
+    if (nodes.isEmpty()) {
+      throw new IOException("no node has joined the cluster yet");
+    }
+    return calls.query(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())), request);
+  }
+
+  InputStream query(Member node, byte[] request) {
+    return calls.query(node, request);
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+  }
+
+  PipelineStatus ask(Request.OfPipeline request) throws IOException {
+    Job.checkName(request.pipeline());
+    var sent = new AtomicBoolean();
+    try {
+      return statusIn(router.ask(request, () -> sent.set(true)), request.pipeline());
+    } catch (NoCluster e) {
+      throw sent.get() && !request.onlyReads()
+          ? new NoCluster(fate(request) + ", but " + e.getMessage())
+          : e;
+    }
+  }
+
+  /** What became of a request whose cluster went before it answered. */
+  private String fate(Request.OfPipeline request) throws IOException {
+    String id =
+        switch (request) {
+          case Request.Submit submit -> submit.id();
+          case Request.Upgrade upgrade -> upgrade.id();
+          default -> "";
+        };
+    return new Manifest(store, request.pipeline())
+            .read().versions().stream().anyMatch(version -> version.request().equals(id))
+        ? "the request had been taken, and %s goes on with it once a node is back"
+            .formatted(request.pipeline())
+        : "the request may have been taken, as `reprise status` will show";
+  }
+
+  private static PipelineStatus statusIn(Reply reply, String name) {
+    return switch (reply) {
+      case Reply.Done(PipelineStatus status) -> status;
+      case Reply.Refused(String why) -> throw new IllegalArgumentException(why);
+      case Reply.Outdated(String why) -> throw new Outdated(name, why);
+      case Reply.Unknown() ->
+          throw new IllegalArgumentException(
+              "no pipeline is called '" + name + "'; `reprise status` lists them");
+      default -> throw new IllegalStateException("unexpected reply " + reply);
+    };
+  }
+
+  /**
+   * {@code jar} is asked for only if a node must look at an input or an output. The code must not
+   * have the outputs that are {@code unwritten}.
+   */
+  Plan plan(
+      Job job,
+      int parallelism,
+      StoredJar jar,
+      Map<String, List<Plan.Partition>> known,
+      boolean isNew,
+      Set<String> unwritten)
+      throws IOException {
+    Map<String, String> written = new TreeMap<>(job.outputs());
+    written.keySet().removeAll(unwritten);
+    try (PipelineCode code =
+        isNew ? PipelineCode.onNode(job.jar()) : PipelineCode.load(job.jar())) {
+      if (isNew) {
+        Dataflow.of(code.get(), job.parameters()).checkAsNew();
+      }
+      var here = new Connectors(job.name(), Connectors.class.getClassLoader());
+      Plan plan =
+          Planner.plan(
+              code,
+              job.parameters(),
+              job.inputs(),
+              written,
+              parallelism,
+              (name, url) ->
+                  known.containsKey(name)
+                      ? known.get(name)
+                      : Connectors.isFolder(url)
+                          ? Planner.partitions(here, name, url)
+                          : new EndpointSurvey(job.name(), jar.get(), true, name, url).ask(this));
+      for (var output : job.outputs().entrySet()) {
+        if (!Connectors.isFolder(output.getValue())) {
+          new EndpointSurvey(job.name(), jar.get(), false, output.getKey(), output.getValue())
+              .ask(this);
+        }
+      }
+      return plan;
+    }
+  }
+
+  interface StoredJar {
+    StoredObject get() throws IOException;
+  }
+
+  /** The name is the jar's hash and then {@code suffix}. */
+  StoredObject storeJar(Job job, String suffix) throws IOException {
+    byte[] jar = Files.readAllBytes(job.jar());
+    StoredObject code =
+        Checked.describe(Layout.code(job.name(), sha256(jar) + suffix), ByteBuffer.wrap(jar));
+    nodes(); // Nothing is stored unless a cluster is up.
+    if (store.list(code.name(), "").stream().noneMatch(it -> it.name().equals(code.name()))) {
+      store.put(code.name(), ByteBuffer.wrap(jar));
+    }
+    return code;
+  }
+
+  /** A task for each core, counting once the cores of nodes that share a host. */
+  private int defaultParallelism() throws IOException {
+    int cores =
+        nodes().stream()
+            .collect(Collectors.toMap(Member::host, Member::cores, Math::max))
+            .values()
+            .stream()
+            .mapToInt(Integer::intValue)
+            .sum();
+    return Math.clamp(cores, 1, MAX_DEFAULT_PARALLELISM);
+  }
+
+  static void checkJar(Path jar) throws IOException {
+    if (!Files.isRegularFile(jar)) {
+      throw new IllegalArgumentException(jar + " is not a file; build the pipeline's jar first");
+    }
+    if (Files.size(jar) > MAX_JAR_BYTES) {
+      throw new IllegalArgumentException(
+          jar + " is larger than the limit of " + (MAX_JAR_BYTES >> 20) + " MiB");
+    }
+  }
+
+  private static String sha256(byte[] bytes) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private static void checkRange(Instant from, Instant to) {
+    if (to.isBefore(from)) {
+      throw new IllegalArgumentException(
+          "the range ends at " + to + ", before it starts at " + from);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.reprise.client;
+
+import dev.reprise.store.Json;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a node open an input or output that is being submitted. Only nodes need reach its servers, or
+ * hold its secrets.
+ */
+public record EndpointSurvey(
+    String pipeline, StoredObject jar, boolean input, String name, String url) {
+  /** No other kind of query starts with it. */
+  private static final byte MARK = '?';
+
+  /** An input's partitions, or why the URL can't be used. */
+  public record Answer(List<Plan.Partition> partitions, @Nullable String refusal) {}
+
+  /** The survey that a query is, or null. */
+  public static @Nullable EndpointSurvey in(byte[] query) throws IOException {
+    return query.length > 0 && query[0] == MARK
+        ? Json.parse(Arrays.copyOfRange(query, 1, query.length), EndpointSurvey.class)
+        : null;
+  }
+
+  List<Plan.Partition> ask(ClusterClient cluster) throws IOException {
+    Answer answer = Surveys.ask(cluster, MARK, this, Answer.class);
+    if (answer.refusal != null) {
+      throw new IllegalArgumentException(
+          "%s '%s': %s".formatted(input ? "input" : "output", name, answer.refusal));
+    }
+    return answer.partitions;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.FolderUrl;
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.folder.OutputFolder;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Layout;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Refuses a job whose folders would lose output, or mix it with something else. */
+final class FolderCheck {
+  private static final List<String> STORES_OWN = List.of("cluster/", "pipelines/", Store.PRIVATE);
+
+  private FolderCheck() {}
+
+  private static Map<String, String> folders(Map<String, String> urls) {
+    Map<String, String> folders = new TreeMap<>(urls);
+    folders.values().removeIf(url -> !Connectors.isFolder(url));
+    return folders;
+  }
+
+  /** Checks where the folders are, without listing any. */
+  static void checkPlaces(Job job, Store store) {
+    for (var output : folders(job.outputs()).entrySet()) {
+      String name = output.getKey();
+      OutputUrl to = OutputUrl.parse(output.getValue());
+      if (to.atOnce()) {
+        throw new IllegalArgumentException(
+            "output '%s' is a folder, which has no choice of delivery".formatted(name));
+      }
+      try (Store folder = Stores.open(to.url())) {
+        checkNotAFile(name, folder);
+        if (STORES_OWN.stream().anyMatch(own -> within(folder, store, own))) {
+          throw new IllegalArgumentException(
+              "output '%s' is among the store's own objects; give a folder outside %s"
+                  .formatted(name, store.url()));
+        }
+        folders(job.inputs()).forEach((input, url) -> checkNotRead(name, folder, input, url));
+      }
+    }
+  }
+
+  /**
+   * Output files are named by pipeline and epoch, so a pipeline of the same name on another store,
+   * or on one that has since been deleted, has files that this one's would replace. Of two that are
+   * submitted at once, the first to claim the folder has it.
+   */
+  static void claim(Job job, Store store, Predicate<String> isNew) throws IOException {
+    for (var output : folders(job.outputs()).entrySet()) {
+      if (!isNew.test(output.getValue())) {
+        continue;
+      }
+      try (Store folder = Stores.open(OutputUrl.parse(output.getValue()).url())) {
+        for (Store.Listed file : folder.list(job.name() + "-e", "")) {
+          if (Layout.isPublished(job.name(), file.name())) {
+            throw new IllegalArgumentException(
+                "%s already has output of a pipeline called %s, such as %s; choose another folder or another name"
+                    .formatted(folder.url(), job.name(), file.name()));
+          }
+        }
+        try {
+          if (OutputFolder.claim(store, job.name(), output.getKey(), folder).used()) {
+            throw new OutputFolder.Taken(folder, job.name());
+          }
+        } catch (OutputFolder.Taken e) {
+          throw new IllegalArgumentException(e.getMessage(), e);
+        } catch (AccessDeniedException _) {
+          // Only nodes need to write there, and the leader claims it before it publishes.
+        }
+      }
+    }
+  }
+
+  /** An output that can never be published would keep its pipeline from ending. */
+  private static void checkNotAFile(String name, Store folder) {
+    if (folder instanceof DirectoryStore) {
+      for (Path path = Path.of(folder.url()); path != null; path = path.getParent()) {
+        if (Files.exists(path) && !Files.isDirectory(path)) {
+          throw new IllegalArgumentException(
+              "output '%s' must be a folder, but %s is a file".formatted(name, path));
+        }
+      }
+    }
+  }
+
+  private static void checkNotRead(String output, Store folder, String input, String url) {
+    try (Store read = Stores.open(FolderUrl.parse(url).folder())) {
+      if (within(folder, read, "")) {
+        throw new IllegalArgumentException(
+            "output '%s' is inside input '%s', so a later run would read it; give a folder outside %s"
+                .formatted(output, input, read.url()));
+      }
+    }
+  }
+
+  /** Whether {@code inner} is {@code outer}'s folder of that name, or lies in it. */
+  private static boolean within(Store inner, Store outer, String folder) {
+    return place(inner).startsWith(place(outer) + folder);
+  }
+
+  /** A URL with its options in front, and a slash at its end. */
+  private static String place(Store store) {
+    String url = store.url();
+    int query = store instanceof DirectoryStore ? -1 : url.indexOf('?');
+    return (query < 0 ? url : url.substring(query) + " " + url.substring(0, query)) + "/";
+  }
+}

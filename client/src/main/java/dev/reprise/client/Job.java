@@ -1,0 +1,70 @@
+package dev.reprise.client;
+
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline to submit.
+ *
+ * @param inputs each source's URL; a relative path is resolved here, not on the nodes
+ * @param outputs each output's URL, likewise
+ * @param parallelism the tasks of each operator, or 0 to suit the cluster
+ * @param capture the operators to record, or {@link #EVERY_OPERATOR}. Null is the same
+ */
+public record Job(
+    String name,
+    Path jar,
+    Map<String, String> parameters,
+    Map<String, String> inputs,
+    Map<String, String> outputs,
+    int parallelism,
+    Duration epoch,
+    @Nullable List<String> capture,
+    Retention retention) {
+
+  public static final List<String> EVERY_OPERATOR = List.of("*");
+
+  /** Leaves it to the leader, which ends a busy epoch after seconds and a quiet one after 30. */
+  public static final Duration EPOCH_BY_WORK = Duration.ofMillis(Submission.BY_WORK);
+
+  private static final Duration SHORTEST_EPOCH = Duration.ofMillis(10);
+  private static final Duration LONGEST_EPOCH = Duration.ofDays(1);
+
+  public Job {
+    checkName(name);
+    if (parallelism < 0) {
+      throw new IllegalArgumentException("the parallelism can't be negative");
+    }
+    if (!epoch.equals(EPOCH_BY_WORK)
+        && (epoch.compareTo(SHORTEST_EPOCH) < 0 || epoch.compareTo(LONGEST_EPOCH) > 0)) {
+      throw new IllegalArgumentException("an epoch must last between 10 ms and 24 h");
+    }
+    inputs = Urls.forNodes("input", inputs);
+    outputs = Urls.forNodes("output", outputs);
+  }
+
+  /** A job with the default retention. */
+  public Job(
+      String name,
+      Path jar,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      int parallelism,
+      Duration epoch,
+      @Nullable List<String> capture) {
+    this(name, jar, parameters, inputs, outputs, parallelism, epoch, capture, Retention.DEFAULT);
+  }
+
+  static void checkName(String name) {
+    String refusal = Submission.refusalOfName(name);
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.ReadSince;
+import dev.reprise.protocol.Request;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.RunNames;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The snapshots that an epoch started from, and the version that took them. */
+record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) {
+  static StartingPoint of(Store store, History history, long epoch) throws IOException {
+    String pipeline = history.version().submission().name();
+    long next = history.lastEpoch() + 1;
+    // A step back to epoch 1 may commit no snapshots, which is not the same as having lost them.
+    boolean kept = history.epoch(next - 1).filter(last -> last.commitChange() != 0).isPresent();
+    if (epoch == next && (next == 1 || kept || !history.snapshots().isEmpty())) {
+      return new StartingPoint(epoch, history.committed(), history.snapshots());
+    }
+    List<Long> retained =
+        history.epochs().stream()
+            .filter(it -> it.status() == Epoch.Status.LISTED || it.status() == Epoch.Status.PENDING)
+            .map(Epoch::number)
+            .toList();
+    if (!retained.contains(epoch)) {
+      throw new IllegalArgumentException(
+          "%s does not retain the start of epoch %d; it does for each that `reprise captures %s` lists%s"
+              .formatted(
+                  pipeline,
+                  epoch,
+                  pipeline,
+                  retained.isEmpty()
+                      ? ", which is none"
+                      : ", from " + retained.getFirst() + " to " + retained.getLast()));
+    }
+    Epoch own = history.epoch(epoch).orElseThrow();
+    return new StartingPoint(
+        epoch,
+        history.startingVersion(own),
+        new Manifest(store, pipeline).startingSnapshots(history, own));
+  }
+
+  /** The same, but bound to find again all that the pipeline has read since. */
+  StartingPoint readingAgain(Store store, History history, Job job) throws IOException {
+    return new StartingPoint(
+        epoch, version, ReadSince.addTo(snapshots, version, job.inputs(), epoch, store, history));
+  }
+
+  /** Puts a copy of a run in the store. */
+  @FunctionalInterface
+  interface Copier {
+    void copy(StoredObject run, String name) throws IOException;
+  }
+
+  Request.Origin copy(Store store, String pipeline, String request, Job job) throws IOException {
+    String name = "the start of epoch " + epoch + " of " + version.submission().name();
+    List<TaskSnapshot> copies =
+        copyRuns(
+            store,
+            pipeline,
+            request,
+            (run, copy) -> store.copy(store, run, copy),
+            name + " expired while it was copied; hold it, and try again");
+    // The pipeline may have read on while its state was copied.
+    History now = new Manifest(store, version.submission().name()).read();
+    var owing = new StartingPoint(epoch, version, copies).readingAgain(store, now, job);
+    return new Request.Origin(name, version.plan(), owing.snapshots);
+  }
+
+  /**
+   * Copies the runs to a pipeline under fresh names. It then depends on nothing that another may
+   * delete, and no run returns to its snapshots after leaving them, which its collector relies on.
+   */
+  List<TaskSnapshot> copyRuns(
+      Store store, String pipeline, String request, Copier copier, String ifMissing)
+      throws IOException {
+    Map<StoredObject, StoredObject> copies = new HashMap<>();
+    for (StoredObject run : TaskSnapshot.runs(snapshots)) {
+      String name = RunNames.unique(Layout.data(pipeline, 0, 0, Layout.Kind.STATE, request));
+      copies.put(run, new StoredObject(name, run.length(), run.crc32c()));
+    }
+    try {
+      Parallel.forEach(
+          Thread::startVirtualThread,
+          List.copyOf(copies.entrySet()),
+          copy -> copier.copy(copy.getKey(), copy.getValue().name()));
+    } catch (NoSuchFileException | Damaged e) {
+      for (StoredObject copy : copies.values()) {
+        store.delete(copy.name());
+      }
+      throw e instanceof Damaged ? e : new IOException(ifMissing, e);
+    }
+    return snapshots.stream()
+        .map(task -> task.carriedOver(run -> Objects.requireNonNull(copies.get(run))))
+        .toList();
+  }
+}

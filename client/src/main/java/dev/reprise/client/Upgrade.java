@@ -1,0 +1,68 @@
+package dev.reprise.client;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to change in a pipeline. Whatever is null, 0 or left out of a map stays as it is.
+ *
+ * @param capture given the operators that are recorded, as in a {@link Job}, gives the same for the
+ *     new version
+ * @param dropped the operators whose state may be lost
+ * @param kept the operators whose state stays, though their keys or aggregates have changed
+ * @param fromEpoch the first epoch to run again
+ * @param republish whether output that was committed may be published again
+ * @param redirected the outputs whose unpublished epochs go where the new version publishes
+ */
+public record Upgrade(
+    @Nullable Path jar,
+    Map<String, String> parameters,
+    Map<String, String> inputs,
+    Map<String, String> outputs,
+    int parallelism,
+    @Nullable Duration epoch,
+    UnaryOperator<@Nullable List<String>> capture,
+    List<String> dropped,
+    long fromEpoch,
+    boolean republish,
+    List<String> redirected,
+    List<String> kept) {
+
+  /** Changes only these, and carries on from the last committed epoch. */
+  public static Upgrade of(
+      @Nullable Path jar, Map<String, String> parameters, Map<String, String> outputs) {
+    return new Upgrade(
+        jar,
+        parameters,
+        Map.of(),
+        outputs,
+        0,
+        null,
+        it -> it,
+        List.of(),
+        0,
+        false,
+        List.of(),
+        List.of());
+  }
+
+  public Upgrade redirecting(List<String> names) {
+    return new Upgrade(
+        jar,
+        parameters,
+        inputs,
+        outputs,
+        parallelism,
+        epoch,
+        capture,
+        dropped,
+        fromEpoch,
+        republish,
+        names,
+        kept);
+  }
+}

@@ -1,0 +1,417 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.InputUrl;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Request;
+import dev.reprise.runtime.planning.UpgradeCheck;
+import dev.reprise.store.Checked;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreIdentity;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Parent;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares one upgrade or fork, and asks for it. All that it can refuse, it refuses first. */
+final class Upgrader {
+  private final ClusterClient client;
+  private final Store store;
+  private final String name;
+  private final Upgrade change;
+  private final History history;
+  private final Version current;
+  private final boolean forks;
+  private @Nullable RepairFolder repair;
+  private @Nullable ForkClaim claim;
+
+  /** The outputs that the new code lacks, and that have a URL only for their waiting epochs. */
+  private Set<String> removed = Set.of();
+
+  private final String id = UUID.randomUUID().toString();
+
+  /** The new version is called {@code name}, and so is a fork unless that is the history's own. */
+  Upgrader(ClusterClient client, Store store, History history, String name, Upgrade change) {
+    this.client = client;
+    this.store = store;
+    this.name = name;
+    this.change = change;
+    this.history = history;
+    this.current = history.version();
+    this.forks = !name.equals(current.submission().name());
+  }
+
+  /** Carries on from the state in a repair's folder, unless the pipeline already has. */
+  PipelineStatus runRepaired(Path folder) throws IOException {
+    if (change.fromEpoch() > 0 || change.jar() != null) {
+      throw new IllegalArgumentException(
+          "a repair has its own jar and its own epoch to carry on from; leave those out");
+    }
+    try (Store files = new DirectoryStore(folder)) {
+      repair = RepairFolder.open(folder, files, history);
+      return repair.state().wasAppliedTo(history) ? client.status(name) : run(repair.jar());
+    }
+  }
+
+  PipelineStatus run() throws IOException {
+    if (change.jar() != null) {
+      return run(change.jar());
+    }
+    Path jar = Files.createTempFile("reprise-", ".jar");
+    try {
+      return run(Files.write(jar, Checked.read(store, current.submission().code())));
+    } finally {
+      Files.delete(jar);
+    }
+  }
+
+  private PipelineStatus run(Path jar) throws IOException {
+    if (forks && client.isTaken(name)) {
+      throw new IllegalArgumentException("the name " + name + " is taken; choose another");
+    }
+    if (!forks && history.ended() && change.redirected().isEmpty()) {
+      throw new IllegalArgumentException(
+          name + " has ended; `reprise fork` starts another from its epochs");
+    }
+    StartingPoint start =
+        StartingPoint.of(
+            store, history, change.fromEpoch() > 0 ? change.fromEpoch() : history.lastEpoch() + 1);
+    StartingPoint repaired = repair == null ? null : repair.start(history);
+    ClusterClient.checkJar(jar);
+    Urls.refuseCredentials(change.parameters());
+    Map<String, String> parameters = new TreeMap<>(current.submission().parameters());
+    parameters.putAll(repair == null ? Map.of() : repair.state().parameters());
+    parameters.putAll(change.parameters());
+    Map<String, String> changed = new TreeMap<>(parameters);
+    changed.entrySet().removeAll(current.submission().parameters().entrySet());
+    Urls.refuseCredentials(changed);
+    Dataflow dataflow;
+    Job job;
+    try (PipelineCode loaded = PipelineCode.load(jar)) {
+      dataflow = Dataflow.of(loaded.get(), parameters);
+      job = job(jar, parameters, dataflow.plan(1, Map.of()), start.version());
+    }
+    // A key that the same jar already runs with must not stand in the way of other changes.
+    dataflow
+        .parameterUse()
+        .refuseMisspelt((change.jar() == null ? change.parameters() : parameters).keySet());
+    OutputPlaces own = OutputPlaces.of(store, history);
+    checkRepublishing(job, start, own);
+    FolderCheck.checkPlaces(job, store);
+    if (forks
+        || !change.redirected().isEmpty()
+        || !job.outputs().equals(current.submission().outputs())) {
+      LostHistory.check(client, store, history, job);
+    }
+    boolean sameJar = change.jar() == null && !forks && repair == null;
+    StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
+    // What an earlier release allowed must not bar the ways out of trouble that keep its code.
+    boolean isNew =
+        change.jar() != null
+            || repair != null
+            || !UpgradeCheck.meanTheSame(current.submission().parameters(), parameters);
+    boolean rewinds = forks || change.fromEpoch() > 0;
+    Plan plan;
+    Submission submission;
+    Request.Origin origin;
+    try {
+      plan =
+          client.plan(
+              job,
+              job.parallelism(),
+              () -> code,
+              knownPartitions(job, start, code),
+              isNew,
+              removed);
+      submission =
+          ClusterClient.submission(
+              job,
+              code,
+              ClusterClient.captured(job, plan),
+              redirected(job),
+              forks ? StoreIdentity.fresh() : current.submission().id(),
+              current.submission().family());
+      // A repair from the first epoch has none of the old code's state, so that may be of any kind.
+      boolean keepsOldState = repair == null || !repair.isFromTheStart();
+      checkState(keepsOldState ? start : null, submission, plan);
+      checkState(repaired, submission, plan);
+      StartingPoint other = repaired != null ? repaired : rewinds ? start : null;
+      other = other == null ? null : other.readingAgain(store, history, job);
+      if (isNew) {
+        new ZoneSurvey(code, parameters)
+            .check(client, plan, keepsOldState ? keptZones(start) : Map.of());
+      }
+      if (keepsOldState) {
+        checkMeanings(start, jar, submission, plan);
+      }
+
+      FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
+      origin =
+          other == null
+              ? null
+              : repair == null ? other.copy(store, name, id, job) : repair.copy(other, store, id);
+    } catch (IOException | IllegalArgumentException e) {
+      if (!sameJar) {
+        store.delete(code.name());
+      }
+      throw e;
+    }
+    try {
+      if (!forks) {
+        var seen = Request.Seen.in(history, change.kept());
+        return client.ask(new Request.Upgrade(id, seen, submission, plan, dropped(start), origin));
+      }
+      claim =
+          ForkClaim.take(
+              store,
+              current.submission(),
+              job,
+              id,
+              change.republish(),
+              () -> checkRepublishing(job, start, own));
+      if (carriesOn(start) && !change.republish()) {
+        boolean inPlace = job.outputs().values().stream().anyMatch(own::mayInclude);
+        submission =
+            submission.following(Parent.of(history, claim.handoverMillis(own.pipeline(), inPlace)));
+      }
+      return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
+    } catch (IllegalArgumentException refused) {
+      if (!sameJar) {
+        store.delete(code.name());
+      }
+      if (claim != null) {
+        claim.release();
+      }
+      // Any other refusal may be that of a late repeat, whose copies the pipeline now runs on.
+      if (origin != null
+          && (refused instanceof ClusterClient.Outdated || (forks && claim == null))) {
+        for (StoredObject copy : TaskSnapshot.runs(origin.snapshots())) {
+          store.delete(copy.name());
+        }
+      }
+      throw refused;
+    }
+  }
+
+  private void checkState(@Nullable StartingPoint start, Submission submission, Plan plan) {
+    String refusal =
+        start == null || start.snapshots().isEmpty()
+            ? null
+            : UpgradeCheck.refusal(
+                start.version(), start.snapshots(), submission, plan, dropped(start));
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
+    }
+  }
+
+  /** Whether an upgrade that has yet to commit was allowed to start from this same state. */
+  private boolean isGranted(StartingPoint start) {
+    return repair == null && start.epoch() > history.lastEpoch();
+  }
+
+  private List<String> dropped(StartingPoint start) {
+    Set<String> names = new TreeSet<>();
+    if (isGranted(start)) {
+      start.version().plan().operators().forEach(operator -> names.add(operator.name()));
+      current.plan().operators().forEach(operator -> names.remove(operator.name()));
+    }
+    names.addAll(change.dropped());
+    return List.copyOf(names);
+  }
+
+  private Map<String, String> keptZones(StartingPoint start) throws IOException {
+    Submission ran = start.version().submission();
+    Map<String, String> zones =
+        new ZoneSurvey(ran.code(), ran.parameters()).ask(client, start.version().plan());
+    dropped(start).forEach(zones::remove);
+    return zones;
+  }
+
+  private void checkMeanings(StartingPoint start, Path jar, Submission submission, Plan plan)
+      throws IOException {
+    if (start.snapshots().isEmpty()
+        || UpgradeCheck.isSameCode(start.version().submission(), submission)
+        || (isGranted(start) && UpgradeCheck.isSameCode(current.submission(), submission))) {
+      return;
+    }
+    CapturedMeanings.check(
+        store, history, start, jar, submission.parameters(), plan, change.kept(), repair != null);
+  }
+
+  private Job job(Path jar, Map<String, String> parameters, Plan shape, Version start) {
+    Submission was = current.submission();
+    List<String> operators = shape.operators().stream().map(Plan.Operator::name).toList();
+    Set<String> outputs = new TreeSet<>();
+    for (Plan.Operator operator : shape.operators()) {
+      operator.ports().stream().filter(Plan.Port::sink).forEach(port -> outputs.add(port.target()));
+    }
+    removed = redirectedThoughNotIn(outputs);
+    outputs.addAll(removed);
+    Map<String, String> inputs = new TreeMap<>(start.submission().inputs());
+    inputs.putAll(was.inputs());
+    inputs.replaceAll((_, url) -> InputUrl.inherited(url, forks));
+    List<String> captured =
+        was.capture().size() == current.plan().operators().size()
+            ? Job.EVERY_OPERATOR
+            : was.capture().stream().filter(operators::contains).toList();
+    return new Job(
+        name,
+        jar,
+        parameters,
+        bind(inputs, operators, change.inputs()),
+        bind(was.outputs(), List.copyOf(outputs), change.outputs()),
+        change.parallelism() != 0 ? change.parallelism() : current.width(),
+        Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
+        change.capture().apply(captured),
+        was.retention());
+  }
+
+  private Set<String> redirectedThoughNotIn(Set<String> written) {
+    Set<String> names = new TreeSet<>();
+    Map<String, Long> earlier =
+        Objects.requireNonNullElse(current.submission().redirected(), Map.of());
+    for (Epoch epoch : forks ? List.<Epoch>of() : history.epochs()) {
+      if (epoch.number() > history.published()) {
+        Version own = history.version(epoch.attempt());
+        for (String output : own.submission().outputs().keySet()) {
+          if (!written.contains(output)
+              && (change.redirected().contains(output)
+                  || own.firstAttempt() <= earlier.getOrDefault(output, 0L))) {
+            names.add(output);
+          }
+        }
+      }
+    }
+    return names;
+  }
+
+  private static Map<String, String> bind(
+      Map<String, String> old, List<String> stillUsed, Map<String, String> given) {
+    Map<String, String> urls = new TreeMap<>(old);
+    urls.keySet().retainAll(stillUsed);
+    urls.putAll(given);
+    return urls;
+  }
+
+  /** An input keeps the partitions, starts and ends that were fixed when it was first submitted. */
+  private Map<String, List<Plan.Partition>> knownPartitions(
+      Job job, StartingPoint start, StoredObject code) throws IOException {
+    Map<String, List<Plan.Partition>> known = new HashMap<>();
+    for (Version version : List.of(current, start.version())) {
+      version
+          .submission()
+          .inputs()
+          .forEach((input, url) -> {
+            // The version of a restored epoch may name inputs that only the next one's plan has.
+            if (job.inputs().containsKey(input)
+                && version.plan().operators().stream().anyMatch(it -> it.name().equals(input))
+                && UpgradeCheck.isSameInput(url, Objects.requireNonNull(job.inputs().get(input)))) {
+              known.put(input, version.plan().operator(input).partitions());
+            }
+          });
+    }
+    for (var input : known.entrySet()) {
+      String of = input.getKey();
+      String is = Objects.requireNonNull(job.inputs().get(of));
+      String was = current.submission().inputs().get(of);
+      if (was == null || !UpgradeCheck.isSameInput(was, is)) {
+        was = Objects.requireNonNull(start.version().submission().inputs().get(of));
+      }
+      new KafkaInputChange(of, was, is)
+          .check(
+              input.getValue(), url -> new EndpointSurvey(name, code, true, of, url).ask(client));
+    }
+    return known;
+  }
+
+  /** Earlier choices stand, since their epochs may still be unpublished. */
+  private Map<String, Long> redirected(Job job) {
+    Map<String, Long> attempts = new TreeMap<>();
+    if (!forks && current.submission().redirected() != null) {
+      attempts.putAll(current.submission().redirected());
+      attempts.keySet().retainAll(job.outputs().keySet());
+    }
+    for (String output : change.redirected()) {
+      if (!job.outputs().containsKey(output)) {
+        throw new IllegalArgumentException(
+            "can't redirect '%s': the outputs are %s. If it was removed while its epochs wait, add --out %s=URL"
+                .formatted(output, job.outputs().keySet(), output));
+      }
+      attempts.put(output, history.attempt());
+    }
+    return attempts;
+  }
+
+  private boolean carriesOn(StartingPoint start) {
+    return forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
+  }
+
+  private void checkNotOvertaking(Job job, OutputPlaces own) throws IOException {
+    List<String> shared =
+        job.outputs().entrySet().stream()
+            .filter(output -> own.mayInclude(output.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    String parent = own.pipeline();
+    if (!shared.isEmpty()
+        && history.published() < history.lastEpoch()
+        && client.status(parent).published() < history.lastEpoch()) {
+      throw new IllegalArgumentException(
+          "%s has yet to publish all that it committed, and the fork's newer records would reach %s first. Wait until it has, as `reprise status %s` shows, or send that output elsewhere with `reprise upgrade %s --out NAME=URL --redirect NAME`"
+              .formatted(parent, shared, parent, parent));
+    }
+  }
+
+  private void checkRepublishing(Job job, StartingPoint start, OutputPlaces own)
+      throws IOException {
+    boolean carriesOn = carriesOn(start);
+    if (forks && carriesOn) {
+      checkNotOvertaking(job, own);
+    }
+    if (change.republish() || (!forks && carriesOn)) {
+      return;
+    }
+    List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
+    writers.addAll(OutputPlaces.ofRelatives(store, job, history));
+    for (OutputPlaces writer : writers) {
+      // The pipelines that the origin itself carried on from had ended before it began.
+      boolean earlier =
+          carriesOn
+              && writer.history().ended()
+              && history.epochs().stream()
+                  .limit(1)
+                  .anyMatch(first -> writer.history().endMillis() <= first.startMillis());
+      List<String> shared =
+          job.outputs().entrySet().stream()
+              .filter(it -> writer.mayInclude(it.getValue()))
+              .filter(it -> !earlier || !own.mayInclude(it.getValue()))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!shared.isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s would get again what %s writes there from epoch %d of %s on. Give each another place with --out NAME=URL, or allow that with --republish"
+                .formatted(shared, writer.pipeline(), start.epoch(), own.pipeline()));
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.host.Secrets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Makes the URLs that a user typed fit for the manifest, which nodes and readers of captures see.
+ */
+public final class Urls {
+  private static final Pattern REMOTE = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://");
+
+  private static final Pattern NEARLY_REMOTE = Pattern.compile("[^/?]*:/|[a-zA-Z]\\w*:");
+
+  /** A user name before any host, an endpoint's too. */
+  private static final Pattern USER =
+      Pattern.compile("(://|%3A%2F%2F)([^/?&]*|[^/?&]*:[^?&]*)(@|%40)", Pattern.CASE_INSENSITIVE);
+
+  /**
+   * An option, or a field within its value, that is named like a credential and is no reference.
+   */
+  private static final Pattern CREDENTIAL =
+      Pattern.compile(
+          "(secret|password|token|credential|signature|key|user.info)[\\w.-]*"
+              + "(?<!\\.(location|type|url|class|algorithm|file|ms|seconds|name|source|keys|chain|client\\.id))"
+              + "(?<!keytab|storekey|tokenauth)(\\s|%20)*(=|%3D)(?!(\\s|[\"']|%2[027])*\\$\\{)",
+          Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern PASSWORD_BEFORE_HOST =
+      Pattern.compile("://[^/?&@:]*:(?!\\$\\{)[^/@]+@");
+
+  private static final Pattern CREDENTIALS_NAME =
+      Pattern.compile(
+          "(?!reprise\\.).*(passw(or)?d|secret|(api|secret|access|private).?key|(api|access|auth|bearer).?token)",
+          Pattern.CASE_INSENSITIVE);
+
+  private Urls() {}
+
+  /** Parameters are in every log, and so in bundles and in the tests that are kept from them. */
+  public static void refuseCredentials(Map<String, String> parameters) {
+    parameters.forEach((name, value) -> {
+      boolean inUrl =
+          value.contains("://")
+              && (PASSWORD_BEFORE_HOST.matcher(value).find() || CREDENTIAL.matcher(value).find());
+      boolean bare =
+          CREDENTIALS_NAME.matcher(name).matches()
+              && !value.isEmpty()
+              && !Secrets.isReferredTo(value);
+      if (inUrl || bare) {
+        throw new IllegalArgumentException(
+            "the parameter '%s' holds a credential, which would be stored in every capture, bundle and kept test; give ${secret:NAME} in its place, and resolve that in the lookup's client%s"
+                .formatted(name, inUrl ? "" : ". If it is no credential, give it another name"));
+      }
+    });
+  }
+
+  static Map<String, String> forNodes(String role, Map<String, String> urls) {
+    Map<String, String> fit = new TreeMap<>();
+    urls.forEach((name, url) -> fit.put(name, forNodes(role + " '" + name + "'", url)));
+    return fit;
+  }
+
+  private static String forNodes(String what, String url) {
+    if (url.isBlank()) {
+      throw new IllegalArgumentException(what + " has an empty URL");
+    }
+    if (url.startsWith("file:")) {
+      return url;
+    }
+    if (!REMOTE.matcher(url).lookingAt()) {
+      Matcher nearly = NEARLY_REMOTE.matcher(url);
+      if (nearly.lookingAt()) {
+        throw new IllegalArgumentException(
+            "%s starts with %s, but a URL starts with a scheme of letters, digits, +, - and dots, and then ://; if it is a path, start it with ./"
+                .formatted(what, nearly.group()));
+      }
+      return Path.of(url).toAbsolutePath().normalize().toString();
+    }
+    if (Connectors.isFolder(url) && Secrets.isReferredTo(url)) {
+      throw new IllegalArgumentException(
+          what + " is a folder, whose credentials nodes take from their environment, not its URL");
+    }
+    String query = url.substring(url.indexOf('?') < 0 ? url.length() : url.indexOf('?'));
+    if (USER.matcher(url).find() || CREDENTIAL.matcher(query).find()) {
+      throw new IllegalArgumentException(
+          "the URL of %s holds credentials, which would be stored with the pipeline; refer to a secret that the nodes hold, as in password=${secret:NAME}, or for S3 give them to the nodes in their environment"
+              .formatted(what));
+    }
+    return url;
+  }
+}

@@ -1,0 +1,2 @@
+/** Talks to a cluster on a user's behalf. */
+package dev.reprise.client;

@@ -1,2 +1,0 @@
-/** Talks to a cluster on a user's behalf. */
-package dev.reprise.cluster.client;

@@ -1,2 +1,0 @@
-/** Authenticated connections between nodes. */
-package dev.reprise.cluster.net;

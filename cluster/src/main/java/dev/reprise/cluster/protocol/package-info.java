@@ -1,2 +1,0 @@
-/** The messages that nodes exchange, and all that a role can see of its node. */
-package dev.reprise.cluster.protocol;

@@ -1,0 +1,117 @@
+package dev.reprise.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.Source;
+import dev.reprise.connect.source.FolderSource;
+import dev.reprise.host.Secrets;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Opens one pipeline's sources and sinks by URL. */
+public final class Connectors {
+  private static final Pattern URL =
+      Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*)://([^?]*)(?:\\?(.*))?", Pattern.DOTALL);
+  private static final List<String> FOLDER_SCHEMES = List.of("file", "s3");
+
+  private final String pipeline;
+  private final ClassLoader code;
+
+  /** {@code code} loaded the pipeline, whose own connectors come before Reprise's. */
+  public Connectors(String pipeline, ClassLoader code) {
+    this.pipeline = pipeline;
+    this.code = code;
+  }
+
+  /** Whether the URL is a path or another kind of store, which needs no connector. */
+  public static boolean isFolder(String url) {
+    Matcher parts = URL.matcher(url);
+    return !parts.matches() || FOLDER_SCHEMES.contains(parts.group(1));
+  }
+
+  /** Opens a source to plan it. */
+  public Source source(String name, String url) throws IOException {
+    return source(name, url, null);
+  }
+
+  public Source source(String name, String url, @Nullable Encoding encoding) throws IOException {
+    if (isFolder(url)) {
+      FolderUrl folder = FolderUrl.parse(url);
+      return new FolderSource(
+          Stores.open(folder.folder()),
+          folder.follow(),
+          FolderUrl.lost(url),
+          FolderUrl.files(url),
+          encoding);
+    }
+    Connector connector = connector(url);
+    Address address = address(name, InputUrl.parse(url).url());
+    var guard = new ConnectorGuard(connector);
+    return guard.around(guard.call(() -> connector.source(address)));
+  }
+
+  /** As {@link Connector#settle}, for an input that is not a folder. */
+  public void settle(String name, String url, Map<String, Source.Cursor> cursors)
+      throws IOException {
+    Connector connector = connector(url);
+    Address address = address(name, InputUrl.parse(url).url());
+    new ConnectorGuard(connector)
+        .call(() -> {
+          connector.settle(address, cursors);
+          return true;
+        });
+  }
+
+  /** Opens a sink that is not a folder. */
+  public Sink sink(String name, String url) throws IOException {
+    Connector connector = connector(url);
+    Address address = address(name, OutputUrl.parse(url).url());
+    var guard = new ConnectorGuard(connector);
+    return guard.around(guard.call(() -> connector.sink(address)));
+  }
+
+  private Connector connector(String url) {
+    String scheme = url.substring(0, url.indexOf(':'));
+    for (ClassLoader loader : List.of(code, Connectors.class.getClassLoader())) {
+      for (Connector connector : ServiceLoader.load(Connector.class, loader)) {
+        if (connector.scheme().equals(scheme)) {
+          return connector;
+        }
+      }
+    }
+    throw new IllegalArgumentException(
+        "can't open %s:// URLs; give a path, s3://BUCKET/PREFIX or kafka://HOST:PORT/TOPIC, or name a connector in the jar's META-INF/services/%s"
+            .formatted(scheme, Connector.class.getName()));
+  }
+
+  /** Secrets go in last, so that no character of theirs is taken for part of the URL's syntax. */
+  private Address address(String name, String url) throws IOException {
+    Matcher parts = URL.matcher(url);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(url + " is not a URL");
+    }
+    Map<String, String> options = new LinkedHashMap<>();
+    for (String option : parts.group(3) == null ? new String[0] : parts.group(3).split("&", 0)) {
+      String[] pair = option.split("=", 2);
+      if (pair.length < 2) {
+        throw new IllegalArgumentException("the option '" + option + "' needs a value");
+      }
+      String value = URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8);
+      boolean jaas = pair[0].endsWith("jaas.config");
+      options.put(pair[0], jaas ? Secrets.resolveInQuotes(value) : Secrets.resolve(value));
+    }
+    return new Address(Secrets.resolve(parts.group(2)), options, pipeline, name);
+  }
+}

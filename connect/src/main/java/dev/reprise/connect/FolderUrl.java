@@ -1,0 +1,140 @@
+package dev.reprise.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * An input folder's URL.
+ *
+ * @param follow {@code follow=true}: keep reading as files grow and appear, and never end
+ */
+public record FolderUrl(String folder, boolean follow) {
+  private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
+  private static final int MOST_PIECES = 8;
+
+  public static FolderUrl parse(String inputUrl) {
+    var options = new Options(InputUrl.parse(inputUrl).url());
+    boolean follow = "true".equals(options.take("follow", "true|false", "true or false"));
+    takeLost(options);
+    takePattern(options);
+    return new FolderUrl(options.rest(), follow);
+  }
+
+  /** The inputs that are followed folders. */
+  public static Set<String> followed(Map<String, String> inputs) {
+    return inputs.keySet().stream()
+        .filter(it -> isFollowed(requireNonNull(inputs.get(it))))
+        .collect(Collectors.toSet());
+  }
+
+  static boolean isFollowed(String url) {
+    return Connectors.isFolder(url) && parse(url).follow;
+  }
+
+  /** Whether two inputs read one folder, however it is spelt, and on whichever server. */
+  static boolean isSameFolder(String url, String other) {
+    return Connectors.isFolder(other) && parse(url).place().equals(parse(other).place());
+  }
+
+  private String place() {
+    if (folder.startsWith("s3:")) {
+      return folder.replaceFirst("/*(\\?.*)?$", "");
+    }
+    try (Store store = Stores.open(folder)) {
+      Path path = Path.of(store.url());
+      return (Files.exists(path) ? path.toRealPath() : path.normalize()).toString();
+    } catch (IOException _) {
+      return folder;
+    }
+  }
+
+  /** {@code lost=FILE,FILE}: followed files that may be missing though they were not read. */
+  public static Set<String> lost(String inputUrl) {
+    return takeLost(new Options(inputUrl));
+  }
+
+  /** What a later version inherits. A followed folder's names may by then be other files'. */
+  public static String withoutLapsed(String inputUrl) {
+    var options = new Options(inputUrl);
+    takeLost(options);
+    return parse(inputUrl).follow ? options.rest() : inputUrl;
+  }
+
+  /**
+   * {@code files=GLOB}: which files are input, by their own names, or their paths if it has a
+   * slash.
+   */
+  public static Predicate<String> files(String inputUrl) {
+    String pattern = pattern(inputUrl);
+    if (pattern.isEmpty()) {
+      return _ -> true;
+    }
+    List<PathMatcher> globs;
+    try {
+      globs =
+          withoutFolders(pattern)
+              .map(each -> FileSystems.getDefault().getPathMatcher("glob:" + each))
+              .toList();
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException(
+          "files=%s is a bad option: %s".formatted(pattern, e.getDescription()), e);
+    }
+    return name -> {
+      Path path = Path.of(pattern.contains("/") ? name : name.substring(name.lastIndexOf('/') + 1));
+      return globs.stream().anyMatch(glob -> glob.matches(path));
+    };
+  }
+
+  /**
+   * The pattern with and without each of its parts that stand for any folders. In Java's globs such
+   * a part needs at least one, and in everyone else's it does not.
+   */
+  private static Stream<String> withoutFolders(String pattern) {
+    List<String> forms = List.of("");
+    String[] pieces = ANY_FOLDERS.split(pattern, -1);
+    if (pieces.length > MOST_PIECES) {
+      throw new IllegalArgumentException("files=" + pattern + " has too many **/");
+    }
+    for (int i = 0; i < pieces.length - 1; i++) {
+      String piece = pieces[i];
+      forms = forms.stream().flatMap(it -> Stream.of(it + piece, it + piece + "**/")).toList();
+    }
+    return forms.stream().map(it -> it + pieces[pieces.length - 1]);
+  }
+
+  /** Empty if there is none. */
+  public static String pattern(String inputUrl) {
+    return takePattern(new Options(inputUrl));
+  }
+
+  private static String takePattern(Options options) {
+    return Objects.requireNonNullElse(
+        options.takeWithSlashes("files", ".+", "a pattern such as *.csv"), "");
+  }
+
+  private static Set<String> takeLost(Options options) {
+    String files = options.take("lost", ".+", "files' names, URL-encoded, with commas between");
+    return files == null
+        ? Set.of()
+        : Stream.of(files.split(",")).map(file -> URLDecoder.decode(file, UTF_8)).collect(toSet());
+  }
+}

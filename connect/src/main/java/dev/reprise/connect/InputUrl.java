@@ -1,0 +1,51 @@
+package dev.reprise.connect;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a source reads, and the options that hold for any kind of source.
+ *
+ * @param url without these options
+ * @param rate {@code rate=N}: at most so many records a second in all, or 0 for no limit
+ * @param idle {@code idle=30s}: a partition that has been caught up for so long stops holding the
+ *     watermark back; null for {@code idle=never}
+ */
+public record InputUrl(String url, long rate, @Nullable Duration idle) {
+  private static final Duration DEFAULT_IDLE = Duration.ofMinutes(1);
+
+  public static InputUrl parse(String url) {
+    var options = new Options(url);
+    String rate = options.take("rate", "[1-9][0-9]{0,9}", "records a second");
+    String idle =
+        options.take("idle", "never|[0-9]{1,6}(ms|s|m|h)", "a time such as 30s or 5m, or never");
+    return new InputUrl(
+        options.rest(),
+        rate == null ? 0 : Long.parseLong(rate),
+        idle == null ? DEFAULT_IDLE : duration(idle));
+  }
+
+  /**
+   * An input's URL as an upgrade or a fork inherits it. A fork must not give its offsets to its
+   * parent's consumer group, so it has its own.
+   */
+  public static String inherited(String url, boolean byAFork) {
+    if (Connectors.isFolder(url)) {
+      return FolderUrl.withoutLapsed(url);
+    }
+    var options = new Options(url);
+    if (byAFork && url.startsWith("kafka://")) {
+      var _ = options.takeWithSlashes("group", ".*", "a name");
+    }
+    return options.rest();
+  }
+
+  private static @Nullable Duration duration(String text) {
+    if (text.equals("never")) {
+      return null;
+    }
+    return text.endsWith("ms")
+        ? Duration.ofMillis(Long.parseLong(text, 0, text.length() - 2, 10))
+        : Duration.parse("PT" + text);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.reprise.connect;
+
+import dev.reprise.formats.Compression;
+import java.util.Locale;
+
+/**
+ * Where an output goes, and Reprise's own options for it.
+ *
+ * @param url without the options
+ * @param atOnce {@code delivery=at-least-once}: tasks send records as they make them, and not once
+ *     their epoch has committed. That gain in delay was not measured. It is off because a failure
+ *     repeats records. Turn it on for a reader that can bear repeats but can't wait an epoch. See
+ *     journal/kafka-clients.md.
+ * @param compression {@code compression=zstd} or {@code gzip}, which only a folder has. It makes
+ *     files smaller; neither that gain nor its cost in CPU was measured. It is off so that any
+ *     reader can open the files. Turn it on where their room or transfer is the limit. No journal
+ *     entry has its figures; journal/compressing-logs.md has zstd's on logs.
+ */
+public record OutputUrl(String url, boolean atOnce, Compression compression) {
+  public static OutputUrl parse(String url) {
+    var options = new Options(url);
+    String delivery =
+        options.take("delivery", "exactly-once|at-least-once", "exactly-once or at-least-once");
+    String compression =
+        Connectors.isFolder(url)
+            ? options.take("compression", "none|zstd|gzip", "none, zstd or gzip")
+            : null;
+    return new OutputUrl(
+        options.rest(),
+        "at-least-once".equals(delivery),
+        compression == null
+            ? Compression.NONE
+            : Compression.valueOf(compression.toUpperCase(Locale.ROOT)));
+  }
+}

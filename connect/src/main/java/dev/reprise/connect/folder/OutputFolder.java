@@ -1,0 +1,494 @@
+package dev.reprise.connect.folder;
+
+import dev.reprise.store.Content;
+import dev.reprise.store.Deferring;
+import dev.reprise.store.Json;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.RenamingStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Layout;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The folder of one output. Its reader may move files away, so what has been published is noted in
+ * the folder itself, under hidden names in {@code .reprise/PIPELINE/}:
+ *
+ * <pre>
+ * .owner             which pipeline of that name may publish here
+ * .anchor-ID/        in a directory, what tells it from any other: see {@link FolderClaim}
+ * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
+ * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
+ * OUTPUT/.EPOCH-ID-moving  made just before that rename, and kept until the mark is spent
+ * .fork/.EPOCH       a fork has carried on from the pipeline's end, instead of this epoch
+ * </pre>
+ *
+ * <p>Any node may write a hidden copy of a file at any time, even before its epoch commits, and
+ * gets a ticket that no other copy has. The mark, which only one leader can create, names a ticket
+ * for each file. Showing a copy uses its ticket up, so each file appears once however many try.
+ * Only leaders show copies, so that each knows what it has asked for: see {@link Showing}.
+ */
+public final class OutputFolder {
+  /** What follows {@link #marks} in the name of a mark, or of what belongs to one. */
+  private static final Pattern NOTE = Pattern.compile("\\d{" + Layout.DIGITS + "}(-[^/]+)?");
+
+  private static final Pattern ANY_MARK =
+      Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
+
+  /** No output can have this name. */
+  private static final String FORK = ".fork";
+
+  private final FolderClaim claim;
+  private final Store folder;
+  private final Hiding hiding;
+  private final String output;
+  private final String hidden;
+  private final String marks;
+  private final MarksUnderWay underWay;
+
+  /** Whether this instance's own mark counted last time, so that no other try is likely. */
+  private boolean alone;
+
+  private boolean othersChecked;
+
+  private OutputFolder(FolderClaim claim, String pipeline, String output, MarksUnderWay underWay)
+      throws IOException {
+    this.claim = claim;
+    folder = claim.folder();
+    this.underWay = underWay;
+    this.output = output;
+    hidden = FolderClaim.hidden(pipeline);
+    marks = hidden + output + "/.";
+    hiding =
+        switch (folder) {
+          case RenamingStore renaming -> new HiddenCopies(renaming);
+          case Deferring deferring -> new Tickets(deferring);
+          default -> throw new IOException(folder.url() + " can't be an output folder");
+        };
+  }
+
+  /** What came of trying to show a copy. */
+  enum Outcome {
+    SHOWN,
+    /** It was not there, and another leader may have shown it. */
+    GONE,
+    /** Neither it nor its file was there, and no other leader can have shown it. */
+    LOST,
+    /** It has not been shown, and can't be. */
+    SPOILT
+  }
+
+  /** A way to write files unseen, so that each copy can then come into view only once. */
+  interface Hiding {
+    /** Writes a new copy, and returns its ticket. */
+    String hide(String mark, String file, Content content) throws IOException;
+
+    /** Whether a copy is there, and still hidden. */
+    boolean holds(String file, String ticket) throws IOException;
+
+    /**
+     * A path may lead to another directory on each node, where a copy that is absent would pass for
+     * one that was shown. So the leader looks for each copy.
+     */
+    boolean isAPath();
+
+    void discard(String file, String ticket) throws IOException;
+
+    /**
+     * Shows whichever of a mark's copies are still hidden, and says how it went for each file.
+     *
+     * @param memory is kept up to date, even if it throws
+     */
+    Map<String, Outcome> show(
+        String mark, Map<String, String> tickets, MarksUnderWay.OfMark memory, Executor threads)
+        throws IOException;
+
+    /** Once the files are out, clears away other copies that are not among the marks. */
+    default void discardOthers(Collection<String> files, Executor threads) {}
+
+    /** The same where there can be only this one. */
+    default void discardWitness(String name, String ticket) {}
+  }
+
+  /** The pipeline's committed epochs. */
+  public interface Commits {
+    /** Throws if an epoch that the folder has for an output is not one of them. */
+    void check(String output, long epoch, @Nullable Instant committed) throws IOException;
+  }
+
+  /** The nodes that share the work of an epoch. The leader does whatever they leave. */
+  public interface Helpers {
+    /** Returns the tickets of hidden copies of any of the files, by name. */
+    Map<String, String> hide() throws IOException;
+  }
+
+  /** The folder belongs to a pipeline of the same name on another store. */
+  public static final class Taken extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public Taken(Store folder, String pipeline) {
+      super(
+          "%s is in use by another pipeline called %s; choose another folder or another name, or delete its files and %s there if it is gone for good"
+              .formatted(folder.url(), pipeline, FolderClaim.hidden(pipeline)));
+    }
+  }
+
+  /** Takes the folder for the pipeline of that name in {@code store}. It may be repeated. */
+  public static OutputFolder claim(Store store, String pipeline, String output, Store folder)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, folder);
+    claim.take();
+    return new OutputFolder(claim, pipeline, output, new MarksUnderWay());
+  }
+
+  /**
+   * The same for a leader. From then on, no other folder at that URL will do.
+   *
+   * @param inherited whether an earlier release has run the pipeline with this folder
+   * @param lastEpoch the pipeline's, up to which a folder that is new to it need have nothing
+   */
+  public static OutputFolder lead(
+      Store store,
+      String pipeline,
+      String output,
+      Store folder,
+      boolean inherited,
+      long lastEpoch,
+      MarksUnderWay underWay)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, folder);
+    if (inherited) {
+      claim.inherit();
+    }
+    claim.take();
+    claim.begin(lastEpoch);
+    claim.note();
+    return new OutputFolder(claim, pipeline, output, underWay);
+  }
+
+  /** Opens, for a helper, a folder that has been claimed. */
+  public static OutputFolder join(Store store, String pipeline, String output, Store folder)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, folder);
+    claim.join();
+    return new OutputFolder(claim, pipeline, output, new MarksUnderWay());
+  }
+
+  /** Whether anything has been published here, even if it has been moved away. */
+  public boolean used() throws IOException {
+    return !newestMark(notes()).isEmpty();
+  }
+
+  /** Throws if the folder lacks an epoch that was published to it, as an old copy of it does. */
+  public void checkHas(long epoch) throws IOException {
+    if (claim.expects(epoch) && newestMark(notes()).compareTo(mark(epoch)) < 0) {
+      throw claim.notThere(mark(epoch));
+    }
+  }
+
+  /** Deletes a directory's hidden copies. No further epoch may be published here. */
+  public void clear() throws IOException {
+    for (String name : hiding.isAPath() ? notes() : List.<String>of()) {
+      if (name.length() > marks.length() + Layout.DIGITS) {
+        folder.delete(name);
+      }
+    }
+  }
+
+  /** Writes a hidden copy of a file, and returns its ticket. Any thread may call this. */
+  public String hide(long epoch, String file, Content content) throws IOException {
+    return hiding.hide(mark(epoch), file, content);
+  }
+
+  /** Whether a copy is still there. */
+  public boolean holds(String file, String ticket) throws IOException {
+    return hiding.holds(file, ticket);
+  }
+
+  /** Deletes a copy whose ticket no leader has been given. */
+  public void discard(String file, String ticket) throws IOException {
+    hiding.discard(file, ticket);
+  }
+
+  /**
+   * Shows an epoch's files, unless that has been done. Every earlier epoch must be out.
+   *
+   * @param files by name
+   * @param read as in {@link Progress}
+   */
+  public void publish(
+      long epoch,
+      Instant committed,
+      Map<String, Content> files,
+      @Nullable String read,
+      Commits commits,
+      Helpers helpers,
+      Executor threads)
+      throws IOException {
+    claim.note();
+    if (!othersChecked) {
+      checkMarks(name -> !name.equals(output), commits);
+      othersChecked = true;
+    }
+    String mark = mark(epoch);
+    List<String> notes = notes();
+    String newest = newestMark(notes);
+    if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
+      commits.check(
+          output,
+          Long.parseLong(newest.substring(marks.length())),
+          read(newest, Set.of()).committed());
+    }
+    boolean wasAlone = alone;
+    alone = false;
+    boolean repeated = newest.compareTo(mark) > 0;
+    if (repeated && !notes.contains(mark)) {
+      return;
+    }
+    MarksUnderWay.OfMark memory = underWay.of(folder.url() + marks, mark + " " + committed);
+    var showing = new Showing(folder, hiding, mark, notes, memory);
+    boolean allHelped = false;
+    EpochMark own = null;
+    if (newest.compareTo(mark) < 0) {
+      Map<String, Content> due = new TreeMap<>(files);
+      boolean asked = Showing.asked(mark, notes);
+      if (asked) {
+        Set<String> inDoubt = Showing.inDoubt(mark, notes);
+        if (!files.keySet().containsAll(inDoubt)) {
+          throw new IOException(
+              "%s in %s must be written again; give the output its earlier compression until they are"
+                  .formatted(inDoubt, folder.url()));
+        }
+        due.keySet().retainAll(inDoubt);
+      }
+      allHelped = gather(memory.gathered(), epoch, due, helpers, threads) && !asked;
+      var tickets = new TreeMap<>(memory.gathered());
+      tickets.keySet().retainAll(due.keySet());
+      var made =
+          new EpochMark(
+              committed.toEpochMilli(),
+              System.currentTimeMillis(),
+              tickets,
+              tickets.isEmpty() ? null : tickets.firstKey(),
+              tickets.isEmpty() ? null : witness(mark, memory.gathered()),
+              read);
+      memory.unused().addAll(made.tickets().values());
+      own = folder.create(mark, Json.bytes(made)) ? made : null;
+    }
+    EpochMark named = own != null ? own : read(mark, files.keySet());
+    commits.check(output, epoch, named.committed());
+    // A slow leader may have re-created a deleted mark, so look for a later one after reading.
+    notes = notesWith(mark);
+    newest = newestMark(notes);
+    if (newest.equals(mark) && !named.tickets().isEmpty()) {
+      show(showing, mark, named, files, threads);
+      // It tells other leaders where the copies went, and so must come before the witness goes.
+      folder.put(mark, ByteBuffer.wrap(Json.bytes(named.spent())));
+      if (hiding.isAPath()) { // If this leader was slow, that has made a deleted mark again.
+        notes = notesWith(mark);
+        newest = newestMark(notes);
+      }
+    }
+    alone = own != null && newest.equals(mark);
+    if (!(wasAlone && alone && allHelped)) {
+      Set<String> hiddenAs = new TreeSet<>(files.keySet());
+      hiddenAs.add(Showing.witness(mark));
+      hiding.discardOthers(hiddenAs, threads);
+    } else if (named.witness() != null) {
+      hiding.discardWitness(Showing.witness(mark), named.witness());
+    }
+    Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
+    for (String name : notes) {
+      // The later epoch may be half shown, and then needs this mark to tell what a reader does.
+      boolean outdated = name.compareTo(newest) < 0 && !(repeated && name.equals(mark));
+      if (outdated || (isNoteOf(mark, name) && !used.contains(name))) {
+        folder.delete(name);
+      }
+    }
+  }
+
+  /**
+   * For a fork, checks the marks of its parent, and leaves one that the parent finds if its store
+   * is restored from before the fork. A folder that is not the parent's has nothing to repeat.
+   */
+  public static void handOver(
+      Store store, String parent, Store folder, long epoch, Instant ended, Commits commits)
+      throws IOException {
+    var claim = new FolderClaim(store, parent, folder);
+    if (claim.isOwn()) {
+      var forks = new OutputFolder(claim, parent, FORK, new MarksUnderWay());
+      forks.checkMarks(_ -> true, commits);
+      var mark = new EpochMark(ended.toEpochMilli(), 0, Map.of(), null);
+      forks.folder.create(forks.mark(epoch), Json.bytes(mark));
+    }
+  }
+
+  /** How far some history had read each followed folder when it published an epoch to an output. */
+  public record Progress(String output, long epoch, long committedMillis, String read) {}
+
+  /** What the marks say of that, if the folder is the pipeline's. It writes nothing. */
+  public static List<Progress> progress(Store store, String pipeline, Store folder)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, folder);
+    List<Progress> found = new ArrayList<>();
+    if (claim.isOwn()) {
+      new OutputFolder(claim, pipeline, FORK, new MarksUnderWay())
+          .forEachMark(
+              _ -> true,
+              (output, epoch, mark) -> {
+                if (mark.progress() != null) {
+                  found.add(new Progress(output, epoch, mark.committedMillis(), mark.progress()));
+                }
+              });
+    }
+    return found;
+  }
+
+  private interface MarkReader {
+    void take(String output, long epoch, EpochMark mark) throws IOException;
+  }
+
+  /** Another history may have published here under another output's name, or by way of a fork. */
+  private void checkMarks(Predicate<String> outputs, Commits commits) throws IOException {
+    forEachMark(outputs, (name, epoch, mark) -> commits.check(name, epoch, mark.committed()));
+  }
+
+  private void forEachMark(Predicate<String> outputs, MarkReader reader) throws IOException {
+    for (Store.Listed object : folder.list(hidden, "")) {
+      Matcher mark = ANY_MARK.matcher(object.name().substring(hidden.length()));
+      if (mark.matches() && outputs.test(mark.group(1))) {
+        try {
+          reader.take(mark.group(1), Long.parseLong(mark.group(2)), read(object.name(), Set.of()));
+        } catch (NoSuchFileException _) {
+          // Its output shares the folder, and has moved on.
+        }
+      }
+    }
+  }
+
+  private void show(
+      Showing showing, String mark, EpochMark named, Map<String, Content> files, Executor threads)
+      throws IOException {
+    Map<String, Outcome> outcomes = showing.show(named, files, threads);
+    if (outcomes.values().stream().allMatch(Outcome.SHOWN::equals)) {
+      return;
+    }
+    // One listing must have the mark and none of its copies, as the folder may have been away.
+    List<String> notes = notesWith(mark);
+    if (!newestMark(notes).equals(mark)) {
+      return;
+    }
+    if (!Collections.disjoint(Set.copyOf(notes), named.tickets().values())) {
+      throw new IOException(folder.url() + " was away while its files were being shown");
+    }
+    Set<String> doubtful = showing.doubtful(named, outcomes, notes);
+    if (!doubtful.isEmpty() && !read(mark, files.keySet()).tickets().isEmpty()) {
+      throw showing.ask(named, doubtful, notes);
+    }
+  }
+
+  /**
+   * Gets a ticket for each file, and returns whether the helpers gave them all. It keeps those of
+   * earlier tries, or else tries that fail would fill the folder with copies.
+   */
+  private boolean gather(
+      Map<String, String> tickets,
+      long epoch,
+      Map<String, Content> files,
+      Helpers helpers,
+      Executor threads)
+      throws IOException {
+    boolean first = tickets.isEmpty();
+    if (first) {
+      tickets.putAll(helpers.hide());
+    }
+    List<Boolean> helped =
+        Parallel.map(
+            threads,
+            List.copyOf(files.entrySet()),
+            file -> {
+              String ticket = tickets.get(file.getKey());
+              if (ticket != null
+                  && ((first && !hiding.isAPath()) || stillHolds(file.getKey(), ticket))) {
+                return first;
+              }
+              tickets.put(file.getKey(), hide(epoch, file.getKey(), file.getValue()));
+              return false;
+            });
+    return !helped.contains(false);
+  }
+
+  private String witness(String mark, Map<String, String> gathered) throws IOException {
+    String name = Showing.witness(mark);
+    String ticket = gathered.get(name);
+    if (ticket == null || !stillHolds(name, ticket)) {
+      ticket = hiding.hide(mark, name, target -> target.put(ByteBuffer.allocate(1)));
+      gathered.put(name, ticket);
+    }
+    return ticket;
+  }
+
+  private boolean stillHolds(String file, String ticket) throws IOException {
+    try {
+      return holds(file, ticket);
+    } catch (AccessDeniedException _) {
+      // A bucket need not allow the question.
+      return false;
+    }
+  }
+
+  private String mark(long epoch) {
+    return marks + Layout.number(epoch);
+  }
+
+  /** Whether the name is that of a copy or a note which belongs to the mark. */
+  static boolean isNoteOf(String mark, String name) {
+    return name.startsWith(mark + "-") && name.indexOf('/', mark.length()) < 0;
+  }
+
+  private EpochMark read(String mark, Set<String> files) throws IOException {
+    return EpochMark.parse(mark, folder.read(mark), files);
+  }
+
+  private String newestMark(List<String> notes) {
+    return notes.stream()
+        .filter(name -> name.length() == marks.length() + Layout.DIGITS)
+        .reduce("", (_, later) -> later);
+  }
+
+  private List<String> notesWith(String mark) throws IOException {
+    List<String> notes = notes();
+    if (newestMark(notes).compareTo(mark) < 0) {
+      throw new IOException(
+          "a listing of " + folder.url() + " lacks " + mark + " and any later mark");
+    }
+    return notes;
+  }
+
+  /** The marks and what belongs to them. Whatever else is there is somebody else's. */
+  private List<String> notes() throws IOException {
+    // MinIO refuses a prefix whose last part is a dot.
+    String inside = marks.substring(0, marks.length() - 1);
+    return folder.list(inside, "").stream()
+        .map(Store.Listed::name)
+        .filter(name -> name.startsWith(marks))
+        .filter(name -> NOTE.matcher(name.substring(marks.length())).matches())
+        .toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** Finds the source or sink that a URL names. */
+package dev.reprise.connect;

@@ -1,0 +1,110 @@
+package dev.reprise.connect.sink;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.effects.Outside;
+import dev.reprise.formats.OutgoingValues;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one route's lines to a sink as they are made, for {@code delivery=at-least-once}. An epoch
+ * ends only once they are durable there, so a failure repeats records but loses none.
+ */
+public final class AtLeastOnceSender {
+  /** Null if another sender closes it. */
+  private final @Nullable Sink sink;
+
+  private final Sink.Writer writer;
+  private final Sink.Receiver finishing;
+  private long sent;
+  private @Nullable RuntimeException failure;
+
+  /** It closes the sink. */
+  public AtLeastOnceSender(Sink sink, @Nullable Encoding encoding) throws IOException {
+    this.sink = sink;
+    try {
+      this.writer = sink.writer();
+      this.finishing = OutgoingValues.before(writer, encoding);
+    } catch (IOException | RuntimeException e) {
+      sink.close();
+      throw e;
+    }
+  }
+
+  /** For another route to the same output. It shares the writer, which keeps their order. */
+  public AtLeastOnceSender(AtLeastOnceSender first, @Nullable Encoding encoding)
+      throws IOException {
+    this.sink = null;
+    this.writer = first.writer;
+    this.finishing = OutgoingValues.before(writer, encoding);
+  }
+
+  /** Passes on each line with its id, and returns the count that follows the last. */
+  static long pass(Bytes lines, String ids, long first, Sink.Receiver receiver) throws IOException {
+    var in = new ByteReader().reset(lines.array(), lines.from(), lines.to());
+    var line = new MessageLines.Reader();
+    long count = first;
+    while (in.remaining() > 0) {
+      receiver.accept(ids + count++, line.read(in).message());
+    }
+    return count;
+  }
+
+  /**
+   * A buffer may fill in the middle of an event. The sink is no part of that: it draws none of the
+   * event's random values, and its failure is kept from the pipeline's code, for the next call.
+   */
+  public void send(Bytes lines, String ids) {
+    Outside event = Outside.stepOut();
+    try {
+      if (failure == null) {
+        sent = pass(lines, ids, sent, finishing);
+      }
+    } catch (IOException e) {
+      failure = new UncheckedIOException(e);
+    } catch (RuntimeException e) {
+      failure = e;
+    } finally {
+      if (event != null) {
+        event.enter();
+      }
+    }
+    if (event == null) {
+      throwIfFailed();
+    }
+  }
+
+  public void endEpoch() {
+    throwIfFailed();
+    try {
+      writer.flush();
+      sent = 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void throwIfFailed() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Gives up whatever has not been sent, which the next attempt makes again. */
+  public void discard() {
+    try {
+      Thread.interrupted();
+      if (sink != null) {
+        sink.close();
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(AtLeastOnceSender.class).warn("A sink did not close", e);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.reprise.connect.sink;
+
+import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The sinks through which a node sends its shares, kept from one epoch to the next. */
+final class OpenSinks {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenSinks.class);
+  private static final long IDLE_MILLIS = 120_000;
+
+  private record Key(Destination to, StoredObject code, String publisher) {}
+
+  private record Idle(LoadedSink sink, long sinceMillis) {}
+
+  private final NodeOutputs node;
+  private final LongSupplier millis;
+
+  /** One that is in use is not here, so each takes one call at a time. */
+  private final Map<Key, Idle> idle = new ConcurrentHashMap<>();
+
+  OpenSinks(NodeOutputs node, LongSupplier millis) {
+    this.node = node;
+    this.millis = millis;
+  }
+
+  /** Returns the errand's {@link Receipt#answer answer}. */
+  Map<String, String> send(
+      PublishingErrand.Send errand, LoadedSink.Opener opener, Runnable progress)
+      throws IOException {
+    var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
+    var receipt = new Receipt(errand.shares().epoch());
+    try (FetchedParts bytes = node.fetch(errand.shares(), progress)) {
+      send(key, errand, errand.shares().forSink(bytes, receipt, progress), opener);
+    }
+    receipt.finish(errand.shares());
+    return receipt.answer();
+  }
+
+  private void send(
+      Key key, PublishingErrand.Send errand, Sink.Output output, LoadedSink.Opener opener)
+      throws IOException {
+    Idle kept = idle.remove(key);
+    if (kept != null) {
+      try {
+        send(key, kept.sink, output);
+        return;
+      } catch (IOException e) {
+        // Another node may have had these shares since, and fenced it.
+        LOG.debug("Opening the output '{}' again: {}", errand.to().output(), e.toString());
+      }
+    }
+    send(key, opener.open(errand.submission(), errand.to().output(), errand.to().url()), output);
+  }
+
+  private void send(Key key, LoadedSink loaded, Sink.Output output) throws IOException {
+    try {
+      ((ParallelSink) loaded.sink()).publishShares(output);
+    } catch (IOException | RuntimeException e) {
+      try (loaded) {
+        throw e;
+      }
+    }
+    Idle other = idle.put(key, new Idle(loaded, millis.getAsLong()));
+    if (other != null) {
+      close(other.sink);
+    }
+  }
+
+  /** Forgets the sinks that have long been idle, or all, and returns them to be closed. */
+  List<LoadedSink> takeIdle(boolean all) {
+    List<LoadedSink> taken = new ArrayList<>();
+    idle.forEach((key, each) -> {
+      if ((all || millis.getAsLong() - each.sinceMillis > IDLE_MILLIS) && idle.remove(key, each)) {
+        taken.add(each.sink);
+      }
+    });
+    return taken;
+  }
+
+  static void close(LoadedSink sink) {
+    try {
+      sink.close();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("A sink did not close", e);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.reprise.connect.sink;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.OutgoingValues;
+import dev.reprise.formats.OutputFile;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A staged part, and all that a node needs to publish it.
+ *
+ * @param name that of its file in a folder, less any extension for compression
+ * @param share as {@link Sink.Part#share}, once its epoch has committed
+ * @param ids the start of each of its records' ids, which end in a count from {@code first}
+ */
+public record OutgoingPart(
+    StoredObject object,
+    String name,
+    int task,
+    int share,
+    long records,
+    String ids,
+    long first,
+    @Nullable Encoding encoding,
+    Interleaving.@Nullable Place interleaved) {
+  public OutgoingPart(
+      StoredObject object,
+      String name,
+      int task,
+      int share,
+      long records,
+      String ids,
+      long first,
+      @Nullable Encoding encoding) {
+    this(object, name, task, share, records, ids, first, encoding, null);
+  }
+
+  /** Each output's parts, in the order of the commit. */
+  public static Map<String, List<OutgoingPart>> of(
+      String pipeline, Plan plan, Epoch epoch, List<TaskSnapshot> snapshots) {
+    Map<String, List<OutgoingPart>> outputs = new TreeMap<>();
+    for (TaskSnapshot task : snapshots) {
+      Map<Integer, Long> counts = new HashMap<>();
+      for (int i = 0; i < task.staged().size(); i++) {
+        StagedPart part = task.staged().get(i);
+        Plan.Task producer = plan.tasks(task.operator()).get(task.index());
+        Encoding encoding =
+            producer
+                .operator()
+                .ports()
+                .get(plan.routes(producer).get(part.route()).port())
+                .encoding();
+        outputs
+            .computeIfAbsent(part.output(), _ -> new ArrayList<>())
+            .add(
+                new OutgoingPart(
+                    part.object(),
+                    Layout.published(pipeline, epoch, task, i, OutputFile.extension(encoding)),
+                    task.index(),
+                    requireNonNullElse(part.share(), task.index() % Sink.Part.SHARES_A_NODE),
+                    part.lines(),
+                    Layout.outputIds(
+                        task.operator(),
+                        task.index(),
+                        epoch.attempt(),
+                        epoch.number(),
+                        part.route()),
+                    counts.merge(part.route(), part.lines(), Long::sum) - part.lines(),
+                    encoding,
+                    part.order() == null
+                        ? null
+                        : new Interleaving.Place(part.order(), part.route())));
+      }
+    }
+    return outputs;
+  }
+
+  /** The same parts, with any registry and subject that another plan has for their output. */
+  public static List<OutgoingPart> registeredAsIn(
+      Plan plan, String output, List<OutgoingPart> parts) {
+    for (Plan.Operator operator : plan.operators()) {
+      for (Plan.Port port : operator.ports()) {
+        if (port.sink()
+            && port.target().equals(output)
+            && port.encoding() instanceof Encoding.Registered registry) {
+          return parts.stream().map(part -> part.registeredIn(registry)).toList();
+        }
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * Adds, for each part whose file would hold only values, a hidden file of the lines as they were
+   * staged. Those have any keys, headers and tombstones.
+   */
+  public static List<OutgoingPart> withStagedLines(List<OutgoingPart> parts) {
+    List<OutgoingPart> all = new ArrayList<>(parts);
+    for (OutgoingPart it : parts) {
+      if (it.encoding != null) {
+        String name = "_" + it.name + ".messages";
+        all.add(
+            new OutgoingPart(
+                it.object, name, it.task, it.share, it.records, it.ids, it.first, null));
+      }
+    }
+    return all;
+  }
+
+  private OutgoingPart registeredIn(Encoding.Registered registry) {
+    if (!(encoding instanceof Encoding.Registered own)) {
+      return this;
+    }
+    var moved = own.movedTo(registry.url(), registry.subject());
+    return new OutgoingPart(object, name, task, share, records, ids, first, moved, interleaved);
+  }
+
+  /** What a sink is given as one part: each of these, but those that share an order together. */
+  static List<List<OutgoingPart>> inGroups(List<OutgoingPart> parts) {
+    Map<StoredObject, List<OutgoingPart>> groups = new LinkedHashMap<>();
+    for (OutgoingPart part : parts) {
+      StoredObject key = part.interleaved == null ? part.object : part.interleaved.order();
+      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(part);
+    }
+    return List.copyOf(groups.values());
+  }
+
+  /** The objects that reading these parts needs. */
+  static List<StoredObject> objects(List<OutgoingPart> parts) {
+    return parts.stream()
+        .flatMap(it ->
+            it.interleaved == null
+                ? Stream.of(it.object)
+                : Stream.of(it.object, it.interleaved.order()))
+        .distinct()
+        .toList();
+  }
+
+  /** Passes on the records in its staged lines. */
+  void pass(Bytes lines, Sink.Receiver receiver) throws IOException {
+    AtLeastOnceSender.pass(lines, ids, first, OutgoingValues.before(receiver, encoding));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.reprise.connect.sink;
+
+import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.store.manifest.Submission;
+import java.util.List;
+
+/**
+ * A piece of publishing a committed epoch, which a leader gives to a node. Any node can do any, and
+ * doing one again, or late, does no harm.
+ */
+public sealed interface PublishingErrand {
+  Destination to();
+
+  /** Have a hidden copy of each part in the folder, and give their tickets. */
+  record Hide(Destination to, long epoch, List<OutgoingPart> parts) implements PublishingErrand {}
+
+  /**
+   * Give these parts, which make up whole shares, to a {@link ParallelSink}.
+   *
+   * @param submission the one whose code has the sink
+   */
+  record Send(Submission submission, CommittedParts shares) implements PublishingErrand {
+    /** What the answer has under the name of each part that the sink passed over. */
+    static final String SKIPPED = "skipped";
+
+    /** The same from one that {@link Receipt#keepsTimes keeps times}, and so gets no note. */
+    static final String SKIPPED_AFTER_CHECK = "skipped after a check";
+
+    @Override
+    public Destination to() {
+      return shares.to();
+    }
+  }
+}

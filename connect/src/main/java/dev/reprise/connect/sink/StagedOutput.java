@@ -1,0 +1,167 @@
+package dev.reprise.connect.sink;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.Compression;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A committed part in the store, as a sink sees it. */
+public final class StagedOutput implements Sink.Part {
+  private static final int READ_AT_ONCE = 4;
+  private static final int MEGABYTE = 1 << 20;
+  private static final int MAX_PART_BYTES = 1 << 30;
+
+  /** Those that hold the buffers may be waiting for this reader, as in a merge. */
+  private static final long BUFFER_PATIENCE_MILLIS = 1_000;
+
+  private final FetchedParts bytes;
+
+  /** One, unless they are {@linkplain Interleaving interleaved}. */
+  private final List<OutgoingPart> group;
+
+  private final OutgoingPart part;
+
+  /** Shared by the epoch's parts, which bounds the heap that publishing takes. */
+  private final BlockingQueue<ByteWriter> buffers;
+
+  private final Receipt receipt;
+  private final GivenNote given;
+  private final Runnable progress;
+
+  private StagedOutput(
+      FetchedParts bytes,
+      List<OutgoingPart> group,
+      BlockingQueue<ByteWriter> buffers,
+      Receipt receipt,
+      GivenNote given,
+      Runnable progress) {
+    this.given = given;
+    this.bytes = bytes;
+    this.group = group;
+    this.part = group.getFirst();
+    this.buffers = buffers;
+    this.receipt = receipt;
+    this.progress = progress;
+  }
+
+  /** {@code progress} is called each time that one has been read. */
+  static List<Sink.Part> of(
+      FetchedParts bytes, CommittedParts parts, Receipt receipt, Runnable progress) {
+    BlockingQueue<ByteWriter> buffers =
+        new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
+    return OutgoingPart.inGroups(parts.parts()).stream()
+        .<Sink.Part>map(group -> {
+          var given = new GivenNote(bytes.store, parts.to(), group.getFirst());
+          return new StagedOutput(bytes, group, buffers, receipt, given, progress);
+        })
+        .toList();
+  }
+
+  @Override
+  public String name() {
+    receipt.identify();
+    return part.name();
+  }
+
+  @Override
+  public int task() {
+    return part.task();
+  }
+
+  @Override
+  public int share() {
+    return part.share();
+  }
+
+  @Override
+  public long records() {
+    return group.stream().mapToLong(OutgoingPart::records).sum();
+  }
+
+  @Override
+  public void noteBegun(String place) throws IOException {
+    new BegunNote(bytes.store, part, place).write();
+  }
+
+  @Override
+  public boolean wasBegun(String place) throws IOException {
+    return new BegunNote(bytes.store, part, place).exists();
+  }
+
+  @Override
+  public void readInto(Sink.Receiver receiver) throws IOException {
+    receipt.touch(part, given);
+    if (part.interleaved() != null) {
+      Bytes order = bytes.read(part.interleaved().order(), new ByteWriter());
+      Interleaving.pass(order, group, bytes, receiver, progress);
+      return;
+    }
+    ByteWriter buffer;
+    try {
+      buffer = buffers.poll(BUFFER_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+    // Growing a buffer would double it.
+    if (buffer == null || buffer.array().length < part.object().length()) {
+      buffer = new ByteWriter();
+    }
+    try {
+      part.pass(bytes.read(part.object(), buffer), receiver);
+      progress.run();
+    } finally {
+      buffers.add(buffer);
+    }
+  }
+
+  /** Reads and checks a part. A buffer that is used again spares the heap an array for each. */
+  public static Bytes read(Store store, StoredObject object, ByteWriter buffer) throws IOException {
+    byte[] array = roomFor(object, buffer);
+    var into = ByteBuffer.wrap(array, 0, length(object));
+    return checked(object, array, store.read(object.name(), 0, into));
+  }
+
+  static byte[] roomFor(StoredObject object, ByteWriter buffer) throws Damaged {
+    int length = length(object);
+    return buffer.reserve(length < MEGABYTE ? length : Math.ceilDiv(length, MEGABYTE) * MEGABYTE);
+  }
+
+  /** The same from the file that a part of JSON Lines became, whose name {@code object} has. */
+  public static Bytes readFile(
+      Store folder, StoredObject object, Compression compression, ByteWriter buffer)
+      throws IOException {
+    if (compression == Compression.NONE) {
+      return read(folder, object, buffer);
+    }
+    byte[] lines = compression.expand(folder.read(object.name()), length(object));
+    return checked(object, lines, lines.length);
+  }
+
+  private static int length(StoredObject object) throws Damaged {
+    if (object.length() < 0 || object.length() > MAX_PART_BYTES) {
+      throw new Damaged(object.name() + " can't be " + object.length() + " bytes long");
+    }
+    return (int) object.length();
+  }
+
+  private static Bytes checked(StoredObject object, byte[] array, int length) throws Damaged {
+    Checked.checkLength(object, length);
+    if (Checked.crc32c(array, 0, length) != object.crc32c()) {
+      throw new Damaged(object.name() + " is damaged: its checksum is wrong");
+    }
+    return new Bytes(array, 0, length);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.reprise.connect.sink;
+
+import dev.reprise.capture.buffer.ChunkPool;
+import dev.reprise.capture.log.Mark;
+import dev.reprise.data.bytes.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** Stages one route's lines in the store, as parts that each become one file of the output. */
+public final class Stager {
+  /**
+   * A part, whose chunks have room among the uploads until their taker gives it back.
+   *
+   * @param firstLine how many lines the route had before it, in the epoch
+   * @param awaited whether a commit or a task will soon be waiting for it
+   */
+  record Cut(List<ByteBuffer> chunks, int crc32c, long firstLine, long lines, boolean awaited) {}
+
+  private final OutputMemory memory;
+  private final Consumer<Cut> cuts;
+  private List<ByteBuffer> chunks = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
+  private long bytes;
+  private long bytesStaged;
+  private long linesStaged;
+
+  Stager(OutputMemory memory, Consumer<Cut> cuts) {
+    this.memory = memory;
+    this.cuts = cuts;
+  }
+
+  /**
+   * Takes whole lines, and waits if the store is behind.
+   *
+   * @param linesInEpoch the route's count, these lines included
+   */
+  public void append(ByteWriter lines, long linesInEpoch) throws InterruptedException {
+    for (int at = 0; at < lines.size(); ) {
+      if (chunks.isEmpty() || !chunks.getLast().hasRemaining()) {
+        chunks.add(memory.take());
+      }
+      int count = Math.min(lines.size() - at, chunks.getLast().remaining());
+      ChunkPool.append(chunks.getLast(), lines.array(), at, count);
+      at += count;
+    }
+    checksum.update(lines.array(), 0, lines.size());
+    bytes += lines.size();
+    if (bytes >= memory.partBytes()) {
+      cut(linesInEpoch, false);
+    }
+  }
+
+  /** Where the route stands, given its count of lines. */
+  public Mark.Sent sent(long linesInEpoch) {
+    return new Mark.Sent(linesInEpoch, bytesStaged + bytes, (int) checksum.getValue());
+  }
+
+  /** Cuts the epoch's last part. */
+  public void endEpoch(long linesInEpoch) throws InterruptedException {
+    if (bytes > 0) {
+      cut(linesInEpoch, true);
+    }
+    linesStaged = 0;
+    bytesStaged = 0;
+  }
+
+  private void cut(long linesInEpoch, boolean atBarrier) throws InterruptedException {
+    boolean awaited = memory.beginUpload(chunks.size()) || atBarrier;
+    chunks.forEach(ByteBuffer::flip);
+    var cut =
+        new Cut(
+            chunks, (int) checksum.getValue(), linesStaged, linesInEpoch - linesStaged, awaited);
+    checksum.reset();
+    bytesStaged += bytes;
+    chunks = new ArrayList<>();
+    bytes = 0;
+    linesStaged = linesInEpoch;
+    cuts.accept(cut);
+  }
+
+  /** Frees lines that will never be staged. */
+  public void discard() {
+    memory.discard(chunks);
+    chunks.clear();
+  }
+}

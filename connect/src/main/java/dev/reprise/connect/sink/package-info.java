@@ -1,0 +1,2 @@
+/** Stages output, and hands committed output to sinks. */
+package dev.reprise.connect.sink;

@@ -1,0 +1,81 @@
+package dev.reprise.connect.source;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Source;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.decoding.RecordLines;
+
+/** What one read gives, as lines. */
+final class Chunk implements Source.Receiver {
+  /** The JSON reader copies a line that ends too near the end of its array. */
+  private static final int SLACK_BYTES = 64;
+
+  private final ByteWriter messages = new ByteWriter();
+  private Bytes lines = Bytes.EMPTY;
+  private Bytes context = Bytes.EMPTY;
+  private long recordsBefore;
+
+  Chunk reset(long records) {
+    messages.clear();
+    lines = context = Bytes.EMPTY;
+    recordsBefore = records;
+    return this;
+  }
+
+  @Override
+  public void lines(byte[] array, int from, int to) {
+    take(RecordLines.escaped(new Bytes(array, from, to)));
+  }
+
+  /** Passes on lines that Reprise wrote itself, which alone may stand for messages. */
+  static void passFramed(ByteWriter lines, Source.Receiver into) {
+    if (into instanceof Chunk chunk) {
+      chunk.take(Bytes.of(lines));
+    } else {
+      into.lines(lines.array(), 0, lines.size());
+    }
+  }
+
+  private void take(Bytes read) {
+    if (lines.length() > 0 || messages.size() > 0) {
+      throw mixed();
+    }
+    lines = read;
+  }
+
+  @Override
+  public void message(long offset, Message message) {
+    if (lines.length() > 0) {
+      throw mixed();
+    }
+    MessageLines.write(offset, message, messages);
+  }
+
+  private static IllegalStateException mixed() {
+    return new IllegalStateException("one read may give lines once, or else messages");
+  }
+
+  @Override
+  public void context(byte[] bytes) {
+    context = Bytes.of(bytes);
+  }
+
+  @Override
+  public long recordsBefore() {
+    return recordsBefore;
+  }
+
+  Bytes lines() {
+    if (messages.size() == 0) {
+      return lines;
+    }
+    messages.reserve(SLACK_BYTES);
+    return Bytes.of(messages);
+  }
+
+  Bytes context() {
+    return context;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.reprise.connect.source;
+
+import dev.reprise.connect.forgotten.FileEnd;
+import dev.reprise.connect.forgotten.Milestones;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a cursor notes of a followed file, so that it is known under another name, or in part.
+ * Releases up to 0.3.0 noted none of it.
+ *
+ * @param directory the inode of the input's folder, by which an empty mount point is told from it
+ * @param length as it was last listed
+ * @param alike the names that could be this file's too, at the last barrier; see {@link
+ *     RenamedFiles}
+ * @param end how it ended when it was first seen to have bytes, which an unread file is known by
+ * @param starts checksums of the file up to the ends of its first lines
+ */
+record FileTraits(
+    FileId id,
+    long modifiedMillis,
+    long directory,
+    long length,
+    long alike,
+    FileEnd end,
+    List<Start> starts,
+    Milestones milestones) {
+  static final FileTraits NONE =
+      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), Milestones.NONE);
+
+  /** A header, and a row that other files are not likely to share. */
+  static final int STARTS = 2;
+
+  record Start(int length, int crc32c) {}
+
+  static FileTraits of(long[] note, int from, Milestones milestones) {
+    if (note.length == from) {
+      return NONE;
+    }
+    List<Start> starts = new ArrayList<>();
+    for (int at = from + 8; at < note.length; at += 2) {
+      starts.add(new Start((int) note[at], (int) note[at + 1]));
+    }
+    var id = new FileId(note[from], (int) note[from + 1]);
+    var end = new FileEnd(note[from + 6], (int) note[from + 7]);
+    return new FileTraits(
+        id,
+        note[from + 2],
+        note[from + 3],
+        note[from + 4],
+        note[from + 5],
+        end,
+        starts,
+        milestones);
+  }
+
+  void appendTo(StringBuilder note) {
+    if (!equals(NONE)) {
+      note.append(' ').append(id.number()).append(' ').append(id.stamp());
+      note.append(' ')
+          .append(modifiedMillis)
+          .append(' ')
+          .append(directory)
+          .append(' ')
+          .append(length);
+      note.append(' ')
+          .append(alike)
+          .append(' ')
+          .append(end.length())
+          .append(' ')
+          .append(end.crc32c());
+      starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
+      if (!milestones.equals(Milestones.NONE)) {
+        note.append('/').append(milestones.note());
+      }
+    }
+  }
+
+  /** How much of the file the starts cover. */
+  int startsEnd() {
+    return starts.isEmpty() ? 0 : starts.getLast().length;
+  }
+
+  FileTraits plus(Start start) {
+    List<Start> more = new ArrayList<>(starts);
+    more.add(start);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more, milestones);
+  }
+
+  FileTraits withAlike(long names) {
+    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts, milestones);
+  }
+
+  FileTraits with(Milestones more) {
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, starts, more);
+  }
+
+  FileTraits withChecksumsOf(FileTraits other) {
+    return new FileTraits(
+        id, modifiedMillis, directory, length, alike, end, other.starts, other.milestones);
+  }
+
+  FileTraits with(FileEnd newEnd) {
+    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, milestones);
+  }
+}

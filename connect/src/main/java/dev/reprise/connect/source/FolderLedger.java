@@ -1,0 +1,519 @@
+package dev.reprise.connect.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.connect.forgotten.FileEnd;
+import dev.reprise.connect.source.FolderListing.Directory;
+import dev.reprise.connect.source.FolderListing.Entry;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.manifest.FileRead;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's account of a followed folder. It compares each listing with the last, so that a file
+ * is judged whether or not its reader gets a turn, and a new name before it is opened.
+ *
+ * <p>Tasks don't talk, so each keeps account of all the names. Two checks keep a renamed file from
+ * being read twice: the task of the new name knows the file by its id, and the task of the old name
+ * lists the folder afresh before it lets a barrier pass.
+ */
+final class FolderLedger {
+  /** How long after its copy is first listed the original of a renamed object may take to go. */
+  private static final Duration RENAMING = Duration.ofSeconds(5);
+
+  /** What may be read again for checksums at one listing, in 1,000 reads, or 2 if remote. */
+  private static final int RECOVERY_BYTES = 16 << 20;
+
+  /** An input, and the round and the time at which its name came to be this file's. */
+  private record Listed(Entry entry, long since, long sinceNanos) {}
+
+  /** A barrier that has not passed, with the round and the likenesses of its first listing. */
+  private record Due(long round, ToLongFunction<String> alike, OptionalLong waitUntil) {}
+
+  final SeenFiles seen;
+  private final FolderSource source;
+  private final Predicate<String> owns;
+  private final DeletedFiles deleted;
+  private final WaitingFiles waiting;
+  private final FormerNames formerNames;
+  private final Map<String, FollowedFile> open = new TreeMap<>();
+  private final List<String> gone = new ArrayList<>();
+  private final Queue<FollowedFile> toPatrol = new ConcurrentLinkedQueue<>();
+  private final RepeatedWork lister = new RepeatedWork(this::listInBackground, 30);
+  private final RepeatedWork patrol = new RepeatedWork(this::patrol, 0);
+
+  /** Sentences about files that are not read as they stand, by name. */
+  private final Map<String, String> notices = new TreeMap<>();
+
+  private volatile @Nullable String notice;
+  private volatile @Nullable FolderListing newest;
+  private FolderListing listing = new FolderListing(false);
+
+  /** The inodes of the task's files, deleted ones included. */
+  private volatile Set<Long> sought = Set.of();
+
+  /** Only the background's thread uses it. */
+  private long nextDeepAt = System.nanoTime();
+
+  private Map<String, Listed> inputs = new HashMap<>();
+
+  /** Which directory had the folder's name when it last held a file. */
+  private @Nullable Directory directory;
+
+  private @Nullable Due due;
+  private boolean started;
+  private boolean away;
+  private boolean admitted = true;
+  private long round;
+  private long roundAtBarrier;
+
+  /**
+   * @param positions those of all the input's tasks, for the files that were planned or begun
+   * @param goneBefore the deleted files of all its tasks
+   */
+  FolderLedger(
+      FolderSource source,
+      SeenFiles seen,
+      Predicate<String> owns,
+      List<FileRead> positions,
+      List<FileRead> goneBefore) {
+    this.source = source;
+    this.seen = seen;
+    this.owns = owns;
+    this.deleted = new DeletedFiles(source, owns, goneBefore);
+    this.waiting =
+        new WaitingFiles(
+            source,
+            seen,
+            goneBefore.stream().filter(it -> it.waits() && owns.test(it.name())).toList());
+    this.formerNames = new FormerNames(source, owns, this::readOf);
+    goneBefore.forEach(formerNames::restore);
+    for (FileRead file : positions) {
+      formerNames.restore(file);
+      FileTraits traits = ReadSoFar.of(file).traits();
+      var entry = new Entry(file.offset(), traits.id(), traits.modifiedMillis());
+      inputs.put(file.name(), new Listed(entry, 0, 0));
+      directory = traits.directory() == 0 ? directory : new Directory(traits.directory(), null);
+    }
+  }
+
+  private @Nullable ReadSoFar readOf(String name) {
+    FollowedFile file = open.get(name);
+    return file != null ? file.read : deleted.readOf(name);
+  }
+
+  FolderListing listing() {
+    return listing;
+  }
+
+  /** Any thread may ask. */
+  @Nullable String notice() {
+    return notice;
+  }
+
+  /** Whether a file can't be looked at. It is then not deleted, and still holds the watermark. */
+  boolean waitsFor(String name) {
+    return away || (!listing.unusable.isEmpty() && listing.hides(name));
+  }
+
+  FollowedFile open(String name, Cursor from) {
+    var file = new FollowedFile(source, this, name, from);
+    file.listedInRound = round;
+    open.put(name, file);
+    toPatrol.add(file);
+    if (started && from.offset() == 0) {
+      seen.saw(name, file.read);
+    }
+    return file;
+  }
+
+  /** Judges the newest listing that was made in the background, or else the first. */
+  void update() throws IOException {
+    lister.rethrow();
+    FolderListing made = newest;
+    if (!started) {
+      lookNow();
+    } else if (made != null && made.nanos - listing.nanos > 0) {
+      judge(made);
+    }
+    patrol.rethrow();
+  }
+
+  void lookNow() throws IOException {
+    judge(source.lister.list(false, sought));
+  }
+
+  /**
+   * Lists the folder for a barrier that is due, and says whether that must wait. An object that is
+   * being renamed has both names, and passes for a copy once that commits.
+   */
+  boolean barrierMustWait() throws IOException {
+    if (due == null) {
+      lookNow();
+      due = new Due(round, RenamedFiles.alike(listing, source.remote), renamingsEnd());
+      return due.waitUntil.isPresent();
+    }
+    return due.waitUntil.stream().anyMatch(end -> System.nanoTime() - end < 0);
+  }
+
+  /** Whether a file came while a barrier waits. Nobody has waited for it, so it is read later. */
+  boolean cameAfterBarrier(String name) {
+    return due != null && cameAfter(due.round, name);
+  }
+
+  private boolean cameAfter(long earlierRound, String name) {
+    Listed listed = inputs.get(name);
+    return listed != null && listed.since > earlierRound;
+  }
+
+  /** What has happened to the files by now must be known before their positions are committed. */
+  void beforeBarrier() throws IOException {
+    var _ = barrierMustWait();
+    Due first = requireNonNull(due);
+    due = null;
+    if (first.waitUntil.isPresent()) {
+      lookNow();
+    }
+    roundAtBarrier = first.round;
+    formerNames.barrier();
+    ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
+    for (FollowedFile file : open.values()) {
+      if (listing.inputs.containsKey(file.name) && !cameAfter(first.round, file.name)) {
+        long beside = alike.applyAsLong(file.name) & first.alike.applyAsLong(file.name);
+        file.read = file.read.with(file.read.traits().withAlike(beside));
+      }
+    }
+  }
+
+  /** When the last new object that may be another's copy will be old enough, if that is to come. */
+  private OptionalLong renamingsEnd() throws IOException {
+    if (!source.remote) {
+      return OptionalLong.empty();
+    }
+    long now = System.nanoTime();
+    ToLongFunction<String> end =
+        name -> requireNonNull(inputs.get(name)).sinceNanos + RENAMING.toNanos();
+    List<String> young =
+        inputs.keySet().stream()
+            .filter(name -> cameAfter(roundAtBarrier, name) && end.applyAsLong(name) - now > 0)
+            .toList();
+    return RenamedFiles.twins(young, listing, open.values(), source.folder).mapToLong(end).max();
+  }
+
+  private void judge(FolderListing made) throws IOException {
+    // A listing that a rename overtakes may have neither name, and the new one may be hidden.
+    listing = made;
+    if (!isAway(made)
+        && ((!started && !source.remote && seen.expectsAny(owns))
+            || waiting.anyHasLeft(made)
+            || open.values().stream().anyMatch(file -> hasLeft(file, made)))) {
+      seek();
+      listing = source.lister.list(true, sought);
+    }
+    away = isAway(listing);
+    if (away) {
+      notice =
+          "the input folder %s %s"
+              .formatted(
+                  source.folder.url(),
+                  inputs.isEmpty() ? "is not there" : "has gone; its files wait for it");
+      if (!started && seen.expectsAny(owns)) {
+        throw new IOException(notice);
+      }
+    } else {
+      try {
+        compare();
+      } catch (IOException e) {
+        seen.await(); // So that the failure does not outrun the note of its cause.
+        throw e;
+      }
+    }
+    if (!started) {
+      started = true;
+      lister.start();
+      patrol.start();
+    }
+  }
+
+  private static boolean hasLeft(FollowedFile file, FolderListing made) {
+    Entry now = made.inputs.get(file.name);
+    return now == null
+        ? !made.hides(file.name)
+        : now.id().isKnown() && file.id().isKnown() && now.id().number() != file.id().number();
+  }
+
+  private void seek() {
+    sought =
+        Stream.of(
+                open.values().stream().map(file -> file.read), deleted.readings(), seen.expected())
+            .flatMap(readings -> readings)
+            .map(read -> read.traits().id().number())
+            .collect(Collectors.toSet());
+  }
+
+  /** Whether the directory is missing, or an empty one is in its place, as under a mount. */
+  private boolean isAway(FolderListing made) {
+    Directory now = made.directory;
+    return !source.remote
+        && (now == null
+            || (made.inputs.isEmpty()
+                && !inputs.isEmpty()
+                && directory != null
+                && !directory.isSameAs(now)));
+  }
+
+  private void compare() throws IOException {
+    round++;
+    admitted = false;
+    directory = listing.inputs.isEmpty() ? directory : listing.directory;
+    Map<String, Listed> before = inputs;
+    inputs = new HashMap<>();
+    List<String> recent = new ArrayList<>();
+    long listedAt = System.nanoTime();
+    listing.inputs.forEach((name, entry) -> {
+      Listed was = before.get(name);
+      boolean same =
+          was != null
+              && (was.entry.id().number() == entry.id().number()
+                  || !was.entry.id().isKnown()
+                  || source.remote);
+      Listed first = same ? requireNonNull(was) : new Listed(entry, round, listedAt);
+      inputs.put(name, new Listed(entry, first.since, first.sinceNanos));
+      if (first.since > roundAtBarrier) {
+        recent.add(name);
+      }
+    });
+    before.entrySet().stream()
+        .filter(it -> it.getValue().entry.length() > 0 && !inputs.containsKey(it.getKey()))
+        .sorted(Comparator.comparingLong(it -> it.getValue().entry.modifiedMillis()))
+        .forEach(it -> deleted.left(it.getKey()));
+    long now = System.currentTimeMillis();
+    for (FollowedFile file : List.copyOf(open.values())) {
+      if (!waitsFor(file.name) && !stays(file, recent)) {
+        retire(file, now);
+      }
+    }
+    waiting.check(listing);
+    if (!started) {
+      new OwedFiles(source, listing, open).check(seen, owns);
+    }
+    formerNames.learn(listing);
+    for (FollowedFile file : round == 1 ? List.copyOf(open.values()) : List.<FollowedFile>of()) {
+      // It may have been opened at a barrier, by a task that had never listed its former name.
+      if (file.read.offset() == 0
+          && file.listed != null
+          && formerNames.check(file.name, file.listed, listing) != null) {
+        retire(file, now);
+      }
+    }
+    deleted.listed(listing, name -> !before.containsKey(name));
+  }
+
+  private void retire(FollowedFile file, long nowMillis) {
+    file.gone = true;
+    open.remove(file.name);
+    gone.add(file.name);
+    seen.gone(file.name);
+    deleted.add(file.name, file.read, file.linesRead, nowMillis);
+    source.holdUps.remove(file.name);
+    source.ended();
+  }
+
+  private boolean stays(FollowedFile file, List<String> recent) throws IOException {
+    Entry now = listing.inputs.get(file.name);
+    if (now == null || !now.equals(file.listed)) {
+      // Whoever renames an object has both names for a moment.
+      long after =
+          source.remote ? Math.min(file.listedInRound, roundAtBarrier) : file.listedInRound;
+      Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
+      if (!new FileFate(file, listing, recent, cameSince)
+          .stays(seen.tookForNew(file.name, file.read))) {
+        return false;
+      }
+      file.listed = now;
+      FileId version = requireNonNull(now).version().isKnown() ? now.version() : file.id();
+      file.read = described(file.read, now, source.remote ? version : now.id());
+    }
+    file.listedInRound = round;
+    return true;
+  }
+
+  private ReadSoFar described(ReadSoFar read, Entry entry, FileId id) {
+    long inode = directory == null ? 0 : directory.inode();
+    FileTraits was = read.traits();
+    return read.with(
+        new FileTraits(
+            id,
+            entry.modifiedMillis(),
+            inode,
+            entry.length(),
+            was.alike(),
+            was.end(),
+            was.starts(),
+            was.milestones()));
+  }
+
+  /** Notes how the unread files end, since they may be replaced before their turn comes. */
+  void noteEnds() throws IOException {
+    List<FollowedFile> files =
+        open.values().stream()
+            .filter(FollowedFile::needsEnd)
+            .filter(it ->
+                listing.inputs.containsKey(it.name) && entry(it.name).length() > it.read.offset())
+            .toList();
+    var ends =
+        Parallel.map(
+                Thread::startVirtualThread,
+                files,
+                it -> FileEnd.of(source.folder, it.name, entry(it.name).length()))
+            .iterator();
+    for (FollowedFile file : files) {
+      file.read = file.read.with(file.read.traits().with(ends.next()));
+      if (file.read.offset() == 0) {
+        seen.saw(file.name, file.read);
+      }
+    }
+  }
+
+  /** The task's files that have gone since the last call. */
+  Set<String> takeGone() {
+    Set<String> names = Set.copyOf(gone);
+    gone.clear();
+    return names;
+  }
+
+  /** The task's new files, each with the place at which the caller must now open it. */
+  List<FileRead> admit() throws IOException {
+    List<FileRead> found = new ArrayList<>();
+    if (admitted || away) {
+      return found;
+    }
+    admitted = true;
+    recoverChecksums();
+    notices.clear();
+    notices.putAll(listing.unusable);
+    List<String> names =
+        listing.inputs.keySet().stream()
+            .filter(it -> !open.containsKey(it) && owns.test(it))
+            .toList();
+    var ids =
+        (source.remote
+                ? Parallel.map(Thread::startVirtualThread, names, this::objectId)
+                : names.stream().map(it -> entry(it).id()).toList())
+            .iterator();
+    for (String name : names) {
+      try {
+        admit(name, entry(name), ids.next(), found);
+      } catch (NoSuchFileException _) {
+        // It has gone since it was listed.
+      }
+    }
+    deleted.makeRoom(listing);
+    seek();
+    source.forgetLost(); // All that was missing has been judged by now.
+    formerNames.settle(listing, deleted::has);
+    deleted.addNotices(listing, notices);
+    notice = notices.values().stream().findFirst().orElse(waiting.notice());
+    return found;
+  }
+
+  /** Spends a little of each listing's turn on the files that lack checksums, shortest first. */
+  private void recoverChecksums() {
+    List<FollowedFile> files =
+        open.values().stream()
+            .filter(it -> it.lacksChecksums() && !waitsFor(it.name))
+            .sorted(Comparator.comparingLong(it -> it.read.offset()))
+            .toList();
+    int leastCost = RECOVERY_BYTES / (source.remote ? 2 : 1_000);
+    int left = RECOVERY_BYTES;
+    for (FollowedFile file : files) {
+      for (int got = 1; got > 0 && left > 0 && file.lacksChecksums(); ) {
+        got = file.recoverChecksums();
+        left -= Math.max(got, leastCost);
+      }
+    }
+  }
+
+  private Entry entry(String name) {
+    return requireNonNull(listing.inputs.get(name));
+  }
+
+  private FileId objectId(String name) throws IOException {
+    try {
+      return source.objectId(name, entry(name));
+    } catch (NoSuchFileException _) {
+      return FileId.UNKNOWN; // The next listing finds it missing.
+    }
+  }
+
+  private void admit(String name, Entry entry, FileId id, List<FileRead> found) throws IOException {
+    String twin = formerNames.check(name, entry, listing);
+    if (twin != null) {
+      notices.put(
+          name,
+          "%s in %s is another name of %s, so it is not read. Remove it, or make it a copy"
+              .formatted(name, source.folder.url(), twin));
+      return;
+    }
+    FileRead from = deleted.startOf(name, entry);
+    ReturnedFile held = from == null ? deleted.heldAs(name) : ReturnedFile.EMPTY;
+    if (held == ReturnedFile.EMPTY) {
+      waiting.remove(name);
+    } else {
+      ReadSoFar unread = described(ReadSoFar.of(Cursor.START), entry, id);
+      waiting.add(name, entry, unread, held == ReturnedFile.COPY);
+    }
+    if (from != null) {
+      ReadSoFar read = described(ReadSoFar.of(from), entry, id);
+      String note = read.with(0, entry.length() == from.offset()).cursor().note();
+      found.add(new FileRead(name, from.offset(), note, from.lines(), 0));
+      if (from.offset() > 0 && entry.length() > from.offset()) {
+        seen.saw(name, read);
+      }
+    }
+  }
+
+  /** The deleted files that the next snapshot is to remember, and then those that wait. */
+  List<FileRead> save() {
+    return Stream.concat(deleted.save().stream(), waiting.save()).toList();
+  }
+
+  private void listInBackground() throws IOException {
+    long start = System.nanoTime();
+    boolean deep = start - nextDeepAt >= 0;
+    newest = source.lister.list(deep, sought);
+    nextDeepAt = deep ? start + (System.nanoTime() - start) * 30 : nextDeepAt;
+  }
+
+  /** Checks the file that has gone longest without. */
+  private void patrol() throws IOException {
+    toPatrol.removeIf(file -> file.gone);
+    FollowedFile file = toPatrol.poll();
+    if (file != null && file.patrol()) {
+      toPatrol.add(file);
+    }
+  }
+
+  void close() {
+    lister.stop();
+    patrol.stop();
+  }
+}

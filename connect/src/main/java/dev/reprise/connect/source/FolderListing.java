@@ -1,0 +1,83 @@
+package dev.reprise.connect.source;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What an input folder held at {@code nanos} or later. Only its lister writes to it. */
+final class FolderListing {
+  /** An object has no id here, but the id that its present version has, if it is listed. */
+  record Entry(long length, FileId id, long modifiedMillis, FileId version) {
+    Entry(long length, FileId id, long modifiedMillis) {
+      this(length, id, modifiedMillis, FileId.UNKNOWN);
+    }
+  }
+
+  /** A directory, by its inode, which all nodes agree on, and by a key that holds on this one. */
+  record Directory(long inode, @Nullable Object key) {
+    boolean isSameAs(Directory other) {
+      return inode == other.inode && (key == null || other.key == null || key.equals(other.key));
+    }
+  }
+
+  final long nanos = System.nanoTime();
+  final NavigableMap<String, Entry> inputs = new TreeMap<>();
+
+  /** Whether it looked in hidden folders, which may be large archives. */
+  final boolean deep;
+
+  /** Of the files that are hidden, or that the pattern leaves out, those that were sought. */
+  final Map<String, Entry> others = new HashMap<>();
+
+  /** Names that lead through a link to a file that is among the inputs under another name. */
+  final Set<String> aliases = new TreeSet<>();
+
+  /** What may be input, or hold some, and can't be read: for each, a sentence that says why. */
+  final NavigableMap<String, String> unusable = new TreeMap<>();
+
+  /** Null on S3, and if there was none, or it was swapped while it was listed. */
+  @Nullable Directory directory;
+
+  /** The first bytes of the files that were compared with one that had gone. */
+  final Map<String, byte[]> heads = new HashMap<>();
+
+  private @Nullable Map<Long, List<String>> byInode;
+
+  FolderListing(boolean deep) {
+    this.deep = deep;
+  }
+
+  @Nullable Entry entry(String name) {
+    Entry input = inputs.get(name);
+    return input != null ? input : others.get(name);
+  }
+
+  /** The names, of inputs or not, that have this id's inode. */
+  List<String> withInodeOf(FileId id) {
+    if (byInode == null) {
+      Map<Long, List<String>> names = new HashMap<>();
+      for (var files : List.of(inputs, others)) {
+        files.forEach((name, entry) ->
+            names.computeIfAbsent(entry.id.number(), _ -> new ArrayList<>(1)).add(name));
+      }
+      byInode = names;
+    }
+    return id.isKnown() ? byInode.getOrDefault(id.number(), List.of()) : List.of();
+  }
+
+  /** Whether the name, or a folder above it, could not be looked at. */
+  boolean hides(String name) {
+    for (int end = name.length(); end > 0; end = name.lastIndexOf('/', end - 1)) {
+      if (unusable.containsKey(name.substring(0, end))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

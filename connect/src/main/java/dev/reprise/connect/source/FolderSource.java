@@ -1,0 +1,311 @@
+package dev.reprise.connect.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.connect.forgotten.ForgottenFiles;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.formats.InputCompression;
+import dev.reprise.formats.framing.Framing;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.OpenFiles;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.FileRead;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A folder, in which each file is a partition, unless its name or its folder's starts with {@code
+ * .} or {@code _}.
+ */
+public final class FolderSource implements Source {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderSource.class);
+  private static final int MAX_FILES = 10_000;
+  private static final int LOOKAHEAD_BYTES = 32 << 20;
+  private static final int MAX_PIECE_BYTES = 4 << 20;
+
+  final Store folder;
+  final FolderLister lister;
+  private final boolean follow;
+  final boolean remote;
+
+  /** Not for followed files, each read of which must show what has the name now. */
+  final @Nullable OpenFiles open;
+
+  /**
+   * The files that the operator has given up. A followed folder's names come back, so they lapse.
+   */
+  final Set<String> lost;
+
+  /** The same, lapsed or not. */
+  private final Set<String> everLost;
+
+  /** For each file whose records wait, a sentence that says why. */
+  final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
+
+  private @Nullable SeenFiles seenFiles;
+  private @Nullable ForgottenFiles forgottenFiles;
+  private volatile @Nullable FolderLedger ledger;
+  private final @Nullable Encoding encoding;
+  final ByteWriter framedLines = new ByteWriter();
+  final BlockShare blocks = new BlockShare();
+  final Decompressors decompressors = new Decompressors();
+
+  /** Shared by the files, of which one is read at a time. */
+  private byte[] buffer = new byte[0];
+
+  private int unfinished;
+
+  /** The source closes the folder, and reads the files whose names pass {@code isInput}. */
+  public FolderSource(
+      Store folder,
+      boolean follow,
+      Set<String> lost,
+      Predicate<String> isInput,
+      @Nullable Encoding encoding) {
+    this.lister = new FolderLister(folder, isInput);
+    this.lost = new HashSet<>(lost);
+    this.everLost = Set.copyOf(lost);
+    this.encoding = encoding;
+    this.folder = folder;
+    this.follow = follow;
+    this.remote = !(folder instanceof DirectoryStore);
+    this.open = !follow && folder instanceof DirectoryStore local ? new OpenFiles(local) : null;
+  }
+
+  /** Says that the files which were given up have been gone on without, in an earlier commit. */
+  public void forgetLost() {
+    lost.clear();
+  }
+
+  /** A task that follows the folder calls this before it opens a file. */
+  public void noteIn(SeenFiles seen) {
+    seenFiles = seen;
+  }
+
+  /** And this, which its intake then restores. */
+  public void forgetInto(ForgottenFiles forgotten) {
+    forgottenFiles = forgotten;
+  }
+
+  ForgottenFiles forgotten() {
+    return requireNonNull(forgottenFiles);
+  }
+
+  /** Starts to keep account of a followed folder. See {@link FolderLedger#FolderLedger}. */
+  FolderLedger follow(Predicate<String> owns, List<FileRead> positions, List<FileRead> deleted) {
+    requireNonNull(seenFiles)
+        .startFrom(Stream.concat(positions.stream(), deleted.stream()).toList(), everLost);
+    var made = new FolderLedger(this, seenFiles, owns, positions, deleted);
+    ledger = made;
+    return made;
+  }
+
+  @Override
+  public Optional<String> holdUp() {
+    FolderLedger account = ledger;
+    String notice = account == null ? null : account.notice();
+    var first = holdUps.firstEntry();
+    return Optional.ofNullable(first == null ? notice : first.getValue());
+  }
+
+  @Override
+  public boolean bounded() {
+    return !follow;
+  }
+
+  @Override
+  public List<Partition> plan() throws IOException {
+    FolderListing listing = lister.list(false, Set.of());
+    if (!remote && listing.directory == null) {
+      refuseIfNoFolder();
+    }
+    if (!listing.unusable.isEmpty()) {
+      throw new IllegalArgumentException(listing.unusable.firstEntry().getValue());
+    }
+    var files = listing.inputs;
+    if ((files.isEmpty() && !follow) || files.size() > MAX_FILES) {
+      throw new IllegalArgumentException(
+          "an input must be a folder of 1 to %d files, but %s has %d to read"
+              .formatted(MAX_FILES, folder.url(), files.size()));
+    }
+    if (!follow) {
+      return Parallel.map(
+          Thread::startVirtualThread,
+          List.copyOf(files.entrySet()),
+          file -> PlannedEnd.plan(folder, file.getKey(), file.getValue().length()));
+    }
+    for (String name : files.keySet()) {
+      refuseIfFollowedAndCompressed(name);
+    }
+    // A second name of a file is left for its task to find, and to name.
+    Map<Long, String> firstNames = new HashMap<>();
+    List<Partition> partitions = new ArrayList<>();
+    for (var file : files.entrySet()) {
+      String first = firstNames.putIfAbsent(file.getValue().id().number(), file.getKey());
+      if (first == null || !lister.areOneFile(first, file.getKey())) {
+        partitions.add(new Partition(file.getKey(), Cursor.START, file.getValue().length()));
+      }
+    }
+    return partitions;
+  }
+
+  /** A followed folder may be made later, but not under these names. */
+  private void refuseIfNoFolder() {
+    Path path = Path.of(folder.url());
+    String name = String.valueOf(path.getFileName());
+    if (Files.isRegularFile(path) || name.contains("*")) {
+      throw new IllegalArgumentException(
+          "%s is %s, and an input must be a folder: give %s?files=%s"
+              .formatted(
+                  path, name.contains("*") ? "a pattern" : "a file", path.getParent(), name));
+    }
+    if (name.matches(".*[?&][\\w.]+=.*")) {
+      throw new IllegalArgumentException(
+          "%s is not an option of an input folder; give follow, files, lost, rate or idle"
+              .formatted(name.substring(name.indexOf('?') + 1)));
+    }
+  }
+
+  @Override
+  public Reader open(Partition partition, Cursor from) throws IOException {
+    unfinished++;
+    if (follow) {
+      refuseIfFollowedAndCompressed(partition.name());
+      return requireNonNull(ledger).open(partition.name(), from);
+    }
+    // The planned start's note is about the file's end.
+    Cursor start = from.offset() == 0 ? Cursor.START : from;
+    InputCompression compression = InputCompression.ofName(partition.name());
+    if (compression == null) {
+      return new BoundedFile(this, partition, start);
+    }
+    return new CompressedFileReader(this, partition, compression, start);
+  }
+
+  private void refuseIfFollowedAndCompressed(String name) throws IOException {
+    if (InputCompression.ofName(name) != null && lister.isInput(name)) {
+      throw new IOException(
+          "%s in %s is compressed, and a followed folder's files can't be. Expand it, or leave it out with the option files=PATTERN"
+              .formatted(name, folder.url()));
+    }
+  }
+
+  /** Returns only if the operator has given up the rest of that file. */
+  void goOnWithout(String name, String how) throws IOException {
+    if (!lost.contains(name)) {
+      throw missing(name, how);
+    }
+    LOG.warn("Going on, though {} in {} {}", name, folder.url(), how);
+  }
+
+  IOException missing(String name, String how) {
+    return missing(List.of(name), how);
+  }
+
+  /** Speaks of the first, and offers to give up all. */
+  IOException missing(List<String> names, String how) {
+    return new IOException(
+        "%s in %s %s: put it back. To go on without those records, add %s"
+            .formatted(
+                names.getFirst(), folder.url(), how, lostOption(names.toArray(String[]::new))));
+  }
+
+  static String lostOption(String... names) {
+    return "lost=%s to the input's options with `reprise upgrade --in`"
+        .formatted(
+            Stream.of(names)
+                .map(it -> URLEncoder.encode(it, UTF_8))
+                .collect(Collectors.joining(",")));
+  }
+
+  /** A hash of what differs once the file has been written to. */
+  long version(String name) throws IOException {
+    return FileId.hash(folder.version(name));
+  }
+
+  FileId objectId(String name, FolderListing.Entry listed) throws IOException {
+    return listed.version().isKnown()
+        ? listed.version()
+        : FileId.ofObject(folder.version(name), listed.length());
+  }
+
+  boolean hasHeaders() {
+    return hasHeaders(encoding);
+  }
+
+  static boolean hasHeaders(@Nullable Encoding encoding) {
+    return encoding instanceof Encoding.Csv csv && csv.header() != null;
+  }
+
+  boolean isText() {
+    Framing framing = framing();
+    return framing == null || framing.isLines();
+  }
+
+  /** Null for JSON Lines, which tasks take as it is. */
+  @Nullable FramedFile framed(String file) {
+    Framing framing = framing();
+    return framing == null ? null : new FramedFile(framing, folder, file, framedLines);
+  }
+
+  @Nullable Framing framing() {
+    return encoding == null ? null : Framing.of(encoding);
+  }
+
+  void ended() {
+    unfinished--;
+    closeFiles();
+  }
+
+  private void closeFiles() {
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  /** Each file's share of the memory for reading ahead. */
+  int pieceBytes() {
+    int share = Integer.highestOneBit(LOOKAHEAD_BYTES / Math.max(1, unfinished));
+    return remote ? Math.min(share, MAX_PIECE_BYTES) : 0;
+  }
+
+  /** An array of at least this length, whose contents are not kept. */
+  byte[] buffer(int length) {
+    if (buffer.length < length) {
+      buffer = new byte[length];
+    }
+    return buffer;
+  }
+
+  @Override
+  public void close() throws IOException {
+    FolderLedger account = ledger;
+    if (account != null) {
+      account.close();
+    }
+    closeFiles();
+    folder.close();
+    decompressors.close();
+  }
+}

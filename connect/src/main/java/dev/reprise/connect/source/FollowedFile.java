@@ -1,0 +1,337 @@
+package dev.reprise.connect.source;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.api.connect.Source.Status;
+import dev.reprise.connect.forgotten.FileEnd;
+import dev.reprise.connect.forgotten.Milestones;
+import dev.reprise.connect.source.FolderListing.Entry;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
+import dev.reprise.formats.framing.Framing;
+import dev.reprise.store.Checked;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+
+/** A file that may grow. What has become of it is for the {@link FolderLedger} to say. */
+final class FollowedFile extends FileReader {
+  /**
+   * A file that is remote, or has been quiet this long, is read only when the listing shows a
+   * change.
+   */
+  private static final long QUIET_NANOS = 10_000_000_000L;
+
+  /** The oldest evidence that a file is caught up. It is less than an idle partition's grace. */
+  private static final long FRESH_NANOS = 3_000_000_000L;
+
+  /** Holds the reading of followed files for a second time to 10 MB a second for each task. */
+  private static final long PATROL_PAUSE_NANOS = 100_000_000;
+
+  /** How long the file may end inside a quote, or inside any record, before it is named. */
+  private static final long OPEN_QUOTE_NANOS = 5_000_000_000L;
+
+  private static final long HALF_RECORD_NANOS = 60_000_000_000L;
+
+  /** In a file that has no lines, this much stands for its start. */
+  private static final int BINARY_START_BYTES = 4096;
+
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final ReadSoFar NOTHING = ReadSoFar.of(Cursor.START);
+
+  private final FolderLedger ledger;
+
+  /** Where the rest of a line may be passed over, by the operator's word, or -1. */
+  private final long givenUpAt;
+
+  volatile boolean gone;
+
+  /** How the file was last listed, and in which of the ledger's rounds. */
+  @Nullable Entry listed;
+
+  long listedInRound;
+
+  private long grewAt = System.nanoTime();
+  private long lookedAt;
+  private boolean passingOver;
+  private boolean mayBeMended;
+
+  /** The place at which the last read began. */
+  private ReadSoFar before;
+
+  /** How far {@link #recoverChecksums} has got. */
+  private ReadSoFar readAgain = NOTHING;
+
+  /** When the file last gave a record, or had no part of one left. */
+  private long wholeAt = System.nanoTime();
+
+  FollowedFile(FolderSource source, FolderLedger ledger, String name, Cursor from) {
+    super(source, name, from);
+    this.ledger = ledger;
+    this.before = read;
+    this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
+    if (givenUpAt >= 0 || ledger.seen.wasBegun(name)) {
+      forgetEnd();
+    }
+  }
+
+  void forgetEnd() {
+    read = read.with(read.traits().with(FileEnd.UNKNOWN));
+  }
+
+  /** With nothing read, only its end can show that the name is now another file's. */
+  private boolean isReplaced() throws IOException {
+    return !gaveRecords() && read.traits().end().isMissingFrom(folder, name);
+  }
+
+  FileId id() {
+    return read.traits().id();
+  }
+
+  /** Whether more than a header has been read, which any number of files may share. */
+  boolean gaveRecords() {
+    return linesRead > (source.hasHeaders() ? 1 : 0);
+  }
+
+  /** Notes that the file has bytes that have not been read, so that it may not go. */
+  void owe() {
+    if (read.all()) {
+      read = read.with(0, false);
+      ledger.seen.saw(name, read);
+    }
+  }
+
+  @Override
+  public Status read(int maxLines, Source.Receiver into) throws IOException {
+    long now = System.nanoTime();
+    if (gone || ledger.waitsFor(name) || ledger.cameAfterBarrier(name)) {
+      return absent();
+    }
+    if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {
+      return noteHoldUp(Status.CAUGHT_UP, now);
+    }
+    lookedAt = now;
+    before = read;
+    Status status;
+    boolean replaced = false;
+    try {
+      if (isReplaced()) {
+        ledger.lookNow(); // It may find the old file under another name.
+        if (gone) {
+          return Status.GONE;
+        } else if (isReplaced()) {
+          replaced = true;
+          throw FileFate.replaced(source, name);
+        }
+      }
+      status = readLines(maxLines, into);
+    } catch (NoSuchFileException _) {
+      ledger.lookNow();
+      return absent();
+    } catch (IOException e) {
+      ledger.lookNow(); // It may know where the file went.
+      if (gone) {
+        return Status.GONE;
+      }
+      if (replaced) {
+        ledger.seen.await();
+      } else {
+        failed(e);
+      }
+      throw e;
+    }
+    if (inQuote) {
+      allowMending();
+    }
+    read = read.with(0, lengthSeen == read.offset());
+    if (read.offset() > before.offset()) {
+      grewAt = wholeAt = now;
+    }
+    if (read.offset() > before.offset() || (before.all() && !read.all())) {
+      ledger.seen.saw(name, read);
+    }
+    return noteHoldUp(status, now);
+  }
+
+  /** Its first records can't be read as they are, so the operator will be asked to change them. */
+  private void allowMending() throws IOException {
+    if (!gaveRecords() && !mayBeMended) {
+      mayBeMended = true;
+      forgetEnd();
+      ledger.seen.failedAt(name);
+    }
+  }
+
+  /** The task is failing at the last read, and must not outrun its note of this file. */
+  void failed(Exception failure) {
+    try {
+      ledger.seen.takeBack(name, before);
+      allowMending();
+      ledger.seen.await();
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
+  /** Whether it is unread, and nothing would show that it had been replaced. */
+  boolean needsEnd() {
+    return !gaveRecords() && !mayBeMended && !read.traits().end().isKnown();
+  }
+
+  private Status absent() {
+    lengthSeen = -1;
+    return gone ? Status.GONE : Status.WAITING;
+  }
+
+  @Override
+  long left(int ask) {
+    return Long.MAX_VALUE;
+  }
+
+  /** An object appears whole, so its last line needs no line feed. */
+  @Override
+  int take(byte[] buffer, int got, boolean toTheEnd, int maxLines, Source.Receiver into)
+      throws IOException {
+    ReadSoFar from = read;
+    int end =
+        isText() && read.tailBytes() > 0 && buffer[START - 1] != '\n'
+            ? passEndOfLine(buffer, got)
+            : pass(buffer, got, toTheEnd && source.remote && isText(), maxLines, into);
+    read = withChecksums(from, read, buffer, framed == null ? null : framed.framing);
+    return end;
+  }
+
+  /** Notes at the later of two places the checksums of the buffer's bytes, which lie between. */
+  private ReadSoFar withChecksums(
+      ReadSoFar earlier, ReadSoFar later, byte[] buffer, @Nullable Framing framing)
+      throws IOException {
+    long from = earlier.offset();
+    int before = earlier.crc32c();
+    int end = (int) (later.offset() - from);
+    FileTraits traits = later.traits();
+    // A line may come in parts. The milestones show whether any bytes have been left out.
+    long begun = from - traits.startsEnd();
+    boolean inNextStart =
+        begun == 0 || (isText() && begun < Records.MAX_BYTES && traits.milestones().next() > from);
+    for (int lines = 1;
+        end > 0 && traits.starts().size() < FileTraits.STARTS && inNextStart;
+        lines++) {
+      int length = isText() ? endOfLines(buffer, end, lines) : Math.min(end, BINARY_START_BYTES);
+      if (length == 0 || from + length == traits.startsEnd()) {
+        break;
+      }
+      int crc = Checked.concatenate(before, Checked.crc32c(buffer, START, length), length);
+      traits = traits.plus(new FileTraits.Start((int) from + length, crc));
+    }
+    // However long a header is, the marker at its end is what tells most files apart.
+    int header = framing == null ? 0 : framing.bytesBeforeBlocks();
+    if (later.offset() == header && later.from() == 0 && traits.startsEnd() < header) {
+      traits = traits.plus(new FileTraits.Start(header, later.crc32c()));
+    }
+    Milestones milestones = traits.milestones();
+    if (framing != null && !framing.isLines() && !framing.hasBlocks()) {
+      var records = new Bytes(buffer, START, START + end);
+      milestones = milestones.plusRecords(from, before, records, framing);
+    }
+    return later.with(traits.with(milestones.plus(from, before, buffer, START, end, isText())));
+  }
+
+  /** Whether its start was read with no checksums taken, as releases up to 0.3.0 read it. */
+  boolean lacksChecksums() {
+    return read.offset() > 0
+        && read.from() == 0
+        && read.traits().milestones().equals(Milestones.NONE);
+  }
+
+  /**
+   * Reads a piece of such a file again, and gives it its checksums once it has reached the
+   * position, if the bytes were those that were read.
+   *
+   * @return how many bytes it read, or 0 if the file was not as it should be
+   */
+  int recoverChecksums() {
+    ReadSoFar from = readAgain;
+    int length = (int) Math.min(PIECE_BYTES, read.offset() - from.offset());
+    byte[] buffer = new byte[START + length];
+    Framing framing = source.framing();
+    try {
+      if (folder.read(name, from.offset(), ByteBuffer.wrap(buffer, START, length)) < length) {
+        return 0;
+      }
+      if (from.offset() == 0 && framing != null && framing.hasBlocks()) {
+        framing.readHeader(new Bytes(buffer, START, START + length), true);
+        length = framing.bytesBeforeBlocks() > 0 ? framing.bytesBeforeBlocks() : length;
+      }
+      readAgain = withChecksums(from, from.plus(buffer, START, length), buffer, framing);
+    } catch (IOException _) {
+      return 0; // What has become of the file is for the listing and the reader to find.
+    }
+    if (readAgain.offset() < read.offset()) {
+      return length;
+    }
+    ReadSoFar found = readAgain;
+    readAgain = NOTHING;
+    if (found.crc32c() != read.crc32c()) {
+      return 0;
+    }
+    read = read.with(read.traits().withChecksumsOf(found.traits()));
+    return length;
+  }
+
+  /** A later version of an object must end the line that was its last, and not continue it. */
+  private int passEndOfLine(byte[] buffer, int got) throws IOException {
+    int end = endOfLines(buffer, got, 1);
+    boolean ends = end == (buffer[START] == '\r' ? 2 : 1) || (got == 1 && buffer[START] == '\r');
+    passingOver |= read.offset() == givenUpAt;
+    if (!ends && !passingOver) {
+      throw source.missing(
+          name,
+          "has changed: line %d was its last and was read, and now goes on".formatted(linesRead));
+    }
+    passingOver &= end == 0;
+    read = read.plus(buffer, START, end > 0 ? end : got);
+    return end > 0 ? end : got;
+  }
+
+  /** Rows that wait behind an open quote are a backlog, so their file must not become idle. */
+  private Status noteHoldUp(Status status, long now) {
+    boolean half = status == Status.CAUGHT_UP && lengthSeen > read.offset();
+    wholeAt = half ? wholeAt : now;
+    if (now - wholeAt < (inQuote ? OPEN_QUOTE_NANOS : HALF_RECORD_NANOS)) {
+      source.holdUps.remove(name);
+    } else {
+      String what =
+          inQuote
+              ? "has a quote in line %d that is not closed, and the rows after it wait. Close it,"
+                  + " or after 16 MiB that line is a bad record"
+              : "ends in the middle of record %d, which is read once it is whole. A line needs its"
+                  + " line feed";
+      source.holdUps.put(name, name + " in " + folder.url() + " " + what.formatted(linesRead + 1));
+    }
+    return half && inQuote ? Status.WAITING : status;
+  }
+
+  /** Goes by the last look or the last listing, whichever is later, if that is recent. */
+  private boolean seemsUnchanged(long now) {
+    FolderListing listing = ledger.listing();
+    if (listing.nanos - lookedAt < 0) {
+      return now - lookedAt < FRESH_NANOS;
+    }
+    Entry entry = listing.inputs.get(name);
+    return now - listing.nanos < FRESH_NANOS && entry != null && entry.length() == lengthSeen;
+  }
+
+  /** Checks the file from another thread, and returns whether it is still followed. */
+  boolean patrol() throws IOException {
+    try {
+      checkAll(PATROL_PAUSE_NANOS);
+    } catch (IOException e) {
+      // The ledger deals with a missing file, and another may since have taken its name.
+      if (!gone && !(e instanceof NoSuchFileException)) {
+        throw e;
+      }
+    }
+    return !gone;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.reprise.connect.source;
+
+import dev.reprise.connect.source.FolderListing.Entry;
+import dev.reprise.store.manifest.FileRead;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name under which any task may have read each file of a followed directory.
+ *
+ * <p>A task does not know how far the others have read since the attempt began. So when one of
+ * their files turns up under a name of its own, it fails. The next attempt knows every committed
+ * position, and goes on if none of that file was committed.
+ */
+final class FormerNames {
+  /** {@code committed} is null unless some of the file had been when the attempt began. */
+  private record Former(String name, @Nullable ReadSoFar committed, long barriersBefore) {}
+
+  /** Every task lists at each barrier, so after so many all have listed what this one had. */
+  private static final int BARRIERS_TO_AGREE = 3;
+
+  private final FolderSource source;
+  private final Predicate<String> owns;
+  private final Function<String, @Nullable ReadSoFar> ownReading;
+  private final Map<FileId, Former> byId = new HashMap<>();
+
+  /**
+   * The first of each listed inode's names. With no times of birth, an id changes at each write.
+   */
+  private final Map<Long, Former> byInode = new HashMap<>();
+
+  private long barriers;
+
+  FormerNames(
+      FolderSource source,
+      Predicate<String> owns,
+      Function<String, @Nullable ReadSoFar> ownReading) {
+    this.source = source;
+    this.owns = owns;
+    this.ownReading = ownReading;
+  }
+
+  void restore(FileRead file) {
+    if (file.offset() > 0 && !source.remote) {
+      ReadSoFar read = ReadSoFar.of(file);
+      if (read.traits().id().isKnown()) {
+        byId.put(read.traits().id(), new Former(file.name(), read, 0));
+        byInode.put(read.traits().id().number(), new Former(file.name(), read, 0));
+      }
+    }
+  }
+
+  void barrier() {
+    barriers++;
+  }
+
+  /**
+   * Of two names that a task first lists together, it reads the first in order. One that had listed
+   * the other alone would disagree, so it fails, and in the next attempt all list them together.
+   */
+  private void checkAgreed(String name, Former former) throws IOException {
+    if (former.committed == null
+        && barriers - former.barriersBefore < BARRIERS_TO_AGREE
+        && name.compareTo(former.name) < 0
+        && owns.test(name) != owns.test(former.name)
+        && source.lister.areOneFile(name, former.name)) {
+      throw new IOException(
+          "%s in %s became another name of %s, which is new, so the tasks must start again to agree on which to read. If that is usual, leave one of the names out with files=PATTERN"
+              .formatted(name, source.folder.url(), former.name));
+    }
+  }
+
+  /** Takes the files that are new. */
+  void learn(FolderListing listing) throws IOException {
+    byInode
+        .entrySet()
+        .removeIf(it -> {
+          Entry entry = listing.inputs.get(it.getValue().name);
+          return entry == null || entry.id().number() != it.getKey();
+        });
+    for (var each : listing.inputs.entrySet()) {
+      FileId id = each.getValue().id();
+      if (id.isKnown()) {
+        var own = new Former(each.getKey(), null, barriers);
+        Former first = byInode.computeIfAbsent(id.number(), _ -> own);
+        if (!first.name.equals(own.name)) {
+          checkAgreed(own.name, first);
+        }
+        if (!byId.containsKey(id)) {
+          byId.put(
+              id, isSecondName(own.name, first) ? new Former(first.name, null, barriers) : own);
+        }
+      }
+    }
+  }
+
+  private boolean isSecondName(String name, Former first) throws IOException {
+    return !first.name.equals(name) && source.lister.areOneFile(name, first.name);
+  }
+
+  /**
+   * Throws if a new name is that of a file that was read under another.
+   *
+   * @return the other name if the file still has that too, and otherwise null
+   */
+  @Nullable String check(String name, Entry entry, FolderListing listing) throws IOException {
+    Former first = byInode.get(entry.id().number());
+    if (first != null && isSecondName(name, first)) {
+      return first.name;
+    }
+    Former former = byId.get(entry.id());
+    if (former == null || former.name.equals(name)) {
+      return null;
+    }
+    if (stillHas(former, entry.id(), listing)) {
+      return source.lister.areOneFile(name, former.name) ? former.name : null;
+    }
+    ReadSoFar read = owns.test(former.name) ? ownReading.apply(former.name) : former.committed;
+    boolean wasRead =
+        read == null
+            ? !owns.test(former.name)
+            : read.offset() > 0
+                && read.traits().id().equals(entry.id())
+                && read.startsFile(source.folder, name);
+    if (wasRead && !source.lost.contains(former.name)) {
+      throw FileFate.renamed(source, former.name, name);
+    }
+    return null;
+  }
+
+  /** Follows the renames that did no harm, and forgets the files that nobody remembers. */
+  void settle(FolderListing listing, Predicate<String> isRemembered) {
+    listing.inputs.forEach((name, entry) -> {
+      Former former = byId.get(entry.id());
+      if (former != null && !stillHas(former, entry.id(), listing)) {
+        byId.put(entry.id(), new Former(name, null, barriers));
+      }
+    });
+    byId.entrySet()
+        .removeIf(it ->
+            !stillHas(it.getValue(), it.getKey(), listing)
+                && !isRemembered.test(it.getValue().name));
+  }
+
+  private static boolean stillHas(Former former, FileId id, FolderListing listing) {
+    Entry entry = listing.inputs.get(former.name);
+    return entry != null && entry.id().equals(id);
+  }
+}

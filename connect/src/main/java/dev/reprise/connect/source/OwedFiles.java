@@ -1,0 +1,118 @@
+package dev.reprise.connect.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.connect.source.FolderListing.Entry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a folder still has what was read of it before a rollback or a step back. */
+final class OwedFiles {
+  private final FolderSource source;
+  private final FolderListing listing;
+  private final Map<String, FollowedFile> open;
+  private final Set<String> missing = new LinkedHashSet<>();
+
+  OwedFiles(FolderSource source, FolderListing listing, Map<String, FollowedFile> open) {
+    this.source = source;
+    this.listing = listing;
+    this.open = open;
+  }
+
+  void check(SeenFiles seen, Predicate<String> owns) throws IOException {
+    List<String> forgotten = new ArrayList<>();
+    for (var each : seen.claim(owns).entrySet()) {
+      String name = each.getKey();
+      if (ReadByAnother.standsForForgotten(name)) {
+        if (!ReadByAnother.isGivenUp(name, source.lost)) {
+          forgotten.add(name);
+        }
+      } else if (source.lister.isInput(name)
+          && !source.lost.contains(name)
+          && !listing.aliases.contains(name)) {
+        for (ReadSoFar reached : each.getValue()) {
+          if (reached.offset() > 0 || !reached.all()) { // An empty file owes nothing.
+            check(name, reached, seen.wasBegun(name));
+          }
+        }
+      }
+    }
+    if (!forgotten.isEmpty()) {
+      throw new IOException(
+          "the store was restored from a backup. Since that backup, files in %s were read and deleted whose names are forgotten%s. Put back all the files that came or grew since the backup. Then, or to go on without those records, add %s"
+              .formatted(
+                  source.folder.url(),
+                  missing.isEmpty() ? "" : ", as were those that are named here",
+                  FolderSource.lostOption(
+                      Stream.concat(forgotten.stream(), missing.stream()).toArray(String[]::new))));
+    }
+    if (!missing.isEmpty()) {
+      throw source.missing(
+          List.copyOf(missing),
+          "was deleted or replaced%s, and what was read of it must be read again%s"
+              .formatted(
+                  missing.size() == 1 ? "" : ", like the others that are named here",
+                  seen.followsRestore() ? ", since the store was restored from a backup" : ""));
+    }
+  }
+
+  private void check(String name, ReadSoFar reached, boolean begun) throws IOException {
+    Entry entry = listing.inputs.get(name);
+    FileId id = reached.traits().id();
+    if (entry != null && reached.isLastIn(source.folder, name)) {
+      // Where nothing was read, the bytes can't show that the name is now another file's.
+      String other = reached.offset() > 0 || entry.id().equals(id) ? null : nameOf(id);
+      if (other != null
+          && !listing.inputs.containsKey(other)
+          && !source.lister.hasAllOf(name, other)) {
+        throw FileFate.renamedAway(source, name, other);
+      }
+      if (other == null && !begun && reached.traits().end().isMissingFrom(source.folder, name)) {
+        throw FileFate.replaced(source, name);
+      }
+      FollowedFile file = open.get(name);
+      if (file != null) {
+        file.owe();
+      }
+      return;
+    }
+    // What was read is read again under the name that it has now, which may be its old one.
+    String other = nameOf(id);
+    if (other != null && !listing.inputs.containsKey(other)) {
+      throw FileFate.renamedAway(source, name, other);
+    }
+    if (other == null || !reached.isLastIn(source.folder, other)) {
+      missing.add(name);
+    }
+  }
+
+  private @Nullable String nameOf(FileId id) throws IOException {
+    return nameOf(id, source, listing);
+  }
+
+  /** The name that the file with this id has now. Inputs come first. */
+  static @Nullable String nameOf(FileId id, FolderSource source, FolderListing listing)
+      throws IOException {
+    if (source.remote) {
+      for (var each : listing.inputs.entrySet()) {
+        long length = each.getValue().length();
+        if (id.isKnown()
+            && Long.hashCode(length) == id.stamp()
+            && source.objectId(each.getKey(), each.getValue()).equals(id)) {
+          return each.getKey();
+        }
+      }
+    }
+    return listing.withInodeOf(id).stream()
+        .filter(other -> requireNonNull(listing.entry(other)).id().equals(id))
+        .findFirst()
+        .orElse(null);
+  }
+}

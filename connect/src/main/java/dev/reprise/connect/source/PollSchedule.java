@@ -1,0 +1,81 @@
+package dev.reprise.connect.source;
+
+import java.util.BitSet;
+
+/**
+ * When to look at an input that has been caught up with. A sweep reads each partition to its end
+ * once. The pause between sweeps follows the traffic, so that a busy input is prompt and a quiet
+ * one costs next to nothing.
+ */
+public final class PollSchedule {
+  private static final long SHORTEST_PAUSE_NANOS = 2_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 100_000_000;
+
+  /**
+   * One partition's backlog must not keep the others from being looked at again, nor they keep it
+   * from its turn. So a sweep starts again after this long, or twice as long as they took.
+   */
+  private static final long LONGEST_SWEEP_NANOS = 10_000_000;
+
+  private final BitSet done = new BitSet();
+  private long pauseNanos = SHORTEST_PAUSE_NANOS;
+  private long startedAt;
+  private long askedAt;
+
+  /** How long the sweep's reads that finished a partition took. */
+  private long finishingNanos;
+
+  private boolean justFinished;
+  private long lines;
+  private boolean ended = true;
+  private boolean started;
+
+  public PollSchedule(long now) {
+    this.startedAt = now - pauseNanos;
+  }
+
+  /** Starts a sweep if one is due. Returns 0 during a sweep, or the nanoseconds until the next. */
+  public long waitNanos(long now) {
+    if (justFinished) {
+      finishingNanos += now - askedAt;
+      justFinished = false;
+    }
+    askedAt = now;
+    long longest = Math.max(LONGEST_SWEEP_NANOS, 2 * finishingNanos);
+    if (now - startedAt >= (ended ? pauseNanos : longest)) {
+      done.clear();
+      finishingNanos = 0;
+      startedAt = now;
+      ended = false;
+      started = true;
+    }
+    return ended ? startedAt + pauseNanos - now : 0;
+  }
+
+  /** Whether a sweep has started since the last call. */
+  public boolean takeStart() {
+    boolean was = started;
+    started = false;
+    return was;
+  }
+
+  /** Whether this sweep has read the partition to its end. */
+  public boolean isDone(int partition) {
+    return done.get(partition);
+  }
+
+  public void read(int partition, long count, boolean toItsEnd) {
+    lines += count;
+    done.set(partition, toItsEnd);
+    justFinished |= toItsEnd;
+  }
+
+  /** Ends the sweep, and returns the nanoseconds to wait, which are at least 1. */
+  public long end(long now) {
+    long next = lines == 0 ? pauseNanos * 5 / 4 : pauseNanos / (lines + 1);
+    pauseNanos = Math.clamp(next, SHORTEST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+    lines = 0;
+    ended = true;
+    return Math.max(1, startedAt + pauseNanos - now);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.reprise.connect.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.connect.forgotten.FileEnd;
+import dev.reprise.connect.source.FolderListing.Entry;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's check that two tasks have not read one followed file under two names. Neither can
+ * tell, if it was renamed between their barriers and the second had never listed its first name.
+ *
+ * <p>Equal files may also be copies, which are all read. So at a barrier each file notes the names
+ * that were listed beside it with its inode, or on S3 its length, as a bit for each name's hash.
+ * Two that are equal, and of which neither was listed beside the other, are one.
+ */
+public final class RenamedFiles {
+  private record Read(int task, String name, FileTraits traits) {}
+
+  /** An object of this length may have been uploaded in parts, so its copy has another ETag. */
+  private static final long IN_PARTS_BYTES = 5 << 20;
+
+  private final Set<String> inputs;
+
+  /** Every task knows these files from the start, and judges their names by itself. */
+  private final Set<FileId> known;
+
+  /** For one attempt, which follows the folders of these inputs. */
+  public RenamedFiles(Set<String> inputs, List<TaskSnapshot> restored) {
+    this.inputs = inputs;
+    this.known =
+        restored.stream()
+            .filter(task -> inputs.contains(task.operator()))
+            .flatMap(RenamedFiles::files)
+            .filter(file -> !isObject(file.traits))
+            .map(file -> file.traits.id())
+            .collect(Collectors.toSet());
+  }
+
+  /** Why an epoch with these snapshots must not be committed, or null. */
+  public @Nullable String problem(List<TaskSnapshot> snapshots) {
+    Map<List<Object>, List<Read>> equal = new HashMap<>();
+    for (TaskSnapshot task : snapshots) {
+      for (Read file : inputs.contains(task.operator()) ? files(task).toList() : List.<Read>of()) {
+        FileTraits traits = file.traits;
+        if (known.contains(traits.id()) || Long.bitCount(traits.alike()) >= Long.SIZE - 1) {
+          continue;
+        }
+        Object key = isObject(traits) ? traits.length() : traits.id();
+        List<Read> others =
+            equal.computeIfAbsent(
+                List.of(task.operator(), key, traits.starts().getFirst()), _ -> new ArrayList<>(1));
+        for (Read other : others) {
+          if (areOne(file, other)) {
+            return "%s and %s of input '%s' seem to be one file that was renamed, and were both read, so the epoch is not committed. A file that is being written needs a name that starts with '.' or '_'"
+                .formatted(other.name, file.name, task.operator());
+          }
+        }
+        others.add(file);
+      }
+    }
+    return null;
+  }
+
+  private static boolean areOne(Read one, Read other) {
+    List<FileTraits.Start> starts = one.traits.starts();
+    int common = Math.min(starts.size(), other.traits.starts().size());
+    return one.task != other.task
+        && (one.traits.alike() & bit(other.name)) == 0
+        && (other.traits.alike() & bit(one.name)) == 0
+        && starts.subList(0, common).equals(other.traits.starts().subList(0, common));
+  }
+
+  /** Those that were begun. An object that equals a deleted one is a new file. */
+  private static Stream<Read> files(TaskSnapshot task) {
+    Stream<Read> deleted =
+        ReadInFolder.deleted(task).map(it -> read(task, it)).filter(it -> !isObject(it.traits));
+    return Stream.concat(ReadInFolder.partitions(task).map(it -> read(task, it)), deleted)
+        .filter(it -> !it.traits.starts().isEmpty());
+  }
+
+  private static Read read(TaskSnapshot task, FileRead file) {
+    return new Read(task.index(), file.name(), ReadSoFar.of(file).traits());
+  }
+
+  private static boolean isObject(FileTraits traits) {
+    return traits.directory() == 0;
+  }
+
+  private static long bit(String name) {
+    return 1L << name.hashCode();
+  }
+
+  /**
+   * Those of a listing's young objects that may have another's bytes. A bucket that encrypts gives
+   * a copy another ETag, so objects of one length are also compared by how they end.
+   *
+   * @param own a task's files. One of the tasks has each original
+   */
+  static Stream<String> twins(
+      List<String> young, FolderListing listing, Collection<FollowedFile> own, Store folder)
+      throws IOException {
+    Function<Entry, Object> key =
+        it -> it.length() < IN_PARTS_BYTES && it.version().isKnown() ? it.version() : it.length();
+    Predicate<Entry> sameKey = shares(listing.inputs.values(), key);
+    Predicate<Entry> sameLength = shares(listing.inputs.values(), Entry::length);
+    Function<String, Entry> entry = name -> requireNonNull(listing.inputs.get(name));
+    List<String> alike =
+        young.stream()
+            .filter(name -> entry.apply(name).length() > 0 && sameLength.test(entry.apply(name)))
+            .toList();
+    Map<String, FileEnd> ends = new HashMap<>();
+    own.forEach(file -> ends.put(file.name, file.read.traits().end()));
+    List<String> unread =
+        alike.stream()
+            .filter(it -> !ends.containsKey(it) && !sameKey.test(entry.apply(it)))
+            .toList();
+    var read =
+        Parallel.map(
+                Thread::startVirtualThread,
+                unread,
+                name -> FileEnd.of(folder, name, entry.apply(name).length()))
+            .iterator();
+    unread.forEach(name -> ends.put(name, read.next()));
+    Predicate<FileEnd> sameEnd = shares(ends.values(), it -> it).and(FileEnd::isKnown);
+    return alike.stream()
+        .filter(it -> sameKey.test(entry.apply(it)) || sameEnd.test(requireNonNull(ends.get(it))));
+  }
+
+  /** Says of each of these whether another has its key. */
+  private static <T> Predicate<T> shares(Collection<T> all, Function<T, Object> key) {
+    Map<Object, Long> counts =
+        all.stream().collect(Collectors.groupingBy(key, Collectors.counting()));
+    return it -> counts.getOrDefault(key.apply(it), 0L) > 1;
+  }
+
+  /** Gives what each input of a listing is to note. */
+  static ToLongFunction<String> alike(FolderListing listing, boolean remote) {
+    ToLongFunction<Entry> key = it -> remote ? it.length() : it.id().number();
+    Map<Long, Long> once = new HashMap<>();
+    Map<Long, Long> twice = new HashMap<>();
+    listing.inputs.forEach((name, entry) -> {
+      long group = key.applyAsLong(entry);
+      twice.merge(group, once.getOrDefault(group, 0L) & bit(name), (a, b) -> a | b);
+      once.merge(group, bit(name), (a, b) -> a | b);
+    });
+    return name -> {
+      long group = key.applyAsLong(requireNonNull(listing.inputs.get(name)));
+      return twice.getOrDefault(group, 0L) | (once.getOrDefault(group, 0L) & ~bit(name));
+    };
+  }
+}

@@ -1,0 +1,289 @@
+package dev.reprise.connect.source;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.upload.Uploads;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one task has seen of a followed folder that no commit covers yet. It is noted in the store,
+ * so that the attempt after a rollback knows which files it must find.
+ *
+ * <p>A file is noted when it is found, and when it first moves on in an epoch. Notes are written in
+ * the background, several at a time, and are garbage once their epoch commits.
+ */
+public final class SeenFiles {
+  private static final long PAUSE_NANOS = 250_000_000;
+
+  private record Sighting(String file, Cursor reached) {}
+
+  /**
+   * Releases up to 0.3.0 did not note the {@code folder}.
+   *
+   * @param failedAt a file at whose first records the task failed or waits, and which may so be
+   *     mended
+   * @param beforeRestore whether a history that a restore has lost saw them
+   */
+  private record Note(
+      String input,
+      @Nullable String folder,
+      List<Sighting> sightings,
+      @Nullable String failedAt,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeRestore) {
+    Stream<FileRead> files() {
+      return Stream.concat(
+          sightings.stream()
+              .map(it -> new FileRead(it.file, it.reached.offset(), it.reached.note(), 0, 0)),
+          Stream.ofNullable(failedAt).map(FileRead::mendable));
+    }
+  }
+
+  private record Stored(Note note, long epoch) {
+    boolean isOvertakenAt(long openEpoch) {
+      return note.beforeRestore && epoch < openEpoch;
+    }
+  }
+
+  private final String input;
+  private final String folder;
+  private final Uploads uploads;
+  private final Supplier<String> names;
+  private final Map<String, List<ReadSoFar>> rolledBack = new HashMap<>();
+
+  /** The files that have a note in the open epoch, and the {@link #weight} of it. */
+  private final Map<String, Integer> noted = new HashMap<>();
+
+  private final Set<String> begun = new HashSet<>();
+  private boolean restored;
+
+  /** What a lost history had read, by notes that a commit has overtaken. */
+  private final List<FileRead> overtaken = new ArrayList<>();
+
+  private @Nullable String failedAt;
+  private final List<Sighting> unwritten = new ArrayList<>();
+  private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
+  private long nextWriteAt = System.nanoTime();
+
+  /** {@code names} gives a new name for a note of the open epoch. */
+  public SeenFiles(String input, String folder, Uploads uploads, Supplier<String> names) {
+    this.input = input;
+    this.folder = folder;
+    this.uploads = uploads;
+    this.names = names;
+  }
+
+  /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
+  public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
+    for (Stored stored : notes(store, pipeline, attempt, epoch, input, folder)) {
+      restored |= stored.note.beforeRestore;
+      stored.note.files().forEach(stored.isOvertakenAt(epoch) ? overtaken::add : this::recall);
+    }
+  }
+
+  private void recall(FileRead file) {
+    expect(file);
+    if (!file.saysMendable()) {
+      noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
+    }
+  }
+
+  /** Takes what the last commit had read and given up, which a node's note may not have known. */
+  void startFrom(List<FileRead> committed, Set<String> lost) {
+    ReadByAnother.further(overtaken, committed.stream().filter(it -> it.offset() > 0).toList())
+        .stream()
+        .filter(it -> !ReadByAnother.isGivenUp(it.name(), lost))
+        .forEach(this::recall);
+    overtaken.clear();
+  }
+
+  /** A note that has an input find these files, which were read before its store was restored. */
+  public static byte[] noteOfLostHistory(String input, String folder, List<FileRead> files) {
+    List<Sighting> sightings =
+        files.stream()
+            .map(it -> new Sighting(it.name(), new Cursor(it.offset(), it.note())))
+            .toList();
+    return Json.bytes(new Note(input, folder, sightings, null, true));
+  }
+
+  /** Whether it recalled such a note. */
+  boolean followsRestore() {
+    return restored;
+  }
+
+  /** What those notes say of one input. */
+  public static List<FileRead> since(
+      Store store, String pipeline, long attempt, long epoch, String input, String folder)
+      throws IOException {
+    return notes(store, pipeline, attempt, epoch, input, folder).stream()
+        .flatMap(it -> it.note.files())
+        .toList();
+  }
+
+  private static List<Stored> notes(
+      Store store, String pipeline, long attempt, long epoch, String input, String folder)
+      throws IOException {
+    List<Stored> notes = new ArrayList<>();
+    for (Store.Listed object :
+        store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
+      Layout.Data data = Layout.parseData(object.name()).orElse(null);
+      if (data == null || data.kind() != Layout.Kind.SEEN) {
+        continue;
+      }
+      Note note;
+      try {
+        note = Json.parse(store.read(object.name()), Note.class);
+        note.sightings.forEach(it -> checkPossible(ReadSoFar.of(it.reached)));
+      } catch (NoSuchFileException _) {
+        continue; // A later commit covers it.
+      } catch (Damaged | IllegalArgumentException | IndexOutOfBoundsException e) {
+        throw new Damaged(
+            "%s is damaged. Deleting it lets %s go on, with no check that the files it names were read: %s"
+                .formatted(object.name(), input, e.getMessage()),
+            e);
+      }
+      // Until an input has been committed, an upgrade may give it another folder.
+      if (note.input.equals(input) && (note.folder == null || note.folder.equals(folder))) {
+        notes.add(new Stored(note, data.epoch()));
+      }
+    }
+    return notes;
+  }
+
+  /** These numbers decide what is allocated and read. */
+  private static void checkPossible(ReadSoFar place) {
+    if (place.from() < 0
+        || place.from() > place.offset()
+        || place.tailBytes() < 0
+        || place.tailBytes() > ReadSoFar.MAX_TAIL_BYTES) {
+      throw new IllegalArgumentException("no file can have been read to " + place.cursor());
+    }
+  }
+
+  /** The file must still have what was read of it. */
+  void expect(FileRead file) {
+    if (!file.saysMendable()) {
+      rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
+    }
+    if (file.offset() > 0 || file.saysMendable()) {
+      begun.add(file.name());
+    }
+  }
+
+  /** Whether an attempt that was rolled back read some of the file, or failed at it. */
+  boolean wasBegun(String file) {
+    return begun.contains(file);
+  }
+
+  /** Notes that the operator will be asked to change a file's first records. */
+  void failedAt(String file) throws IOException {
+    failedAt = file;
+    await();
+  }
+
+  /** What a failed read gave may be mended, so only the file is owed, with more than it had. */
+  void takeBack(String file, ReadSoFar before) {
+    if (unwritten.removeIf(it -> it.file.equals(file) && it.reached.offset() > before.offset())) {
+      unwritten.add(new Sighting(file, before.with(0, false).cursor()));
+    }
+  }
+
+  /** Whether attempts that were rolled back saw any of these files. */
+  boolean expectsAny(Predicate<String> files) {
+    return rolledBack.keySet().stream().anyMatch(files);
+  }
+
+  /** Whether one of those attempts read another file of that name than this. */
+  boolean tookForNew(String file, ReadSoFar read) {
+    return rolledBack.getOrDefault(file, List.of()).stream()
+        .anyMatch(it -> it.offset() == 0 || !(read.leadsTo(it) || it.leadsTo(read)));
+  }
+
+  Stream<ReadSoFar> expected() {
+    return rolledBack.values().stream().flatMap(List::stream);
+  }
+
+  /** How far those attempts got in each of these files. It is given once. */
+  Map<String, List<ReadSoFar>> claim(Predicate<String> files) {
+    Map<String, List<ReadSoFar>> reached = new TreeMap<>(rolledBack);
+    reached.keySet().removeIf(files.negate());
+    rolledBack.clear();
+    return reached;
+  }
+
+  void saw(String file, ReadSoFar reached) {
+    if (weight(reached) > noted.getOrDefault(file, -1)) {
+      noted.put(file, weight(reached));
+      unwritten.add(new Sighting(file, reached.cursor()));
+    }
+  }
+
+  /** A note says more once the file has bytes, once it has their end, and once it covers some. */
+  private static int weight(ReadSoFar reached) {
+    return reached.offset() > 0 ? 3 : reached.traits().end().isKnown() ? 2 : reached.all() ? 0 : 1;
+  }
+
+  /** Another file may take its name. */
+  void gone(String file) {
+    noted.remove(file);
+    begun.remove(file);
+  }
+
+  /** Starts to write what is new, unless it has only just done so. */
+  public void write(long now) {
+    if (!unwritten.isEmpty() && now - nextWriteAt >= 0) {
+      nextWriteAt = now + PAUSE_NANOS;
+      write();
+    }
+  }
+
+  private void write() {
+    if (!unwritten.isEmpty() || failedAt != null) {
+      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt, false)));
+      failedAt = null;
+      unwritten.clear();
+      written =
+          CompletableFuture.allOf(
+              written, uploads.put(Uploads.Priority.CHECKPOINT, names.get(), note));
+    }
+  }
+
+  /** Call it while names are still those of the epoch that is ending. */
+  public void endEpoch() {
+    write();
+    noted.clear();
+  }
+
+  /** Returns once all is durable, so that a failure over a file does not outrun its note. */
+  void await() throws IOException {
+    write();
+    try {
+      written.get();
+    } catch (ExecutionException e) {
+      throw new IOException("can't note which files of " + input + " were seen", e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}

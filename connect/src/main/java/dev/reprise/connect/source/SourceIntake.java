@@ -1,0 +1,460 @@
+package dev.reprise.connect.source;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.api.connect.Source.Status;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogEntry.Lines.Then;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's share of a source of any kind. It decides which partitions are the task's, and when
+ * each is idle, and turns all that into causes, so that it is recorded.
+ *
+ * <p>A planned partition goes to a task by its place in the plan, and one that is found later by
+ * its name. So tasks agree without a word, and a position follows its name through a rescale.
+ */
+public final class SourceIntake {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Once a wholly idle task has news, how long its other partitions have to show theirs. */
+  private static final long GRACE_NANOS = 5_000_000_000L;
+
+  private static final class Lane {
+    final int number;
+    final String name;
+    final Source.Reader reader;
+    long lines;
+    boolean idle;
+
+    /** How much longer it must stay caught up to be idle, counted from {@code quietSince}. */
+    long patience;
+
+    long quietSince = NEVER;
+
+    /** Those two as they were before the last read. */
+    long patienceBefore;
+
+    long quietSinceBefore;
+
+    /** Whether it was having its grace before the last read. */
+    boolean inGraceBefore;
+
+    Lane(int number, String name, Source.Reader reader) {
+      this.number = number;
+      this.name = name;
+      this.reader = reader;
+    }
+  }
+
+  private final Source source;
+  private final Plan.Task self;
+  private final boolean bounded;
+  private final long idleNanos;
+  private final Consumer<LogEntry.Lines> causes;
+  private final Map<String, Integer> planned = new HashMap<>();
+  private final Map<Integer, Lane> lanes = new TreeMap<>();
+  private final Set<String> own = new HashSet<>();
+  private final List<Position> start = new ArrayList<>();
+  private final Chunk chunk = new Chunk();
+  private final @Nullable FolderLedger ledger;
+  private final Map<String, Cursor> restoredCursors = new HashMap<>();
+
+  /** The partitions that were idle until the last read. */
+  private List<Lane> woken = List.of();
+
+  /** Those that are not idle only because another has woken, and that have shown no news. */
+  private final Set<Lane> inGrace = new HashSet<>();
+
+  private int nextNumber;
+  private int everyones;
+  private int idleLanes;
+
+  /**
+   * Opens the task's partitions where the snapshots left them.
+   *
+   * @param idle how long a partition must be caught up to be idle, or null for never
+   * @param causes applies and records each cause
+   */
+  public SourceIntake(
+      Source source,
+      Plan.Task self,
+      List<TaskSnapshot> restored,
+      @Nullable Duration idle,
+      Consumer<LogEntry.Lines> causes)
+      throws IOException {
+    this.source = source;
+    this.self = self;
+    this.bounded = source.bounded();
+    this.idleNanos = idle == null || bounded ? NEVER : idle.toNanos();
+    this.causes = causes;
+    List<Plan.Partition> plan = self.operator().partitions();
+    plan.forEach(partition -> planned.put(partition.name(), planned.size()));
+    nextNumber = everyones = plan.size();
+    Map<String, Position> saved = new TreeMap<>();
+    // Once an unbounded source has run, a planned partition that has no position is gone.
+    if (bounded || ReadInFolder.isBeforeFirstEpoch(restored)) {
+      for (Plan.Partition each : plan) {
+        saved.put(
+            each.name(),
+            new Position(0, null, each.start(), each.note(), 0, Long.MIN_VALUE, false));
+      }
+    }
+    restored.forEach(
+        task -> task.positions().forEach(at -> saved.put(at.nameIn(self.operator()), at)));
+    ledger =
+        !bounded && source instanceof FolderSource folder ? follow(folder, saved, restored) : null;
+    for (var each : saved.entrySet()) {
+      if (owns(each.getKey())) {
+        Position at = each.getValue();
+        resume(each.getKey(), at);
+        if (!restored.isEmpty()) {
+          restoredCursors.put(each.getKey(), cursor(at.offset(), at.note()));
+        }
+      }
+    }
+    if (inGrace.size() < lanes.size()) {
+      inGrace.clear();
+    }
+  }
+
+  private FolderLedger follow(
+      FolderSource folder, Map<String, Position> saved, List<TaskSnapshot> restored)
+      throws IOException {
+    Set<Integer> ownPlanned =
+        planned.keySet().stream().filter(this::owns).map(String::hashCode).collect(toSet());
+    folder.forgotten().restore(restored, hash -> ownsKey(hash) || ownPlanned.contains(hash));
+    List<FileRead> known = new ArrayList<>();
+    saved.forEach((name, at) -> {
+      if (at.offset() > 0 || planned.containsKey(name)) {
+        known.add(new FileRead(name, at.offset(), cursor(0, at.note()).note(), at.lines(), 0));
+      }
+    });
+    var made =
+        folder.follow(
+            this::owns, known, restored.stream().flatMap(task -> task.deleted().stream()).toList());
+    restored.forEach(task -> task.readAgain().forEach(made.seen::expect));
+    return made;
+  }
+
+  private boolean owns(String name) {
+    return ownsKey(planned.getOrDefault(name, name.hashCode()));
+  }
+
+  private boolean ownsKey(int key) {
+    return Math.floorMod(key, self.operator().parallelism()) == self.index();
+  }
+
+  /** Whatever came while the pipeline was down is news, so no partition starts idle. */
+  private void resume(String name, Position at) throws IOException {
+    int number = number(name);
+    own.add(name);
+    start.add(
+        new Position(number, name, at.offset(), at.note(), at.lines(), at.watermark(), false));
+    if (!at.ended()) {
+      Lane lane = open(number, name, cursor(at.offset(), at.note()));
+      counted(number, at.lines());
+      if (at.idle()) {
+        beginGrace(lane);
+      }
+    }
+  }
+
+  private int number(String name) {
+    Integer place = planned.get(name);
+    return place != null ? place : nextNumber++;
+  }
+
+  private Lane open(int number, String name, Cursor from) throws IOException {
+    List<Plan.Partition> plan = self.operator().partitions();
+    var found = number < plan.size() ? plan.get(number) : new Plan.Partition(name, Long.MAX_VALUE);
+    var partition = new Source.Partition(name, cursor(found.start(), found.note()), found.length());
+    var lane = new Lane(number, name, source.open(partition, from));
+    lane.patience = idleNanos;
+    lanes.put(number, lane);
+    return lane;
+  }
+
+  /** A cursor's note as the manifest holds it. */
+  public static @Nullable String stored(String note) {
+    return note.isEmpty() ? null : note;
+  }
+
+  private static Cursor cursor(long offset, @Nullable String stored) {
+    return new Cursor(offset, Objects.requireNonNullElse(stored, ""));
+  }
+
+  private void beginGrace(Lane lane) {
+    lane.quietSince = NEVER;
+    lane.patience = idleNanos == NEVER ? NEVER : Math.min(idleNanos, GRACE_NANOS);
+    inGrace.add(lane);
+  }
+
+  /** A short {@code idle} ends a grace early only if no partition is awake, as between tasks. */
+  private boolean hasWaitedEnough(Lane lane, long now) {
+    boolean anyAwake = idleLanes + inGrace.size() < lanes.size();
+    return now - lane.quietSince
+        >= (anyAwake && inGrace.contains(lane)
+            ? Math.max(lane.patience, GRACE_NANOS)
+            : lane.patience);
+  }
+
+  /** The positions that the task starts from. */
+  public List<Position> start() {
+    return start;
+  }
+
+  /** Where the last commit left the task's partitions, by name. Empty if there was none. */
+  public Map<String, Cursor> restoredCursors() {
+    return restoredCursors;
+  }
+
+  /** Opens the task's new partitions, which hold the watermark until they are read. */
+  public void discover() throws IOException {
+    if (ledger != null) {
+      ledger.update();
+      settle(ledger);
+      return;
+    }
+    List<String> names = source.discover();
+    everyones = names.isEmpty() ? everyones : names.size();
+    for (String name : names) {
+      if (!own.contains(name) && owns(name)) {
+        add(name, Cursor.START, 0);
+      }
+    }
+  }
+
+  /** Ask this of a barrier that is due, until it says no. The task may read on meanwhile. */
+  public boolean barrierMustWait() throws IOException {
+    return ledger != null && ledger.barrierMustWait();
+  }
+
+  /** Throws if a commit of the present positions could double or lose a followed file's records. */
+  public void beforeBarrier() throws IOException {
+    if (ledger != null) {
+      ledger.beforeBarrier();
+      settle(ledger);
+    }
+  }
+
+  /** New files are opened first, so that they hold the watermark in place of those that went. */
+  private void settle(FolderLedger folder) throws IOException {
+    Set<String> gone = folder.takeGone();
+    List<Lane> leaving =
+        gone.isEmpty()
+            ? List.of()
+            : lanes.values().stream().filter(lane -> gone.contains(lane.name)).toList();
+    List<FileRead> found = folder.admit();
+    for (FileRead file : found) {
+      if (!gone.contains(file.name())) {
+        add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
+      }
+    }
+    leaving.forEach(lane -> note(lane, Then.GONE));
+    for (FileRead file : found) {
+      if (gone.contains(file.name())) {
+        add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
+      }
+    }
+    folder.noteEnds();
+    int files = folder.listing().inputs.size();
+    everyones = files == 0 ? everyones : files;
+  }
+
+  private void add(String name, Cursor from, long lines) throws IOException {
+    wakeIfAllIdle();
+    own.add(name);
+    Lane lane = open(number(name), name, from);
+    counted(lane.number, lines);
+    note(lane, Then.MORE);
+  }
+
+  /** This task's part of all the partitions, from 0 to 1. */
+  public double share() {
+    return (double) own.size() / Math.max(1, Math.max(own.size(), everyones));
+  }
+
+  /** Whether no partition holds the watermark back, which is so if the task has none. */
+  public boolean idle() {
+    return idleLanes == lanes.size() && !bounded;
+  }
+
+  /** The numbers of the partitions that are idle. */
+  public List<Integer> idlePartitions() {
+    return idleLanes == 0
+        ? List.of()
+        : lanes.values().stream().filter(lane -> lane.idle).map(lane -> lane.number).toList();
+  }
+
+  /** The partition to read so that this one gets on, which is another if it waits for memory. */
+  public int turnOf(int partition) {
+    Lane lane = lanes.get(partition);
+    return lane != null
+            && lane.reader instanceof CompressedFileReader file
+            && !file.isAtItsStart()
+            && source instanceof FolderSource folder
+        ? number(folder.decompressors.turnOf(lane.name))
+        : partition;
+  }
+
+  /** What a read gave. */
+  public record Read(int bytes, Status status) {}
+
+  /** Reads on in a partition, and passes on whatever came of it. */
+  public Read read(int partition, int limit, long now) throws IOException {
+    Lane lane = lanes.get(partition);
+    if (lane == null) {
+      return new Read(0, Status.GONE);
+    }
+    long offset = lane.reader.cursor().offset();
+    Status status = lane.reader.read(limit, chunk.reset(lane.lines));
+    Bytes lines = chunk.lines();
+    lane.patienceBefore = lane.patience;
+    lane.quietSinceBefore = lane.quietSince;
+    lane.inGraceBefore = inGrace.contains(lane);
+    boolean quiet = status != Status.MORE && status != Status.WAITING && lines.length() == 0;
+    woken = List.of();
+    if (!quiet) {
+      if (lane.idle) {
+        woken = idleLanes == lanes.size() ? List.copyOf(lanes.values()) : List.of(lane);
+        wakeIfAllIdle();
+      }
+      inGrace.remove(lane);
+      lane.quietSince = NEVER;
+      lane.patience = lines.length() > 0 ? idleNanos : lane.patience;
+    } else if (lane.quietSince == NEVER) {
+      lane.quietSince = now;
+    }
+    Then then = Then.MORE;
+    if (bounded && (status == Status.ENDED || status == Status.GONE)) {
+      then = Then.ENDED;
+    } else if (status == Status.GONE) {
+      then = Then.GONE;
+    } else if (quiet && (status == Status.ENDED || hasWaitedEnough(lane, now))) {
+      then = Then.IDLE;
+    }
+    if (lines.length() > 0 || then != (lane.idle ? Then.IDLE : Then.MORE)) {
+      try {
+        pass(lane, offset, then, chunk.context(), lines);
+      } catch (EventFailed e) {
+        if (lane.reader instanceof FollowedFile file) {
+          file.failed(e);
+        }
+        throw e;
+      }
+    }
+    return new Read(lines.length(), status);
+  }
+
+  /** Says that the last read caught up and gave no record, only such things as tombstones. */
+  public void passedOver(int partition) {
+    Lane lane = lanes.get(partition);
+    if (lane != null) {
+      lane.patience = lane.patienceBefore;
+      lane.quietSince = lane.quietSinceBefore;
+      if (lane.inGraceBefore) {
+        inGrace.add(lane);
+      }
+    }
+    // What it woke is idle again, so that the next record starts a whole grace.
+    for (Lane each : woken) {
+      each.patience = 0;
+      note(each, Then.IDLE);
+    }
+    woken = List.of();
+  }
+
+  /** Counts the records that the last read gave. */
+  public void counted(int partition, long records) {
+    Lane lane = lanes.get(partition);
+    if (lane != null) {
+      lane.lines += records;
+      if (lane.reader instanceof FollowedFile file) {
+        file.linesRead = lane.lines;
+      }
+    }
+  }
+
+  /** A burst may come to every partition, and the first to be read must not leave the rest late. */
+  private void wakeIfAllIdle() {
+    if (idleLanes == lanes.size()) {
+      for (Lane lane : lanes.values()) {
+        beginGrace(lane);
+        note(lane, Then.MORE);
+      }
+    }
+  }
+
+  private void note(Lane lane, Then then) {
+    pass(lane, lane.reader.cursor().offset(), then, Bytes.EMPTY, Bytes.EMPTY);
+  }
+
+  private void pass(Lane lane, long offset, Then then, Bytes context, Bytes lines) {
+    causes.accept(
+        new LogEntry.Lines(lane.number, lane.name, offset, lane.lines + 1, then, context, lines));
+    idleLanes += (then == Then.IDLE ? 1 : 0) - (lane.idle ? 1 : 0);
+    lane.idle = then == Then.IDLE;
+    if (then != Then.MORE) {
+      inGrace.remove(lane);
+    }
+    if (then == Then.GONE) {
+      lanes.remove(lane.number);
+      own.remove(lane.name);
+    }
+  }
+
+  /** The task's positions, each with its reader's cursor. */
+  public List<Position> withCursors(List<Position> positions) {
+    List<Position> whole = new ArrayList<>();
+    for (Position at : positions) {
+      Lane lane = lanes.get(at.partition());
+      if (lane == null) {
+        whole.add(at);
+      } else {
+        Cursor cursor = lane.reader.cursor();
+        whole.add(
+            new Position(
+                lane.number,
+                lane.name,
+                cursor.offset(),
+                stored(cursor.note()),
+                at.lines(),
+                at.watermark(),
+                at.idle()));
+      }
+    }
+    return whole;
+  }
+
+  /** The deleted files that the epoch's snapshot is to remember. */
+  public List<FileRead> deletedFiles() {
+    return ledger == null ? List.of() : ledger.save();
+  }
+
+  /** Where each partition stands now, by name. */
+  public Map<String, Cursor> cursors() {
+    Map<String, Cursor> cursors = new HashMap<>();
+    lanes.values().forEach(lane -> cursors.put(lane.name, lane.reader.cursor()));
+    return cursors;
+  }
+}

@@ -1,0 +1,2 @@
+/** Reads inputs' partitions. */
+package dev.reprise.connect.source;

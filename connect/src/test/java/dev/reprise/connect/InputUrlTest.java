@@ -1,0 +1,35 @@
+package dev.reprise.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class InputUrlTest {
+  @Test
+  void neitherALapsedWaiverNorAParentsGroupIsInherited() {
+    assertThat(InputUrl.inherited("in?lost=a&follow=true", false)).isEqualTo("in?follow=true");
+    assertThat(InputUrl.inherited("in?lost=a", true)).isEqualTo("in?lost=a");
+    String kafka = "kafka://k:1/t?group=billing&rate=5";
+    assertThat(InputUrl.inherited(kafka, false)).isEqualTo(kafka);
+    assertThat(InputUrl.inherited(kafka, true)).isEqualTo("kafka://k:1/t?rate=5");
+  }
+
+  @Test
+  void takesItsOwnOptionsAndLeavesTheStores() {
+    assertThat(FolderUrl.parse("/a/what?/b")).isEqualTo(new FolderUrl("/a/what?/b", false));
+    assertThat(FolderUrl.parse("in?rate=5&follow=true")).isEqualTo(new FolderUrl("in", true));
+    String s3 = "s3://b/p?rate=5&endpoint=http://h:1&follow=false";
+    assertThat(FolderUrl.parse(s3)).isEqualTo(new FolderUrl("s3://b/p?endpoint=http://h:1", false));
+    assertThat(InputUrl.parse(s3).rate()).isEqualTo(5);
+    assertThat(InputUrl.parse("k://t?idle=90s&a=b"))
+        .isEqualTo(new InputUrl("k://t?a=b", 0, Duration.ofSeconds(90)));
+    assertThat(InputUrl.parse("in?idle=never")).isEqualTo(new InputUrl("in", 0, null));
+  }
+
+  @Test
+  void refusesABadValue() {
+    assertThatThrownBy(() -> InputUrl.parse("in?rate=fast")).hasMessageContaining("rate takes");
+  }
+}

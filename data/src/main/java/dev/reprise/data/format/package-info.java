@@ -1,4 +1,0 @@
-/**
- * Decodes the lines of a source: messages, JSON, and through a {@code Decoder} any other format.
- */
-package dev.reprise.data.format;

@@ -1,0 +1,205 @@
+package dev.reprise.effects;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Member;
+import java.net.URL;
+import java.nio.file.OpenOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps code that nobody asked to run from changing anything outside its process. Such code may
+ * call only the parts of the JDK that are known to compute and nothing more, so a way out that
+ * nobody thought of is closed. It guards against accidents, not against code that means to escape.
+ */
+public final class Confined {
+  /** Thrown in place of the call. */
+  public static final class Refused extends Error {
+    private static final long serialVersionUID = 1;
+
+    Refused(String call) {
+      super(call + " is not allowed in a sample");
+    }
+  }
+
+  private static final Set<String> JDK_PACKAGES =
+      ModuleLayer.boot().modules().stream()
+          .flatMap(module -> module.getPackages().stream())
+          .map(name -> name.replace('.', '/'))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private static final Pattern COMPUTES =
+      Pattern.compile(
+          "(java/lang/((annotation|constant|invoke|ref|reflect|runtime)/)?[\\w$]+"
+              + "|java/(util|time|math|text|security|nio/charset)/[\\w/$]+|javax/crypto/[\\w/$]+"
+              + "|java/(io|nio)/[\\w$]+|java/nio/file/Paths?|java/sql/(Date|Time|Timestamp)"
+              + "|java/net/(URI|URL|URLEncoder|URLDecoder|IDN|http/Http\\w+\\$\\w+)"
+              + "|javax/xml/((?!crypto/)[\\w/]+/)?[\\w$]+|org/(w3c/dom|xml/sax)/[\\w/$]+"
+              + "|java/awt/(geom/[\\w$]+|Point|Polygon|Rectangle|Shape)|java/net/HttpCookie"
+              + "|javax/(security/auth/x500/\\w+|naming/ldap/(LdapName|Rdn))"
+              + "|java/beans/(Introspector|BeanInfo|\\w+Descriptor|PropertyChange\\w+)"
+              + "|sun/misc/Unsafe|[\\w/$]+(Exception|Error))\\..*"
+              + "|java/net/Inet\\d?Address\\.(ofLiteral|get(ByAddress|Address|HostAddress)"
+              + "|is\\w+Address)\\(.*"
+              + "|java/net/http/Http(Client|Request)\\.new(Builder|HttpClient)\\(.*");
+
+  /** What reaches out among those, or runs code that has not been rewritten. */
+  private static final Pattern REACHES_OUT =
+      Pattern.compile(
+          "(java/lang/(Process[\\w$]*|ModuleLayer[\\w$]*)"
+              + "|java/io/(File|File(Input|Output)Stream|FileReader|FileWriter|RandomAccessFile"
+              + "|Console|ObjectInputStream)|java/security/SecureClassLoader"
+              + "|java/util/((prefs|spi)/[\\w$]+|logging/(FileHandler|SocketHandler|LogManager)))\\..*"
+              + "|java/lang/(Runtime|System)\\.(exec|load\\w*|inheritedChannel)\\(.*"
+              + "|java/lang/ClassLoader\\.<init>.*"
+              + "|javax/xml/transform/[\\w/]+Factory\\.new\\w+\\(Ljavax/.*"
+              + "|javax/xml/transform/[\\w/]+Factory\\.newTemplatesHandler.*"
+              + "|javax/xml/transform/[\\w/]*(Result|TransformerHandler)\\.setSystemId.*"
+              + "|javax/xml/transform/stream/StreamResult\\.<init>\\(Ljava/lang/String;.*"
+              + "|org/w3c/dom/ls/(LSSerializer\\.writeToURI|LSOutput\\.setSystemId).*"
+              + "|java/lang/invoke/MethodHandles\\$Lookup\\.(define\\w+|bind)\\(.*"
+              + "|java/(io/Print(Stream|Writer)|util/Formatter)\\.<init>\\(Ljava/lang/String;.*"
+              + "|.*\\(.*Ljava/io/File;.*\\).*|java/net/URL\\.(open\\w+|getContent)\\(.*");
+
+  /** Calls whose target is known only when they are made. */
+  private static final Pattern REFLECTS =
+      Pattern.compile(
+          "java/lang/(Class|reflect/(Method|Constructor))\\.(invoke|newInstance)\\(.*"
+              + "|java/lang/invoke/MethodHandles\\$Lookup\\."
+              + "(find(Static|Virtual|Special|Constructor)|unreflect(Special|Constructor)?)\\(.*");
+
+  /** By name, as in {@code java.io.File.exists}. A connection can be had only for a local file. */
+  private static final Pattern ONLY_READS =
+      Pattern.compile(
+          "java\\.io\\.File\\.(<init>|(get|is|can|list|to)\\w*|exists|length|lastModified"
+              + "|equals|hashCode|compareTo)"
+              + "|java\\.(io\\.(FileInputStream|FileReader)|util\\.(Scanner|jar\\.JarFile))\\..*"
+              + "|java\\.nio\\.file\\.Files\\.((read|is)\\w+|lines|newInputStream|newBufferedReader"
+              + "|exists|notExists|size|list|walk|find|getLastModifiedTime)"
+              + "|java\\.nio\\.file\\.(FileSystems\\.getDefault|FileSystem\\.get(Path|Separator))"
+              + "|java\\.net\\.(Inet\\d?Address|NetworkInterface)\\.(get\\w+|is(Up|Loopback)|toString)"
+              + "|java\\.net\\.(Jar)?URLConnection\\.(get\\w+|setUseCaches|connect)"
+              + "|java\\.lang\\.(ProcessHandle\\.(current|pid)|management\\.\\w+\\.get\\w+)");
+
+  /** Also where a jar has moved it into another package. */
+  private static final Pattern LOGGER =
+      Pattern.compile("\\b(org\\.apache\\.(logging\\.)?log4j|ch\\.qos\\.logback|org\\.slf4j)\\.");
+
+  private static volatile @Nullable Consumer<String> onAnyRefusal;
+
+  private Confined() {}
+
+  /** Confines all code that this process loads from now on, and hears of each call it refuses. */
+  public static void always(Consumer<String> onRefusal) {
+    onAnyRefusal = onRefusal;
+  }
+
+  /** For a loader that checks its classes' calls. */
+  public static void confine(Compartment code) {
+    code.confined = true;
+    XmlFetches.watch();
+  }
+
+  /**
+   * Lets the loggers of confined code read files and ask about the machine. Other code may not,
+   * since a node's files may be different ones, and may decide its keys.
+   */
+  public static void allowReading(Compartment code) {
+    code.mayRead = true;
+  }
+
+  private static boolean mayRead(Lookup caller) {
+    return Compartment.of(caller).mayRead && LOGGER.matcher(caller.lookupClass().getName()).find();
+  }
+
+  public static boolean isAlways() {
+    return onAnyRefusal != null;
+  }
+
+  /** Takes a method as in {@code java/lang/Math.abs(I)I}. */
+  public static boolean allows(String owner, String method) {
+    String call = owner + "." + method;
+    return !JDK_PACKAGES.contains(owner.substring(0, Math.max(0, owner.lastIndexOf('/'))))
+        || (COMPUTES.matcher(call).matches()
+            && !REACHES_OUT.matcher(call).matches()
+            && !reflects(owner, method));
+  }
+
+  public static boolean reflects(String owner, String method) {
+    return REFLECTS.matcher(owner + "." + method).matches();
+  }
+
+  /** Throws, unless the call only reads and the code may. */
+  public static void refuse(String call, Lookup caller) {
+    Compartment code = Compartment.of(caller);
+    if (!mayRead(caller) || !ONLY_READS.matcher(call).matches()) {
+      refuse(call, code);
+    }
+  }
+
+  static void refuse(String call, Compartment caller) {
+    caller.refuse(call);
+    Consumer<String> listener = onAnyRefusal;
+    if (listener != null) {
+      listener.accept(call);
+    }
+    throw new Refused(call);
+  }
+
+  /** Refuses a method, a constructor, a class or a handle that the code could not call directly. */
+  public static void check(Object target, Lookup caller) {
+    switch (target) {
+      case Executable called -> {
+        String owner = called.getDeclaringClass().getName();
+        String name = called instanceof Constructor ? "<init>" : called.getName();
+        var type = MethodType.methodType(void.class, called.getParameterTypes());
+        if (!allows(owner.replace('.', '/'), name + type.descriptorString())) {
+          refuse(owner + "." + name, caller);
+        }
+      }
+      case Class<?> made when !allows(made.getName().replace('.', '/'), "<init>()V") ->
+          refuse(made.getName() + ".<init>", caller);
+      case MethodHandle handle -> check(member(handle, caller), caller);
+      case URL url when mayRead(caller) && isLocalFile(url) -> {}
+      case URL url when !url.toString().startsWith("jar:file:") ->
+          refuse("java.net.URL.openConnection", caller);
+      default -> {}
+    }
+  }
+
+  public static void checkOptions(OpenOption[] options, Lookup caller) {
+    if (Arrays.asList(options).contains(StandardOpenOption.DELETE_ON_CLOSE)) {
+      refuse("java.nio.file.Files.newInputStream with DELETE_ON_CLOSE", Compartment.of(caller));
+    }
+  }
+
+  public static void checkMode(int mode, Lookup caller) {
+    if ((mode & ZipFile.OPEN_DELETE) != 0) {
+      refuse("java.util.jar.JarFile with OPEN_DELETE", Compartment.of(caller));
+    }
+  }
+
+  private static boolean isLocalFile(URL url) {
+    return url.getProtocol().equals("file") && url.getHost().isEmpty();
+  }
+
+  private static Member member(MethodHandle handle, Lookup caller) {
+    try {
+      return MethodHandles.reflectAs(Member.class, handle);
+    } catch (IllegalArgumentException e) {
+      refuse("a method handle for " + handle.type(), caller);
+      throw e;
+    }
+  }
+}

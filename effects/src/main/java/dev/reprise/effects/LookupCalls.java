@@ -1,0 +1,29 @@
+package dev.reprise.effects;
+
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One task's calls to other systems. Only the task's thread uses it. */
+public final class LookupCalls {
+  private final Map<String, LookupCaller<?, ?>> callers = new HashMap<>();
+  private final AtomicLong ended = new AtomicLong();
+
+  boolean inUse() {
+    return !callers.isEmpty();
+  }
+
+  /** A call that always completes normally, unless the task stops. */
+  public CompletableFuture<Answer> start(DeclaredLookup<?, ?> lookup, Question question) {
+    return callers
+        .computeIfAbsent(question.lookup(), _ -> new LookupCaller<>(lookup, ended))
+        .ask(question);
+  }
+
+  void close() {
+    callers.values().forEach(LookupCaller::close);
+  }
+}

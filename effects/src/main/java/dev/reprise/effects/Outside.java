@@ -1,0 +1,202 @@
+package dev.reprise.effects;
+
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
+import dev.reprise.data.record.Rule;
+import dev.reprise.effects.OwnDefaults.Constant;
+import dev.reprise.effects.OwnDefaults.Kind;
+import dev.reprise.effects.OwnDefaults.Setting;
+import dev.reprise.types.RulesInForce;
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one door through which a task's events reach the clock, random values, the default zone and
+ * locale, and lookups. Whoever drives a task has one {@link #enter} around each cause, and the
+ * pipeline's code finds it by its thread. Elsewhere that code gets the JVM's own.
+ */
+public abstract class Outside {
+  private static final ThreadLocal<@Nullable Outside> CURRENT = new ThreadLocal<>();
+  private static final Origin UNRECORDED = new Origin(0, 0, 0, false);
+
+  private Origin origin = UNRECORDED;
+  private Map<String, String> environment = Map.of();
+  private @Nullable ZoneId zone;
+  private @Nullable Locale locale;
+  private boolean oldRules;
+  private boolean oldValues;
+
+  private boolean ownDefaults = true;
+  private long eventOfDefaults;
+  private long defaultsRead;
+  private boolean randomByEvent;
+  private @Nullable RandomDraws draws;
+  private @Nullable BiConsumer<Origin, Origin.Drawn> drawListener;
+
+  /** How many static initializers are running. Those of a log that is not keyed don't count. */
+  private int initializers;
+
+  private long initializersSince;
+
+  public Outside() {}
+
+  static @Nullable Outside current() {
+    return CURRENT.get();
+  }
+
+  /** Whether questions are to be spelt as release 0.2.0 recorded them. */
+  final boolean hasOldRules() {
+    return oldRules;
+  }
+
+  /** If not, the log's zone and locale are the ones that the pipeline had set, or a neighbour. */
+  final boolean allowsOwnDefaults() {
+    return ownDefaults;
+  }
+
+  /** Takes an epoch's seed, zone and locale. */
+  public final void begin(LogHeader header) {
+    origin = Objects.requireNonNullElse(header.origin(), UNRECORDED);
+    environment = header.environment();
+    oldRules = header.hasOldRules();
+    oldValues = !header.follows(Rule.STORED_VALUES);
+    randomByEvent = header.follows(Rule.RANDOM_BY_EVENT);
+    ownDefaults = header.follows(Rule.OWN_DEFAULTS);
+    zone = null;
+    locale = null;
+    draws = null;
+  }
+
+  /** Hears each random value, with the origin that it follows from. It must precede the first. */
+  public final void watchDraws(@Nullable BiConsumer<Origin, Origin.Drawn> listener) {
+    drawListener = listener;
+  }
+
+  public final void enter() {
+    CURRENT.set(this);
+    RulesInForce.enter(!oldValues);
+  }
+
+  public final void leave() {
+    CURRENT.set(null);
+    RulesInForce.leave();
+  }
+
+  /** Leaves the one that this thread has entered, if any, and returns it to be entered again. */
+  public static @Nullable Outside stepOut() {
+    Outside entered = CURRENT.get();
+    CURRENT.set(null);
+    RulesInForce.leave();
+    return entered;
+  }
+
+  /** The number that production gave the event being handled, or a negative one if it had none. */
+  protected abstract long event();
+
+  /** Reads the event's clock. */
+  protected abstract long millis();
+
+  /** What the clock says, or about that, without counting as a read. */
+  long peek() {
+    return initializersSince;
+  }
+
+  final long now() {
+    return initializing() ? peek() + (System.currentTimeMillis() - initializersSince) : millis();
+  }
+
+  final void initializerBegan() {
+    if (origin.keyed() && initializers++ == 0) {
+      initializersSince = System.currentTimeMillis();
+    }
+  }
+
+  final void initializerEnded() {
+    if (origin.keyed()) {
+      initializers--;
+    }
+  }
+
+  final boolean initializing() {
+    return initializers > 0;
+  }
+
+  /** Gives an event a default zone or locale, for which the code has set {@code own}. */
+  Setting readDefault(Kind kind, Setting own) {
+    return own;
+  }
+
+  /** The same for a static initializer. */
+  Setting readForConstant(Constant constant, Setting own) {
+    return own;
+  }
+
+  /** Counts a read of a default, and returns how many the event had made before it. */
+  final long countDefaultRead(long event) {
+    defaultsRead = defaultsReadBy(event);
+    eventOfDefaults = event;
+    return defaultsRead++;
+  }
+
+  final long defaultsReadBy(long event) {
+    return event == eventOfDefaults ? defaultsRead : 0;
+  }
+
+  /** Must be called between causes, since an event's number comes again in the next epoch. */
+  final void forgetDefaultsRead() {
+    defaultsRead = 0;
+  }
+
+  /** Says that all of these are about to be asked. */
+  protected void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {}
+
+  protected abstract Answer answer(DeclaredLookup<?, ?> lookup, Question question);
+
+  /** Whether the log is of release 0.1.0, which ran classes as they were. */
+  @SuppressWarnings("ReferenceEquality")
+  final boolean predatesRedirects() {
+    return origin == UNRECORDED;
+  }
+
+  final long nextLong() {
+    return draws().nextLong(event());
+  }
+
+  final UUID nextUuid() {
+    return draws().nextUuid(event());
+  }
+
+  private RandomDraws draws() {
+    if (draws == null) {
+      draws = new RandomDraws(origin, randomByEvent, drawListener);
+    }
+    return draws;
+  }
+
+  final ZoneId zone() {
+    if (zone == null) {
+      zone = ZoneId.of(environment.getOrDefault("zone", "UTC"));
+    }
+    return zone;
+  }
+
+  final Locale locale() {
+    if (locale == null) {
+      locale = Locale.forLanguageTag(environment.getOrDefault("locale", "und"));
+    }
+    return locale;
+  }
+
+  final Charset charset() {
+    return Charset.forName(environment.getOrDefault("charset", "UTF-8"));
+  }
+}

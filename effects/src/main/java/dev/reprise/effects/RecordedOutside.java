@@ -1,0 +1,216 @@
+package dev.reprise.effects;
+
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.capture.log.OutsideReadings;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.effects.OwnDefaults.Constant;
+import dev.reprise.effects.OwnDefaults.Kind;
+import dev.reprise.effects.OwnDefaults.Setting;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A replay's outside, which tells each event what production's was told, and calls nobody. */
+public final class RecordedOutside extends Outside {
+  /** Production's clock would have moved long before. */
+  private static final long MOST_READS_OF_ONE_TICK = 100_000_000;
+
+  /** Has answers for the questions that production's event did not ask, or not in full. */
+  @FunctionalInterface
+  public interface Supply {
+    /** {@code missing} names a field that the code wants, and that a recorded answer lacks. */
+    @Nullable Answer to(Question question, Function<Answer, @Nullable String> missing);
+  }
+
+  private record Place(long event, Question question) {}
+
+  private final Map<Place, Answer> answers = new HashMap<>();
+  private final Map<String, Boolean> settersInTheCode = new HashMap<>();
+  private final Map<String, OutsideReadings.Default> earlierDefaults = new HashMap<>();
+  private @Nullable Supply supplied;
+  private boolean takesOlderAnswers;
+  private LongSupplier events = () -> -1;
+  private OutsideReadings readings = OutsideReadings.NONE;
+  private @Nullable UnansweredCall unanswered;
+
+  private long clock;
+  private int nextTick;
+  private long readingEvent;
+  private long reads;
+  private long readsOfTick;
+
+  public RecordedOutside(LogHeader header) {
+    Origin origin = header.origin();
+    clock = origin == null ? 0 : origin.clock();
+    begin(header);
+  }
+
+  /** Takes answers for questions that production did not ask. */
+  public void supply(Function<Question, @Nullable Answer> more) {
+    supplied = (question, _) -> more.apply(question);
+  }
+
+  /** The same, from one that may have only recorded answers itself. */
+  public void supply(Supply more) {
+    supplied = more;
+  }
+
+  /**
+   * Lets a recorded answer lack fields if no other is supplied, as a test that was approved may.
+   */
+  public void takeOlderAnswers() {
+    takesOlderAnswers = true;
+  }
+
+  /**
+   * Moves on to the next cause.
+   *
+   * @param numbers gives production's number for the event being handled, as {@link #event} does
+   */
+  public void play(Bytes recorded, LongSupplier numbers) {
+    events = numbers;
+    carryOn(this);
+    readings = OutsideReadings.decode(recorded);
+    clock = Math.max(clock, readings.clock());
+    nextTick = 0;
+    reads = 0;
+    readsOfTick = 0;
+    forgetDefaultsRead();
+    answers.clear();
+    readings.asked().forEach(it -> answers.put(new Place(it.event(), it.question()), it.answer()));
+  }
+
+  /** Takes the defaults that were last recorded there, for causes that production did not have. */
+  public void carryOn(RecordedOutside before) {
+    earlierDefaults.putAll(before.earlierDefaults);
+    before.readings.defaults().forEach(it -> earlierDefaults.put(it.kind(), it));
+  }
+
+  /** Sets the clock, which the readings of causes only ever move forward. */
+  public void setClock(long millis) {
+    clock = millis;
+  }
+
+  @Override
+  protected long event() {
+    return events.getAsLong();
+  }
+
+  @Override
+  protected long millis() {
+    if (predatesRedirects()) {
+      return System.currentTimeMillis();
+    }
+    long event = event();
+    reads = event == readingEvent ? reads + 1 : 1;
+    readingEvent = event;
+    List<OutsideReadings.Tick> ticks = readings.ticks();
+    for (; nextTick < ticks.size() && isPast(ticks.get(nextTick)); nextTick++) {
+      clock = ticks.get(nextTick).clock();
+      readsOfTick = 0;
+    }
+    if (++readsOfTick > MOST_READS_OF_ONE_TICK) {
+      throw refuse("waited for the clock to pass " + clock, "did not");
+    }
+    return clock;
+  }
+
+  @Override
+  long peek() {
+    return clock;
+  }
+
+  private boolean isPast(OutsideReadings.Tick tick) {
+    return tick.event() < readingEvent || (tick.event() == readingEvent && tick.read() < reads);
+  }
+
+  @Override
+  Setting readDefault(Kind kind, Setting own) {
+    Setting found = choose(kind, own, recorded(kind.name()));
+    if (!readings.defaults().isEmpty()) {
+      var _ = countDefaultRead(Math.max(0, event()));
+    }
+    return found;
+  }
+
+  /** One that production had not made gets what the event's next read would. */
+  @Override
+  Setting readForConstant(Constant constant, Setting own) {
+    OutsideReadings.Default made = recorded(constant.name());
+    return choose(constant.kind(), own, made != null ? made : recorded(constant.kind().name()));
+  }
+
+  private OutsideReadings.@Nullable Default recorded(String name) {
+    OutsideReadings.Default found = earlierDefaults.get(name);
+    if (!readings.defaults().isEmpty()) {
+      long event = Math.max(0, event());
+      long read = defaultsReadBy(event);
+      for (OutsideReadings.Default next : readings.defaults()) {
+        boolean past = next.event() < event || (next.event() == event && next.read() <= read);
+        found = past && next.kind().equals(name) ? next : found;
+      }
+    }
+    return found;
+  }
+
+  /** Production's, unless this code has run a setter by now, or no longer has production's. */
+  private Setting choose(Kind kind, Setting own, OutsideReadings.@Nullable Default found) {
+    return own.late() || found == null || !isInTheCode(found.setter())
+        ? own
+        : Setting.parse(kind, found.value(), found.setter());
+  }
+
+  private boolean isInTheCode(String setter) {
+    ClassLoader code = setter.isEmpty() ? null : Compartment.callingLoader();
+    return code != null
+        && settersInTheCode.computeIfAbsent(setter, _ -> Setters.isIn(code, setter));
+  }
+
+  @Override
+  protected Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
+    long event = event();
+    Answer recorded = answers.get(new Place(event, question));
+    String missing = recorded == null || supplied == null ? null : lookup.missingIn(recorded);
+    if (recorded != null && missing == null) {
+      return recorded;
+    }
+    Answer answer = supplied == null ? null : supplied.to(question, lookup::missingIn);
+    if (answer == null && recorded != null) {
+      if (takesOlderAnswers) {
+        return recorded;
+      }
+      throw refuse(
+          "asked " + question + ", for an answer with the field " + missing,
+          "got an answer without it");
+    }
+    if (answer == null) {
+      List<String> others =
+          readings.asked().stream()
+              .filter(it -> it.event() == event)
+              .map(it -> it.question().toString())
+              .toList();
+      throw refuse(
+          "asked " + question,
+          others.isEmpty() ? "made no lookup" : "asked " + String.join(", and ", others));
+    }
+    return answer;
+  }
+
+  private UnansweredCall refuse(String replay, String production) {
+    if (unanswered == null) {
+      unanswered = new UnansweredCall(replay, production);
+    }
+    return unanswered;
+  }
+
+  /** The first thing that could not be answered, which the pipeline's code may have caught. */
+  public @Nullable UnansweredCall unanswered() {
+    return unanswered;
+  }
+}

@@ -1,0 +1,2 @@
+/** Reaches the parts of the JDK's formats that their ordinary calls don't. */
+package dev.reprise.effects.formats;

@@ -1,2 +1,0 @@
-/** Reaches the parts of the JDK's formats that their ordinary calls don't. */
-package dev.reprise.engine.effects.formats;

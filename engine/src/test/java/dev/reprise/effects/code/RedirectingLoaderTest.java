@@ -1,0 +1,33 @@
+package dev.reprise.effects.code;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URL;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RedirectingLoaderTest {
+  @Test
+  void closingOneLoaderOfAJarLeavesAnothersResourceReadable(@TempDir Path folder)
+      throws IOException {
+    Path jar = folder.resolve("code.jar");
+    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+      out.putNextEntry(new JarEntry("resource"));
+      out.write(new byte[] {1, 2, 3});
+    }
+    URL url = jar.toUri().toURL();
+    try (var loader = new RedirectingLoader(false, url);
+        var in = requireNonNull(loader.getResourceAsStream("resource"))) {
+      try (var other = new RedirectingLoader(false, url)) {
+        requireNonNull(other.getResourceAsStream("resource")).close();
+      }
+      assertThat(in.readAllBytes()).containsExactly(1, 2, 3);
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.reprise.formats.decoding;
+
+import dev.reprise.data.bytes.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one record's bytes into a value. One task owns each instance. */
+public interface Decoder<T> {
+  /** Takes what the records that follow can't be read without: a file's header, or schemas. */
+  default void context(Bytes context) {}
+
+  /**
+   * Returns null if the bytes stand for no record, as a blank line does.
+   *
+   * @throws dev.reprise.data.json.BadLine if they are not valid, or do not fit the type
+   */
+  @Nullable T decode(Bytes bytes);
+
+  /** Likewise, for bytes that came as a line of text rather than as a message. */
+  default @Nullable T decodeLine(Bytes bytes) {
+    return decode(bytes);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.reprise.formats.decoding;
+
+import dev.reprise.api.Format;
+import dev.reprise.data.json.LineReader;
+import java.util.function.Function;
+
+/** Makes the decoders of the formats that are not JSON. */
+@FunctionalInterface
+public interface Decoders {
+  Decoders NONE =
+      (format, _) -> {
+        throw new IllegalArgumentException(format + " is not JSON");
+      };
+
+  Decoder<?> of(Format<?> format, Class<?> type);
+
+  /** Takes any format. {@code json} gives the reader for the type, if any, that it has as JSON. */
+  @SuppressWarnings("unchecked")
+  default <T> Decoder<T> withJson(
+      Format<? super T> format, Class<T> type, Function<Class<?>, LineReader<?>> json) {
+    return switch ((Format<?>) format) {
+      case Format.Json _ -> new JsonDecoder<>((LineReader<T>) json.apply(type));
+      case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type, this, json);
+      default -> (Decoder<T>) of(format, type);
+    };
+  }
+}

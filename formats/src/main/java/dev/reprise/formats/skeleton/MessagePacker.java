@@ -1,0 +1,168 @@
+package dev.reprise.formats.skeleton;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.record.MessageLines;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+
+/**
+ * Packs text that no skeleton has: a message's numbers as differences and its Base64 as bytes, and
+ * anything else as it is. See {@link MessageLines} and {@link PackedLines}.
+ */
+final class MessagePacker {
+  private static final int NO = -1;
+  private static final int MAX_DIGITS = 18;
+
+  /** How far a key is sought, and for how many messages that stops each time it is not found. */
+  private static final int MAX_DISTANCE = 1000;
+
+  private static final int REST = 63;
+
+  /** The last message's offset and timestamp, and those of the one in hand. */
+  private final long[] last = new long[2];
+
+  private final long[] numbers = new long[2];
+
+  /** How far beyond its end the last key came again, and for how many not to look. */
+  private int distance;
+
+  private int unsought;
+
+  /** Where the text of the read ends. */
+  private int limit;
+
+  void reset(int end) {
+    limit = end;
+    last[0] = 0;
+    last[1] = 0;
+  }
+
+  /** Takes whole lines, of which the last may stop where a message's value starts. */
+  void pack(byte[] text, int from, int to, ByteWriter rows) {
+    for (int at = from; at < to; ) {
+      int size = rows.size();
+      int next = MessageLines.isMessage(text, at) ? message(text, at, to, rows) : NO;
+      if (next == NO) {
+        next = nextMessage(text, at, to);
+        rows.size(size);
+        rows.writeByte(PackedLines.VERBATIM);
+        rows.writeVarint(next - at);
+        rows.write(text, at, next - at);
+      }
+      at = next;
+    }
+  }
+
+  private static int nextMessage(byte[] text, int from, int to) {
+    int at = from;
+    do {
+      at = MessageLines.nextControl(text, at + 1, to);
+    } while (at < to && !MessageLines.isMessage(text, at));
+    return at;
+  }
+
+  /** Returns where the message ends, or {@link #NO} unless it would be written again as it is. */
+  private int message(byte[] text, int start, int to, ByteWriter rows) {
+    rows.writeByte(PackedLines.MESSAGE);
+    int at = start + 1;
+    for (int i = 0; i < numbers.length; i++) {
+      at = number(text, at, to, i);
+      if (at == NO) {
+        return NO;
+      }
+      rows.writeZigzag(numbers[i] - last[i]);
+    }
+    int key = at;
+    for (boolean ended = false; !ended; ) {
+      int end = MessageLines.nextControl(text, at, to);
+      if (end == to && at == to - 1 && text[at] == '=') {
+        rows.writeByte(PackedLines.OPEN_FIELD);
+        ended = true;
+        at = to;
+      } else if (end < to
+          && (text[end] == '\t' || text[end] == '\n')
+          && field(text, at, end, at == key, rows)) {
+        ended = text[end] == '\n';
+        at = end + 1;
+      } else {
+        return NO;
+      }
+    }
+    last[0] = numbers[0];
+    last[1] = numbers[1];
+    return at;
+  }
+
+  /** Reads a number and its tab. One that is left out is -1. */
+  private int number(byte[] text, int from, int to, int index) {
+    long value = 0;
+    int at = from;
+    for (; at < to && text[at] >= '0' && text[at] <= '9'; at++) {
+      value = value * 10 + (text[at] - '0');
+    }
+    numbers[index] = at == from ? -1 : value;
+    boolean plain = at - from <= 1 || (at - from <= MAX_DIGITS && text[from] != '0');
+    return plain && at < to && text[at] == '\t' ? at + 1 : NO;
+  }
+
+  private boolean field(byte[] text, int from, int end, boolean key, ByteWriter rows) {
+    int last = text[end] == '\n' ? PackedLines.LAST_FIELD : 0;
+    int length = end - from - 1;
+    if (from == end) {
+      rows.writeByte(last + PackedLines.NULL_FIELD);
+    } else if (text[from] == '=' && key && last == 0 && comesAgain(text, from + 1, end)) {
+      rows.writeVarint(8L * length + PackedLines.NULL_FIELD);
+      rows.writeVarint(distance);
+    } else if (text[from] == '=') {
+      rows.writeVarint(8L * length + last + PackedLines.TEXT_FIELD);
+      rows.write(text, from + 1, length);
+    } else if (text[from] == '#' && length % 4 == 0 && hasNoStrayBits(text, end)) {
+      try {
+        ByteBuffer bytes = Base64.getDecoder().decode(ByteBuffer.wrap(text, from + 1, length));
+        rows.writeVarint(8L * bytes.remaining() + last + PackedLines.BINARY_FIELD);
+        rows.write(bytes.array(), 0, bytes.remaining());
+      } catch (IllegalArgumentException _) {
+        return false;
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Looks for a key in the text after it, starting near where the last one was. */
+  private boolean comesAgain(byte[] text, int from, int end) {
+    int length = end - from;
+    int last = Math.min(limit - length, end + MAX_DISTANCE);
+    if (length < Long.BYTES || --unsought >= 0) {
+      return false;
+    }
+    int near = Math.max(end, end + distance - 2);
+    int found = find(text, from, length, near, Math.min(last, near + 4));
+    found = found == NO ? find(text, from, length, end, last) : found;
+    unsought = found == NO ? REST : 0;
+    distance = found == NO ? 0 : found - end;
+    return found != NO;
+  }
+
+  private static int find(byte[] text, int from, int length, int first, int last) {
+    long start = LittleEndian.getLong(text, from);
+    for (int at = first; at <= last; at++) {
+      if (LittleEndian.getLong(text, at) == start
+          && Arrays.equals(text, from, from + length, text, at, at + length)) {
+        return at;
+      }
+    }
+    return NO;
+  }
+
+  /** A decoder overlooks the bits that the last character before any padding has to spare. */
+  private static boolean hasNoStrayBits(byte[] text, int end) {
+    return text[end - 1] != '='
+        || (text[end - 2] == '='
+            ? "AQgw".indexOf(text[end - 3]) >= 0
+            : "AEIMQUYcgkosw048".indexOf(text[end - 2]) >= 0);
+  }
+}

@@ -1,2 +1,0 @@
-/** What every part asks of the process that it runs in: threads, background work and secrets. */
-package dev.reprise.data.host;

@@ -1,0 +1,2 @@
+/** Replays whole epochs straight from the store. */
+package dev.reprise.incident.audit;

@@ -1,0 +1,255 @@
+package dev.reprise.incident.fetch;
+
+import dev.reprise.capture.log.CrashEvidence;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.Trace;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.SchemaJson;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.OutputId;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.UnsignedMarks;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.replay.stored.TouchedKeys;
+import dev.reprise.state.Cell;
+import dev.reprise.store.BackgroundRead;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Plan;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Cuts self-contained bundles out of a pipeline's captures. */
+public final class BundleFetcher {
+  /**
+   * A bundle that was written.
+   *
+   * @param limits where a chain stops short, and why
+   */
+  public record Fetched(String file, String scope, long events, long bytes, List<String> limits) {
+    public static Fetched of(Path file, Contents contents) throws IOException {
+      return new Fetched(
+          file.toString(),
+          contents.scope(),
+          contents.events(),
+          Files.size(file),
+          contents.chain() == null ? List.of() : contents.chain().limits());
+    }
+
+    @Override
+    public String toString() {
+      return "%s: %s (%s, %s)"
+          .formatted(file, scope, Plurals.of(events, "event"), Plurals.of(bytes, "byte"));
+    }
+  }
+
+  private final Archive archive;
+  private final Path file;
+  private final Progress progress;
+
+  // What is being read, for the message if it disappears.
+  private String operator = "";
+  private long epoch;
+
+  private BundleFetcher(Archive archive, Path file, Progress progress) {
+    this.archive = archive;
+    this.file = file;
+    this.progress = progress;
+  }
+
+  /**
+   * Writes {@code file}, whole or not at all.
+   *
+   * @throws IllegalArgumentException if the selection names something that never existed
+   * @throws CannotVerify if any of it is in a gap, has expired, or is missing or damaged
+   */
+  public static Fetched fetch(
+      Store store, String pipeline, Selection selection, Path file, Progress progress)
+      throws CannotVerify {
+    try {
+      return fetch(Archive.open(store, pipeline), selection, file, progress);
+    } catch (IOException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  public static Fetched fetch(Archive archive, Selection selection, Path file, Progress progress)
+      throws CannotVerify {
+    try {
+      Contents contents = new BundleFetcher(archive, file, progress).fetch(selection);
+      return Fetched.of(file, contents);
+    } catch (IllegalArgumentException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  private Contents fetch(Selection selection) throws IOException, CannotVerify {
+    try {
+      return switch (selection) {
+        case Selection.Task task ->
+            task(captures(task.operator(), task.firstEpoch(), task.lastEpoch()), task.index());
+        case Selection.Key key ->
+            key(captures(key.operator(), key.firstEpoch(), key.lastEpoch()), key.key());
+        case Selection.Output output -> output(OutputId.parse(output.id()));
+        case Selection.Chain chain -> ChainFetch.fetch(archive, chain, file, progress);
+        case Selection.Crash _ -> crash();
+      };
+    } catch (NoSuchFileException e) {
+      throw epoch == 0 ? e : archive.explain(e, epoch, operator);
+    }
+  }
+
+  /** The first epoch of a range is the one that expires first. */
+  private List<Capture> captures(String name, long first, long last) throws IOException {
+    if (first > last) {
+      throw new IllegalArgumentException("the epochs " + first + ".." + last + " run backwards");
+    }
+    operator = name;
+    epoch = first;
+    List<Capture> captures = new ArrayList<>();
+    for (long number = first; number <= last; number++) {
+      captures.add(archive.capture(number, name));
+      if (!captures.getLast().runsSameCodeAs(captures.getFirst())) {
+        throw new IllegalArgumentException(
+            "the pipeline's code changed at epoch " + number + "; fetch each side on its own");
+      }
+    }
+    return captures;
+  }
+
+  private Contents task(List<Capture> captures, int index) throws IOException {
+    Capture first = captures.getFirst();
+    List<Plan.Task> tasks = first.plan().tasks(operator);
+    if (index < 0 || index >= tasks.size()) {
+      throw new IllegalArgumentException(
+          "%s has tasks 0 to %s in epoch %s".formatted(operator, tasks.size() - 1, epoch));
+    }
+    Plan.Task task = tasks.get(index);
+    long total = 0;
+    for (Capture capture : captures) {
+      if (capture.plan().operator(operator).parallelism() != tasks.size()) {
+        throw new IllegalArgumentException(
+            "the pipeline was rescaled at epoch %s, so no task spans it; a --key can"
+                .formatted(capture.epoch().number()));
+      }
+      total += capture.log(task).rawBytes();
+    }
+    var code = BackgroundRead.of(first::code);
+    var touched = new TouchedKeys(first, task);
+    try (var out = new BundleWriter(file)) {
+      long done = 0;
+      for (Capture capture : captures) {
+        var tape = new StoredTape(capture, task, true);
+        for (Frame frame; (frame = tape.next()) != null; ) {
+          out.add(frame);
+          touched.note(frame);
+          progress.advanced("reading the log of " + task, done + tape.position(), total);
+        }
+        done += tape.position();
+      }
+      out.addAll(first.startingTables(operator));
+      touched.copyCells(out, (read, all) -> progress.advanced("reading state", read, all));
+      long last = captures.getLast().epoch().number();
+      var contents = Contents.ofTask(archive.pipeline(), task, epoch, last, out.events());
+      out.commit(contents, code.get());
+      return contents;
+    }
+  }
+
+  private Contents key(List<Capture> captures, String typed) throws IOException, CannotVerify {
+    String schema = captures.getFirst().plan().operator(operator).keySchema();
+    if (schema == null) {
+      throw new IllegalArgumentException(operator + " is a source and has no keys; give a --task");
+    }
+    byte[] key =
+        SchemaJson.encode(
+            UnsignedMarks.of(captures.getFirst().plan().operators()).parse(schema), typed);
+    var slices = new SliceFetch(archive.pipeline(), operator, captures, progress);
+    byte[] withItsQuotes =
+        new TypedKey(typed).in(captures.getFirst().plan().operator(operator)).getLast();
+    try {
+      return slices.key(key, null, file);
+    } catch (CannotVerify noEvents) {
+      if (Arrays.equals(key, withItsQuotes)) {
+        throw noEvents;
+      }
+      return slices.key(withItsQuotes, null, file);
+    }
+  }
+
+  private Contents output(OutputId id) throws IOException, CannotVerify {
+    archive.checkCommitted(id.toString(), id.attempt(), id.epoch());
+    List<Capture> capture = captures(id.operator(), id.epoch(), id.epoch());
+    return new SliceFetch(archive.pipeline(), operator, capture, progress).output(id, file);
+  }
+
+  private Contents crash() throws IOException, CannotVerify {
+    List<Crash> crashes = archive.history().crashes();
+    Crash last =
+        crashes.reversed().stream()
+            .filter(crash -> crash.evidence() != null)
+            .findFirst()
+            .orElseThrow(() ->
+                new CannotVerify(
+                    archive.pipeline()
+                        + " has no retained crash that its code or its input caused"));
+    var version = archive.history().version(last.attempt());
+    var crash =
+        CrashEvidence.decode(
+            Checked.read(archive.store(), Objects.requireNonNull(last.evidence())));
+    if (!(new LogReader(new ByteArrayInputStream(crash.cause())).next()
+        instanceof LogEntry.Cause cause)) {
+      throw new Damaged("the evidence of the crash holds no event");
+    }
+    var opening = new Frame.Opening(crash.header(), version.plan());
+    Cell cell = crash.cell();
+    try (var out = new BundleWriter(file)) {
+      Bytes told = crash.readings() == null ? Bytes.EMPTY : Bytes.of(crash.readings());
+      var result = new LogEntry.Result(crash.header().emittedWatermark(), Trace.EMPTY, told);
+      out.add(opening);
+      out.add(new Step(crash.event(), 0, List.of(), cause, result, List.of()));
+      out.add(Frame.Closing.EARLY);
+      if (cell != null) {
+        out.add(cell);
+      }
+      out.addAll(Objects.requireNonNullElse(crash.tables(), List.of()));
+      var contents =
+          new Contents(
+              archive.pipeline(),
+              last.operator(),
+              last.task(),
+              crash.header().epoch(),
+              crash.header().epoch(),
+              cell == null
+                  ? null
+                  : new Describer(opening.plan(), opening.task()).key(Bytes.of(cell.key())),
+              Contents.Cut.SOME_EVENTS,
+              1,
+              null,
+              new Contents.Thrown(crash.exception(), crash.message()));
+      out.commit(contents, Checked.read(archive.store(), version.submission().code()));
+      return contents;
+    }
+  }
+}

@@ -1,0 +1,425 @@
+package dev.reprise.incident.fetch;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.engine.task.TableCopies;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.EventId;
+import dev.reprise.replay.Jars;
+import dev.reprise.replay.OutputId;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.SliceReader;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.ReadAhead;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Fetches the events that led to one event, through every operator back to the sources.
+ *
+ * <p>Operators are taken downstream first. Each one's part has the history of the keys that are
+ * wanted there, and some of those keys' records are followed to the events that sent them, whose
+ * keys are then wanted in turn.
+ */
+final class ChainFetch {
+  /** The most records of one part that are followed for width alone; the newest are. */
+  private static final int MOST_FOLLOWED = 50_000;
+
+  /** Where width is too costly: how many of a key's records are followed behind its timer. */
+  private static final int RECORDS_BEHIND_A_TIMER = 4;
+
+  /** Where width is too costly: how many of a key's records are followed to their source. */
+  private static final int RECORDS_FROM_A_SOURCE = 32;
+
+  private static final int MOST_CONSEQUENCES = 32;
+  private static final int SEGMENTS_AT_ONCE = 12;
+
+  /** An event, without the bytes that would keep its segment in memory. */
+  record Seen(
+      long epoch, int task, long number, Event.Kind kind, Bytes key, int channel, long arrival) {
+    static Seen of(long epoch, int task, SliceReader.Placed placed) {
+      Event event = placed.event();
+      return new Seen(
+          epoch,
+          task,
+          event.number(),
+          event.kind(),
+          Bytes.of(event.key().toArray()),
+          placed.channel(),
+          placed.arrival());
+    }
+  }
+
+  /** What one operator's tasks of one index must hold, in whichever epochs they exist. */
+  private static final class Wanted {
+    /** By epoch and route, the outputs to follow, and whether each is on the direct line. */
+    final NavigableMap<Long, Map<Integer, Map<Long, Boolean>>> outputs = new TreeMap<>();
+
+    final Set<Seen> events = new LinkedHashSet<>();
+    final Set<Seen> direct = new LinkedHashSet<>();
+  }
+
+  private final Archive archive;
+  private final Selection.Chain selection;
+  private final Progress progress;
+  private final Scratch scratch;
+  private final Map<String, NavigableMap<Integer, Wanted>> wanted = new HashMap<>();
+  private final Set<String> limits = new LinkedHashSet<>();
+  private final EventId start;
+  private final Capture first;
+  private final Plan plan;
+  private final ChainWindow window;
+  private final DroppedLines dropped;
+  private int consequences;
+
+  private ChainFetch(Archive archive, Selection.Chain selection, Progress progress, Scratch scratch)
+      throws IOException {
+    this.archive = archive;
+    this.selection = selection;
+    this.progress = progress;
+    this.scratch = scratch;
+    EventId event = EventId.parse(selection.id());
+    this.start = event == null ? EventId.of(new Contents.Focus(selection.id(), 0)) : event;
+    archive.checkCommitted(selection.id(), start.attempt(), start.epoch());
+    this.first = archive.capture(start.epoch(), start.operator());
+    this.plan = first.plan();
+    this.window =
+        new ChainWindow(
+            archive,
+            first,
+            selection,
+            event != null && selection.width() != Selection.Chain.Width.LINE,
+            limits);
+    this.dropped = new DroppedLines(window, plan);
+  }
+
+  static Contents fetch(Archive archive, Selection.Chain selection, Path file, Progress progress)
+      throws IOException, CannotVerify {
+    try (var scratch = new Scratch();
+        var jars = new Jars(scratch)) {
+      return new ChainFetch(archive, selection, progress, scratch).write(file, jars);
+    }
+  }
+
+  private Contents write(Path file, Jars jars) throws IOException, CannotVerify {
+    var focus = new Contents.Focus(selection.id().strip(), begin());
+    List<Path> parts = new ArrayList<>();
+    for (Plan.Operator operator : plan.operators().reversed()) {
+      List<Path> own = new ArrayList<>();
+      String name = operator.name();
+      boolean wide = selection.width() == Selection.Chain.Width.ALL && feeds(operator);
+      if (wide && (operator.kind() == Plan.Kind.SOURCE || window.versions(name).size() == 1)) {
+        whole(name, own);
+      } else if (operator.kind() == Plan.Kind.SOURCE) {
+        dropped.find(operator).forEach(it -> wanted(name, it.task).direct.add(it));
+        for (var task : wanted(name).entrySet()) {
+          own.add(scratch.file(".bundle"));
+          lines(name, task.getKey(), task.getValue(), own.getLast());
+        }
+      } else {
+        if (wide) {
+          limits.add(Contents.Chain.onlyProductionsKeys(name));
+        }
+        keyed(name, wide ? anEventOfEachKey(name) : senders(name), jars, own);
+      }
+      parts.addAll(0, own.stream().filter(Files::exists).toList());
+    }
+    long from;
+    try (ChainParts all = ChainParts.open(parts)) {
+      from = all.all().stream().mapToLong(it -> it.contents().firstEpoch()).min().orElseThrow();
+    }
+    List<byte[]> code = window.jars(Math.min(from, start.epoch()));
+    return ChainParts.chain(parts, focus, List.copyOf(limits), code, file);
+  }
+
+  private void keyed(String operator, Set<Seen> events, Jars jars, List<Path> files)
+      throws IOException, CannotVerify {
+    if (events.isEmpty()) {
+      return;
+    }
+    for (var course : KeyCourse.of(window, operator, events).entrySet()) {
+      List<Seen> records =
+          new ChainPart(
+                  archive.pipeline(), operator, course.getKey(), window, jars, scratch, progress)
+              .write(course.getValue(), selection.width() == Selection.Chain.Width.LINE, files);
+      Set<Seen> direct = new LinkedHashSet<>();
+      wanted(operator).values().forEach(it -> direct.addAll(it.direct));
+      direct.retainAll(course.getValue());
+      follow(operator, direct, records);
+    }
+    if (selection.width() == Selection.Chain.Width.CHEAP) {
+      dropped.note(operator, events);
+    }
+  }
+
+  /** The operator's wanted events, with those that sent its wanted outputs. */
+  private Set<Seen> senders(String operator) throws IOException {
+    Set<Seen> events = new LinkedHashSet<>();
+    for (var task : wanted(operator).entrySet()) {
+      for (long epoch : task.getValue().outputs.keySet()) {
+        findSenders(window.task(epoch, operator, task.getKey()), epoch, task.getValue());
+      }
+      events.addAll(task.getValue().events);
+    }
+    return events;
+  }
+
+  /** Whole tasks can't hand their state to others, so across versions all keys are followed. */
+  private Set<Seen> anEventOfEachKey(String operator) throws IOException {
+    Map<Bytes, Seen> last = new LinkedHashMap<>();
+    for (long epoch : window.epochs(operator)) {
+      for (Plan.Task task : window.capture(epoch).plan().tasks(operator)) {
+        var reader = new SliceReader(window.capture(epoch), task);
+        for (int segment = 0; segment < reader.segments(); segment++) {
+          for (SliceReader.Placed placed : reader.pick(segment, _ -> true).placed()) {
+            Seen event = Seen.of(epoch, task.index(), placed);
+            last.put(event.key, event);
+          }
+        }
+      }
+    }
+    last.keySet().removeAll(TableCopies.keys(plan, operator));
+    return new LinkedHashSet<>(last.values());
+  }
+
+  /** Wants the event that the id names, and returns its number. */
+  private long begin() throws IOException {
+    if (EventId.parse(selection.id()) == null) {
+      OutputId id = OutputId.parse(selection.id());
+      Plan.Task task = id.task(first, archive.pipeline());
+      return want(task, new SliceReader(first, task).ofOutput(id.route(), id.line()), false);
+    }
+    List<Plan.Task> tasks = plan.tasks(start.operator());
+    if (start.task() >= tasks.size()
+        || start.number() >= first.closing(tasks.get(start.task())).events()) {
+      throw new IllegalArgumentException(archive.pipeline() + " has no event " + start);
+    }
+    Plan.Task task = tasks.get(start.task());
+    return want(task, new SliceReader(first, task).ofEvent(start.number()), true);
+  }
+
+  /** Wants a segment's one event, and with {@code onwards} those that its outputs became. */
+  private long want(Plan.Task task, SliceReader.Segment segment, boolean onwards)
+      throws IOException {
+    SliceReader.Placed placed = segment.placed().getFirst();
+    Seen event = Seen.of(start.epoch(), task.index(), placed);
+    Wanted here = wanted(task.operator().name(), task.index());
+    here.events.add(event);
+    here.direct.add(event);
+    List<Plan.Route> routes = plan.routes(task);
+    for (int i = 0; onwards && i < placed.places().size(); i++) {
+      Plan.Route route = routes.get(placed.event().outputs().get(i).route());
+      Plan.Task consumer = route.consumer();
+      if (consumer != null && window.has(start.epoch(), route.target())) {
+        if (consequences++ < MOST_CONSEQUENCES) {
+          want(
+              consumer,
+              new SliceReader(first, consumer).ofArrival(route.channel(), placed.places().get(i)),
+              true);
+        } else {
+          limits.add(
+              "Only " + MOST_CONSEQUENCES + " of the records that the event led to are followed.");
+        }
+      }
+    }
+    return event.number;
+  }
+
+  /** Whether an operator's records can reach that of the event. */
+  private boolean feeds(Plan.Operator operator) {
+    return operator.ports().stream()
+        .anyMatch(port ->
+            !port.sink()
+                && (port.target().equals(start.operator()) || feeds(plan.operator(port.target()))));
+  }
+
+  private void whole(String operator, List<Path> files) throws IOException, CannotVerify {
+    for (List<Long> epochs : window.versions(operator)) {
+      int tasks = window.capture(epochs.getFirst()).version().width();
+      for (int task = 0; task < tasks; task++) {
+        Path withCode = scratch.file(".bundle");
+        BundleFetcher.fetch(
+            archive,
+            new Selection.Task(operator, epochs.getFirst(), epochs.getLast(), task),
+            withCode,
+            progress);
+        files.add(scratch.file(".bundle"));
+        try (Bundle bundle = Bundle.open(withCode)) {
+          bundle.copyTo(files.getLast(), null);
+        }
+        progress.counted("reading " + operator + ", tasks", task + 1, tasks);
+      }
+    }
+  }
+
+  private NavigableMap<Integer, Wanted> wanted(String operator) {
+    return wanted.computeIfAbsent(operator, _ -> new TreeMap<>());
+  }
+
+  private Wanted wanted(String operator, int task) {
+    return wanted(operator).computeIfAbsent(task, _ -> new Wanted());
+  }
+
+  private void findSenders(Plan.Task task, long epoch, Wanted here) throws IOException {
+    var outputs = here.outputs.getOrDefault(epoch, Map.of());
+    var reader = new SliceReader(window.capture(epoch), task);
+    for (var segments = pick(reader, epoch, here, it -> it); segments.hasNext(); ) {
+      for (SliceReader.Placed placed : segments.next().placed()) {
+        Seen event = Seen.of(epoch, task.index(), placed);
+        here.events.add(event);
+        if (outputs.entrySet().stream()
+            .anyMatch(route ->
+                placed.gave(route.getKey(), it -> route.getValue().getOrDefault(it, false)))) {
+          here.direct.add(event);
+        }
+      }
+    }
+    progress.counted("following records to " + task + ", epoch", epoch, here.outputs.lastKey());
+  }
+
+  /** Reads, in order, the segments that have an epoch's wanted events or their wanted outputs. */
+  private static <T> ReadAhead<T> pick(
+      SliceReader reader, long epoch, Wanted here, Parallel.Call<SliceReader.Segment, T> then) {
+    var outputs = here.outputs.getOrDefault(epoch, Map.of());
+    Set<Long> numbers =
+        here.direct.stream().filter(it -> it.epoch == epoch).map(Seen::number).collect(toSet());
+    Set<Integer> segments = new TreeSet<>();
+    numbers.forEach(number -> segments.add(reader.segmentOfEvent(number)));
+    outputs.forEach((route, places) ->
+        places.keySet().forEach(it -> segments.add(reader.segmentOfOutput(route, it))));
+    Predicate<SliceReader.Placed> isWanted =
+        it ->
+            numbers.contains(it.event().number())
+                || outputs.entrySet().stream()
+                    .anyMatch(route -> it.gave(route.getKey(), route.getValue()::containsKey));
+    return ReadAhead.of(
+        List.copyOf(segments), SEGMENTS_AT_ONCE, it -> then.apply(reader.pick(it, isWanted)));
+  }
+
+  /**
+   * A source has no state, so its part has the wanted lines alone. Each step has the watermark from
+   * before its lines, which says whether a record that a fix sends for one is late.
+   */
+  private void lines(String source, int index, Wanted here, Path file) throws IOException {
+    var epochs = new TreeSet<>(here.outputs.keySet());
+    here.direct.forEach(it -> epochs.add(it.epoch));
+    if (epochs.isEmpty()) {
+      return;
+    }
+    Plan.Task task = window.task(epochs.last(), source, index);
+    try (var out = new BundleWriter(file)) {
+      for (long epoch : epochs) {
+        var reader = new SliceReader(window.capture(epoch), window.task(epoch, source, index));
+        out.add(reader.opening());
+        long watermark = Long.MIN_VALUE;
+        for (var segments = pick(reader, epoch, here, SliceReader.Segment::steps);
+            segments.hasNext(); ) {
+          for (Step step : segments.next()) {
+            if (step.events() > 0) {
+              out.add(step.ending(Long.MIN_VALUE, watermark));
+            }
+            watermark = Math.max(watermark, step.result().watermark());
+          }
+        }
+        out.add(Frame.Closing.EARLY);
+        progress.counted("reading " + task + ", epoch", epoch, epochs.last());
+      }
+      out.commit(
+          Contents.ofTask(archive.pipeline(), task, epochs.first(), epochs.last(), 0)
+              .part(null, Contents.Cut.SOME_EVENTS, out.events()),
+          null);
+    }
+  }
+
+  /** Chooses which of a part's records to follow upstream. */
+  private void follow(String operator, Set<Seen> direct, List<Seen> records) {
+    Map<List<Number>, List<Plan.Channel>> known = new HashMap<>();
+    Function<Seen, List<Plan.Channel>> channels =
+        it ->
+            known.computeIfAbsent(
+                List.of(it.epoch, it.task),
+                _ ->
+                    window
+                        .capture(it.epoch)
+                        .plan()
+                        .channels(window.task(it.epoch, operator, it.task)));
+    for (Seen event : direct) {
+      if (event.kind == Event.Kind.RECORD) {
+        follow(operator, channels.apply(event), event, true);
+      } else {
+        records.reversed().stream()
+            .filter(it ->
+                it.key.equals(event.key)
+                    && (it.epoch < event.epoch
+                        || (it.epoch == event.epoch && it.number < event.number)))
+            .limit(RECORDS_BEHIND_A_TIMER)
+            .forEach(it -> follow(operator, channels.apply(it), it, true));
+      }
+    }
+    if (selection.width() != Selection.Chain.Width.CHEAP) {
+      return;
+    }
+    int followed = 0;
+    for (Seen record : records.reversed()) {
+      boolean fromSource =
+          channels.apply(record).get(record.channel).producer().operator().kind()
+              == Plan.Kind.SOURCE;
+      if ((window.isCheap(record.epoch) && followed < MOST_FOLLOWED)
+          || (fromSource && followed < RECORDS_FROM_A_SOURCE)) {
+        followed++;
+        follow(operator, channels.apply(record), record, false);
+      } else if (!direct.contains(record)) {
+        limits.add(
+            "Where logs are large, not all of %s's records are followed to the events that sent them. To follow one, trace its id."
+                .formatted(operator));
+      }
+    }
+  }
+
+  private void follow(String operator, List<Plan.Channel> channels, Seen record, boolean direct) {
+    if (record.channel < 0 || record.channel >= channels.size()) {
+      throw new Malformed(
+          "a log has a record from channel " + record.channel + ", which its task lacks");
+    }
+    Plan.Channel channel = channels.get(record.channel);
+    if (window.has(record.epoch, channel.producer().operator().name())) {
+      wanted(channel.producer().operator().name(), channel.producer().index())
+          .outputs
+          .computeIfAbsent(record.epoch, _ -> new HashMap<>())
+          .computeIfAbsent(channel.route(), _ -> new HashMap<>())
+          .merge(record.arrival, direct, Boolean::logicalOr);
+      dropped.noteRecord(operator, channel, record);
+    } else {
+      limits.add(
+          "In epochs where the chain lacks %s, what made it send its records is unknown."
+              .formatted(channel.producer().operator().name()));
+    }
+  }
+}

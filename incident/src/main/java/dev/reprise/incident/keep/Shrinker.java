@@ -1,0 +1,181 @@
+package dev.reprise.incident.keep;
+
+import dev.reprise.incident.trial.EventChanges;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.NoChangeHint;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a bundle down to a small test that tells a bug from its fix, and both from silence. */
+record Shrinker(
+    Answers.Supplied buggy, Answers.Supplied fixed, Scratch scratch, Progress progress) {
+  /**
+   * A bundle without code, and what each version does with it.
+   *
+   * @param causes the events at which a key's state first goes wrong, whose states are approved
+   * @param byState whether the final states are approved too, as no output tells the versions apart
+   * @param failsOnSilence whether the test fails if its last operator emits nothing
+   * @param second has the fetched event's corrected outputs, if they have other values here
+   */
+  record Shrunk(
+      Path file,
+      Transcript before,
+      Transcript after,
+      List<String> causes,
+      boolean byState,
+      boolean failsOnSilence,
+      @Nullable SecondStep second) {
+    List<Path> files() {
+      return second == null ? List.of(file) : List.of(file, second.file());
+    }
+  }
+
+  Shrunk shrink(Bundle bundle) throws IOException, CannotVerify {
+    if (bundle.contents().crash() != null) {
+      Path file = scratch.file(".bundle");
+      bundle.copyTo(file, null);
+      return confirm(new SubsetSearch.Found(file, null), bundle);
+    }
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
+      var suspects = new SuspectEvents(bundle.contents());
+      String thrown =
+          EventChanges.compare(parts, null, fixed, scratch, progress, suspects).thrown();
+      if (thrown != null) {
+        throw new CannotVerify("the fixed code throws " + thrown);
+      }
+      var excerpt = new Excerpt(bundle.contents(), scratch);
+      for (SuspectEvents.Target target : suspects.targets()) {
+        var search = new WitnessedSearch(this, parts, suspects, excerpt, target);
+        SubsetSearch.Found found = search.run();
+        if (found != null) {
+          return confirm(found, bundle);
+        }
+        Optional<Voice> silent = search.unwitnessed();
+        if (silent.isPresent()) {
+          throw emitsNothing(silent.get(), target, bundle);
+        }
+        // A test of anything else would not be of this incident.
+        if (target.evidence() == SuspectEvents.Evidence.FOCUS) {
+          throw new CannotVerify(
+              "the fix changes %s, but no test could be cut that has both its cause and that change. Test the whole bundle, with Incident.file"
+                  .formatted(target.id()));
+        }
+      }
+      throw changesNothing(bundle);
+    }
+  }
+
+  private static CannotVerify changesNothing(Bundle bundle) {
+    return new CannotVerify(
+        "the fix changes no output and no final state in %s, so a test of it would pass without the fix. %s"
+            .formatted(bundle.contents().scope(), NoChangeHint.of(bundle.contents())));
+  }
+
+  private static CannotVerify emitsNothing(
+      Voice voice, SuspectEvents.Target target, Bundle bundle) {
+    return new CannotVerify(
+        "with the fix, %s has no output%s in %s, so a test of it would pass on code that emits nothing there. Fetch events that give a right output too, such as with: reprise fetch %s --operator %s --epoch %s --task %s -o FILE"
+            .formatted(
+                voice.operator(),
+                voice.to().isEmpty() ? "" : " to " + voice.to(),
+                bundle.contents().scope(),
+                bundle.contents().pipeline(),
+                voice.operator(),
+                target.id().epoch(),
+                voice.operator().equals(target.id().operator()) ? target.id().task() : "N"));
+  }
+
+  private Shrunk confirm(SubsetSearch.Found found, Bundle whole) throws IOException, CannotVerify {
+    SecondStep second = found.second();
+    if (second != null) {
+      second = SecondStep.of(bare(second.file(), List.of(fixed)), fixed, scratch);
+    }
+    Shrunk shrunk = tells(bare(found.file(), List.of(buggy, fixed)), second);
+    if (shrunk == null) {
+      throw changesNothing(whole);
+    }
+    return shrunk;
+  }
+
+  /** Without the production data that no version of the code needs. */
+  private Path bare(Path file, List<Answers.Supplied> versions) throws IOException, CannotVerify {
+    return Seeds.withheld(TableRows.readBy(file, versions, scratch), versions, scratch);
+  }
+
+  /** Runs both versions as the test would, and returns null unless it would tell them apart. */
+  @Nullable Shrunk tells(Path file, @Nullable SecondStep second) throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(file)) {
+      boolean crash = bundle.contents().crash() != null;
+      Transcript before = Transcript.of(bundle, buggy, scratch);
+      Transcript after = Transcript.of(bundle, fixed, scratch);
+      if (after.thrown() != null) {
+        throw new CannotVerify(
+            "the fixed code throws "
+                + after.thrown()
+                + (crash ? ". " + NoChangeHint.of(bundle.contents()) : ""));
+      }
+      List<String> causes =
+          before.thrown() != null
+              ? List.of()
+              : StateTrail.of(bundle, fixed, scratch)
+                  .firstDifferences(StateTrail.of(bundle, buggy, scratch));
+      boolean byOutput =
+          before.thrown() != null
+              || before
+                  .asTested(List.of(), bundle, buggy, scratch)
+                  .differenceFrom(after.lines(false), false)
+                  .isPresent();
+      before = before.asTested(causes, bundle, buggy, scratch);
+      after = after.asTested(causes, bundle, fixed, scratch);
+      boolean byState = !byOutput || after.outputs().isEmpty();
+      List<String> approved = Approval.asReadBack(after.lines(byState));
+      if (!byOutput
+          && (before.states().equals(after.states())
+              || before.differenceFrom(approved, byState).isEmpty())) {
+        return null;
+      }
+      checkRepeats(
+          after, Transcript.of(bundle, fixed, scratch).asTested(causes, bundle, fixed, scratch));
+      boolean failsOnSilence =
+          after
+              .silenced(bundle.contents().operator())
+              .differenceFrom(approved, byState)
+              .isPresent();
+      // A crash's bundle has no other event, and its fix may rightly emit nothing for that one.
+      return failsOnSilence || crash
+          ? new Shrunk(file, before, after, causes, byState, failsOnSilence, second)
+          : null;
+    }
+  }
+
+  /**
+   * In a chain that crosses an upgrade, a test might only tell the older code from the fix. If the
+   * newest code differs from the fix as well, the test must fail on that too.
+   */
+  void checkFailsOn(Answers.Supplied newest, Shrunk test, Bundle whole)
+      throws IOException, CannotVerify {
+    if (new Shrinker(newest, fixed, scratch, progress).tells(test.file, test.second) == null
+        && !Transcript.of(whole, newest, scratch)
+            .outputs()
+            .equals(Transcript.of(whole, fixed, scratch).outputs())) {
+      throw new CannotVerify(
+          "the test that could be cut fails only on the code from before an upgrade. Fetch the"
+              + " chain again, with the --epochs that leaves that code out");
+    }
+  }
+
+  static void checkRepeats(Transcript first, Transcript again) throws CannotVerify {
+    if (!Approval.asReadBack(first.lines(true)).equals(again.lines(true))) {
+      throw new CannotVerify(
+          "the fixed code gave two results for the same input, so its test would fail at random");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Shrinks a bundle into a regression test. */
+package dev.reprise.incident.keep;

@@ -1,0 +1,122 @@
+package dev.reprise.incident.trace;
+
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.Code;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.replay.verify.NarratedEvent;
+import dev.reprise.replay.verify.Narration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an output or an event came about. It is read from a chain by replaying production's jar.
+ *
+ * @param causes the event itself, then what caused it, and so on back to a source's line
+ * @param consequences the events that its records became, if an event and not an output was named
+ * @param notes where the trace stops short, and why
+ */
+public record Lineage(
+    String id, List<Cause> causes, List<NarratedEvent> consequences, List<String> notes) {
+
+  /**
+   * One event on the way.
+   *
+   * @param link how it led to the cause before it in the list; null for the first
+   * @param alternatives other events that may just as well have done so
+   * @param stateFrom the earlier events that last changed each part of the state that it read
+   * @param olderState the parts that no event is known to have changed, which are older than those
+   */
+  public record Cause(
+      NarratedEvent event,
+      @Nullable Link link,
+      List<String> alternatives,
+      List<Write> stateFrom,
+      List<String> olderState) {}
+
+  /** How one event led to another. */
+  public enum Link {
+    SENT_THE_RECORD(
+        "That record was sent by",
+        "Equal records were sent by several events. That record may be from"),
+    SET_THE_TIMER("That timer was set by", "Several timers ended there. One was set by"),
+    /** No call sets the timer of a window, a join, a waiting record or expiry. */
+    WROTE_THE_STATE("That timer is the operator's own, and fired on state from", "");
+
+    private final String sure;
+    private final String unsure;
+
+    Link(String sure, String unsure) {
+      this.sure = sure;
+      this.unsure = unsure;
+    }
+  }
+
+  /**
+   * An event that changed its key's state.
+   *
+   * @param fields those that no later event changed, each with its value before and after
+   */
+  public record Write(NarratedEvent event, List<String> fields) {}
+
+  /** Explains the event that a chain was fetched for. */
+  public static Lineage of(Path chain) throws CannotVerify {
+    try (Bundle bundle = Bundle.open(chain);
+        var scratch = new Scratch();
+        ChainParts parts = ChainParts.of(bundle, scratch);
+        Code code = Code.of(bundle, scratch)) {
+      List<Narration> narrations = new ArrayList<>();
+      List<String> notes = new ArrayList<>();
+      for (Bundle part : parts.all()) {
+        narrations.add(new Narration(part, Narration.MOST_EVENTS, code, scratch));
+        if (part.contents().events() > Narration.MOST_EVENTS) {
+          notes.add(
+              "Only the last %s of %s were looked at."
+                  .formatted(
+                      Plurals.of(Narration.MOST_EVENTS, "event"), part.contents().operator()));
+        }
+      }
+      return new Tracer(narrations, bundle.contents()).trace(notes);
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    List<String> lines = new ArrayList<>();
+    for (Cause cause : causes) {
+      if (cause.link != null) {
+        lines.add("\n" + (cause.alternatives.isEmpty() ? cause.link.sure : cause.link.unsure));
+      }
+      lines.add(cause.event.toString());
+      if (!cause.alternatives.isEmpty()) {
+        lines.add("  the others: " + NarratedEvent.brief(String.join(", ", cause.alternatives)));
+      }
+      for (Write write : cause.stateFrom) {
+        lines.add(
+            "  state written in epoch %s by %s: %s"
+                .formatted(
+                    write.event.epoch(),
+                    write.event.id(),
+                    NarratedEvent.brief(String.join(", ", write.fields))));
+        lines.add("    on " + write.event.input());
+      }
+      if (!cause.olderState.isEmpty()) {
+        lines.add(
+            "  state written before the events that could be read: "
+                + NarratedEvent.brief(String.join(", ", cause.olderState)));
+      }
+    }
+    if (!consequences.isEmpty()) {
+      lines.add("\n" + id + " led to");
+      consequences.forEach(it -> lines.add(it.toString()));
+    }
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,2 @@
+/** Tries changed code on recorded epochs. */
+package dev.reprise.incident.trial;

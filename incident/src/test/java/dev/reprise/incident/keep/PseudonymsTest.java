@@ -1,0 +1,102 @@
+package dev.reprise.incident.keep;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.Message;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.incident.search.SearchTerms;
+import dev.reprise.replay.describe.MessageTrees;
+import dev.reprise.replay.describe.Trees;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PseudonymsTest {
+  private static String message(byte[] value) {
+    var line = new ByteWriter();
+    MessageLines.write(7, new Message("HG123".getBytes(UTF_8), value, List.of(), 99), line);
+    return new String(line.toArray(), UTF_8);
+  }
+
+  @Test
+  void aTextIsReplacedEverywhereAndANumberOnlyWhereItIsNamed() {
+    var pseudonyms = new Pseudonyms(List.of("parcel", "customerId"));
+    JsonNode was =
+        Trees.of(
+            "{\"parcel\":\"HG123\",\"note\":\"lost"
+                + " HG123\",\"customer_id\":2147483647,\"n\":2147483647}");
+    pseudonyms.note(was);
+    JsonNode is = pseudonyms.replace(was);
+
+    assertThat(is.get("parcel").asText()).matches("[A-Z]{2}\\d{3}").isNotEqualTo("HG123");
+    assertThat(is.get("note").asText()).isEqualTo("lost " + is.get("parcel").asText());
+    assertThat(is.get("customer_id").asLong()).isBetween(1_000_000_000L, 1_999_999_999L);
+    assertThat(is.get("n")).isEqualTo(was.get("n"));
+    assertThat(pseudonyms.replaceKey(was.get("customer_id"))).isEqualTo(is.get("customer_id"));
+    assertThat(pseudonyms.leaks("..HG123..".getBytes(UTF_8))).isTrue();
+    assertThat(pseudonyms.leaks(is.toString().getBytes(UTF_8))).isFalse();
+  }
+
+  @Test
+  void aMessageHasFieldsAndABinaryOneCannotBeDisguised() {
+    String json = message("{\"n\":1}".getBytes(UTF_8));
+    assertThat(Trees.asJson(json))
+        .isEqualTo("{\"offset\":7,\"timestamp\":99,\"key\":\"HG123\",\"value\":{\"n\":1}}");
+    assertThat(new SearchTerms("", Map.of("n", "1", "key", "HG123")).matches(json)).isTrue();
+    assertThat(Trees.asJson("a,\"b\"")).isEqualTo("\"a,\\\"b\\\"\"");
+    assertThat(MessageTrees.rewrite(json, it -> it)).isEqualTo(Bytes.of(json.getBytes(UTF_8)));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> MessageTrees.rewrite(message(new byte[] {0, 1}), it -> it))
+        .withMessageContaining("binary");
+  }
+
+  @Test
+  void aPathGoesThroughLists() {
+    String order = "{\"items\":[{\"sku\":\"A3\"},{\"sku\":\"B7\"}]}";
+    assertThat(new SearchTerms("", Map.of("items.sku", "B7")).matches(order)).isTrue();
+    var pseudonyms = new Pseudonyms(List.of("items.sku"));
+    pseudonyms.note(Trees.of(order));
+    assertThat(pseudonyms.replace(Trees.of(order)).toString()).doesNotContain("A3", "B7");
+  }
+
+  @Test
+  void theKeysOfAMapAreReplacedWhetherShortOrNumbers() {
+    var pseudonyms = new Pseudonyms(List.of("user"));
+    pseudonyms.note(Trees.of("[{\"user\":\"anna\"},{\"user\":731904552}]"));
+    JsonNode state = Trees.of("{\"posts\":{\"anna\":1,\"731904552\":2}}");
+
+    assertThat(pseudonyms.isLeftIn(state)).isTrue();
+    assertThat(pseudonyms.replace(state).toString())
+        .contains("posts")
+        .doesNotContain("anna", "731904552");
+  }
+
+  @Test
+  void anUnsignedNumberAndItsSignedFormHaveOneStandIn() {
+    for (String name : List.of("unsigned", "signed")) {
+      var pseudonyms = new Pseudonyms(List.of(name));
+      JsonNode was =
+          Trees.of(
+              "{\"unsigned\":[3232235777,18000000000000000000],"
+                  + "\"signed\":[-1062731519,-446744073709551616]}");
+      pseudonyms.note(was);
+      List<BigInteger> is =
+          was.valueStream()
+              .flatMap(JsonNode::valueStream)
+              .map(it -> pseudonyms.replaceKey(it).bigIntegerValue())
+              .toList();
+
+      assertThat(is.toString())
+          .doesNotContain("3232235777", "18000000000000000000", "1062731519", "446744073709551616");
+      assertThat(is.get(0)).hasToString(Integer.toUnsignedString(is.get(2).intValueExact()));
+      assertThat(is.get(1)).hasToString(Long.toUnsignedString(is.get(3).longValueExact()));
+    }
+  }
+}

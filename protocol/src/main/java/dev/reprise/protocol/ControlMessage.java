@@ -1,0 +1,189 @@
+package dev.reprise.protocol;
+
+import dev.reprise.connect.sink.PublishingErrand;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.runtime.Report;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.store.manifest.Fence;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What nodes and clients say to each other. Any message may be lost, so each one either repeats the
+ * sender's whole intent or is counted by one that does.
+ */
+public sealed interface ControlMessage {
+  /** From a client; the {@link Answer} has the same id. */
+  record Ask(long id, Request request) implements ControlMessage {}
+
+  record Answer(long id, Reply reply) implements ControlMessage {}
+
+  /**
+   * From a node to the controller.
+   *
+   * @param roster the version of the roster that the node has
+   * @param silentMillis how long ago the node last heard the controller
+   * @param leading the pipelines that it leads
+   * @param deposed those that it has stopped leading
+   * @param resting those that it has stopped leading because they need no leader, until the
+   *     controller has it drop them
+   * @param demands of those that it leads and that have not ended
+   * @param recordsWait whether one of those is late with a commit while the store is full
+   */
+  record Heartbeat(
+      long term,
+      long roster,
+      long silentMillis,
+      Map<String, Fence> leading,
+      Map<String, Fence> deposed,
+      Map<String, Rest> resting,
+      Map<String, Demand> demands,
+      boolean draining,
+      Condition condition,
+      boolean storeFull,
+      boolean recordsWait,
+      long storeSilentMillis)
+      implements ControlMessage {}
+
+  /**
+   * What a node knows of its health.
+   *
+   * @param troubled whether its work has lately gone badly, for whatever reason
+   * @param checkup the one that it took for {@code round}, once that is over
+   */
+  record Condition(boolean troubled, long round, @Nullable Checkup checkup) {}
+
+  /**
+   * From the controller to a node.
+   *
+   * @param roster null if the node has the newest
+   * @param lead the pipelines to start leading
+   * @param drop the pipelines that have a later leader, and its fence; or that rest
+   * @param checkup the round for which to take one, or 0
+   */
+  record Orders(
+      long term,
+      Roster.@Nullable Change roster,
+      Map<String, Fence> lead,
+      Map<String, Fence> drop,
+      Advice advice,
+      long checkup,
+      boolean storeFull,
+      boolean recordsWait)
+      implements ControlMessage {}
+
+  /**
+   * What a pipeline puts on its nodes.
+   *
+   * @param loads in cores, by address
+   * @param measured whether it has run there long enough for them to be trusted
+   */
+  record Demand(Map<String, Double> loads, boolean measured) {}
+
+  /**
+   * What the controller knows of load, for a node's leaders to place tasks by.
+   *
+   * @param crowded whether many pipelines are running
+   * @param busy the addresses of nodes to choose last
+   * @param moves by pipeline
+   * @param roomy for each new pipeline, the addresses of the nodes to choose first
+   */
+  record Advice(
+      boolean crowded,
+      List<String> busy,
+      Map<String, Move> moves,
+      Map<String, List<String>> roomy) {
+    static final Advice NONE = new Advice(false, List.of(), Map.of(), Map.of());
+  }
+
+  /** A pipeline's share is to leave the node at the address {@code from}. */
+  record Move(String from, Member to) {}
+
+  /** Asks whether the receiver has lost the controller of {@code term} too. */
+  record Canvass(long term) implements ControlMessage {}
+
+  record Canvassed(long term, boolean lost) implements ControlMessage {}
+
+  /** Between the nodes of one attempt, to show that the link works. */
+  record Ping() implements ControlMessage {}
+
+  /** From a leader to any node, again and again until an {@link ErrandNews} says it has ended. */
+  record DoErrand(long id, PublishingErrand errand) implements ControlMessage {}
+
+  /**
+   * How an errand stands.
+   *
+   * @param steps rises while it gets on
+   * @param tickets not null once it is done
+   * @param failure not null once it has failed
+   */
+  record ErrandNews(
+      long id, long steps, @Nullable Map<String, String> tickets, @Nullable String failure)
+      implements ControlMessage {}
+
+  /** From a leader to a node of its attempt. */
+  sealed interface ToWorker extends ControlMessage {
+    String pipeline();
+
+    long attempt();
+  }
+
+  record Deploy(String pipeline, long attempt, Assignment assignment, Seating seating)
+      implements ToWorker {}
+
+  /**
+   * Whether the tasks should be running, the newest barrier, and what has committed. Answered by
+   * {@link Progress}.
+   */
+  record Steer(
+      String pipeline, long attempt, boolean start, @Nullable Barrier barrier, WantedLogs wanted)
+      implements ToWorker {}
+
+  /** {@code lastCommit} is the last epoch that the attempt committed, or 0. */
+  record Stop(String pipeline, long attempt, long lastCommit) implements ToWorker {}
+
+  /** From a node of an attempt to its leader. */
+  sealed interface ToLeader extends ControlMessage {
+    String pipeline();
+
+    long attempt();
+  }
+
+  /**
+   * How a node's share is doing.
+   *
+   * @param ready whether the node can take batches
+   * @param reports how many {@link Reported} messages it has sent
+   * @param logRoomUsed the fraction of the node's room for logs that waiting ones have taken
+   */
+  record Progress(
+      String pipeline,
+      long attempt,
+      boolean ready,
+      int reports,
+      List<OperatorGauge> gauges,
+      double logRoomUsed,
+      long storeSilentMillis)
+      implements ToLeader {}
+
+  record Reported(String pipeline, long attempt, Report report) implements ToLeader {}
+
+  /** The node can't go on with the attempt, perhaps because it can't reach another. */
+  record Abandoned(String pipeline, long attempt, String why, @Nullable Member unreachable)
+      implements ToLeader {}
+
+  /**
+   * From a node that has logs of an attempt which nobody steers. The controller passes it on, if
+   * the node does not know the leader. Answered by {@link LogsWanted}.
+   *
+   * @param nodes how many the attempt ran on
+   * @param reports of the oldest epochs whose logs have landed, or were lost
+   */
+  record LogsHeld(
+      String pipeline, long attempt, Member holder, int nodes, List<Report.Recorded> reports)
+      implements ControlMessage {}
+
+  record LogsWanted(String pipeline, WantedLogs wanted) implements ControlMessage {}
+}

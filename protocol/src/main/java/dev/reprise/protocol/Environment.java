@@ -1,0 +1,121 @@
+package dev.reprise.protocol;
+
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.connect.sink.LoadedSink;
+import dev.reprise.connect.sink.NodeOutputs;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Report;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the control plane knows of the world, so that a simulation can stand in for it.
+ *
+ * <p>The control plane runs on one thread. No method here blocks, and each callback runs later on
+ * that thread, never inside the call that asked for it.
+ */
+public interface Environment {
+  /** Blocking work on a store, which touches none of the control plane's mutable state. */
+  interface Work<T> {
+    T run() throws Exception;
+  }
+
+  /** The time of day. It dates entries and expires captures; safety never rests on it. */
+  long wallMillis();
+
+  /** Time from any fixed origin, which never falls. */
+  long monotonicMillis();
+
+  /** Any thread may call this. */
+  void schedule(long delayMillis, Runnable action);
+
+  /**
+   * Sends at most once and in order, also to this node itself. If the connection fails or can't be
+   * made, {@code ControlPlane.disconnected} follows, and the next message tries a new one.
+   */
+  void send(Member to, ControlMessage message);
+
+  /** A leader has thrown, and is about to be stopped. The other pipelines here go on. */
+  void leaderFailed(String pipeline, RuntimeException defect);
+
+  /** Stops this node for good. {@code why} is for the user. */
+  void quit(String why);
+
+  /** The shared store. Call it only from {@link Work}. */
+  Store store();
+
+  /**
+   * Opens an output folder, which the caller closes. It may block: call it only from {@link Work}.
+   */
+  Store open(String url) throws IOException;
+
+  /** Likewise, opens an output that is not a folder. */
+  LoadedSink sink(Submission submission, String output, String url) throws IOException;
+
+  /** Likewise, tells an input that is not a folder where the pipeline has come to rest. */
+  void settle(Submission submission, String input, Map<String, Cursor> cursors) throws IOException;
+
+  /** Runs {@code work} on a thread of its own, then one of the callbacks. */
+  <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);
+
+  /**
+   * For {@link Work} that needs the control thread: runs {@code start} there, and blocks until what
+   * it is given has been called.
+   */
+  <T> T await(Consumer<Consumer<T>> start) throws IOException;
+
+  /**
+   * For {@link Work}: keeps outside the store how far followed files had been read by an epoch's
+   * end, and returns that sealed, for output folders to keep too.
+   */
+  default @Nullable String noteRead(History history, Epoch epoch, Map<String, List<FileRead>> read)
+      throws IOException {
+    return null;
+  }
+
+  /** This node's share of publishing. */
+  NodeOutputs outputs();
+
+  /** Threads for blocking calls that {@link Work} wants to overlap. */
+  Executor threads();
+
+  /**
+   * Whether the store has refused this node a write for lack of space, in the last second or so.
+   */
+  boolean storeFull();
+
+  /** The fraction of this node's room for logs that waiting ones have taken. */
+  double logRoomUsed();
+
+  /** Takes a second or two. */
+  void examine(Consumer<Checkup> done, Runnable failed);
+
+  default Sampling sampling() {
+    return Sampling.NONE;
+  }
+
+  /**
+   * Loads the code and prepares this node's share of an attempt. Once {@code ready} runs, batches
+   * for it are accepted. The control plane starts it and closes it, and may have several attempts
+   * of one pipeline being prepared at once. {@code failed} may also follow {@code ready}.
+   *
+   * @param nodeOfTask where each task runs, by id
+   * @param failed also runs after {@code ready}, if batches to or from another node may be lost
+   */
+  void deploy(
+      Assignment assignment,
+      List<Member> nodeOfTask,
+      Consumer<Report> reports,
+      Consumer<Deployment> ready,
+      Consumer<Exception> failed);
+}

@@ -1,0 +1,41 @@
+package dev.reprise.protocol;
+
+/** A client's request that has not been answered yet. */
+public final class OpenRequest {
+  /** Some answer is given by then, so that a client can tell a long wait from a dead node. */
+  private static final long PATIENCE_MILLIS = 1_500;
+
+  private final Context context;
+  private final Member client;
+  private final ControlMessage.Ask ask;
+  private final long askedAt;
+  private final long askedAtWall;
+
+  public OpenRequest(Context context, Member client, ControlMessage.Ask ask) {
+    this.context = context;
+    this.client = client;
+    this.ask = ask;
+    askedAt = context.now();
+    askedAtWall = context.env.wallMillis();
+  }
+
+  public Request request() {
+    return ask.request();
+  }
+
+  public long askedAt() {
+    return askedAt;
+  }
+
+  public long askedAtWall() {
+    return askedAtWall;
+  }
+
+  public boolean overdue() {
+    return context.now() - askedAt >= PATIENCE_MILLIS;
+  }
+
+  public void answer(Reply reply) {
+    context.env.send(client, new ControlMessage.Answer(ask.id(), reply));
+  }
+}

@@ -1,0 +1,145 @@
+package dev.reprise.protocol;
+
+import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Setbacks;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline as its leader sees it.
+ *
+ * @param nodes those that its tasks run on, or once it has ended, last ran on
+ * @param epoch the last committed epoch
+ * @param published the last epoch whose output is published
+ * @param events the records and timers that this attempt has handled, at most a second ago
+ * @param operators how each is doing, while the pipeline runs
+ * @param inputPerSecond the rate of its sources together
+ * @param sourceRecords the lines of input in committed epochs
+ * @param lateRecords those that missed a window in committed epochs
+ * @param droppedTimers the clock timers that the end of input left unfired
+ * @param listed the retained epochs that have a capture
+ * @param gaps the retained epochs that have none
+ * @param pending the committed epochs whose logs have yet to reach the store
+ * @param shed the operators that are not being recorded, for lack of room for their logs
+ * @param captureBytes what captures alone keep in the store
+ * @param pace null while no epoch is retained
+ * @param samples how each operator has fared in the background audit
+ * @param behind null while it keeps up with its input
+ * @param setbacks the last few
+ * @param problem what is holding the pipeline up
+ * @param crash the last failure of a task
+ */
+public record PipelineStatus(
+    String name,
+    State state,
+    String leader,
+    List<String> nodes,
+    int parallelism,
+    long attempt,
+    long epoch,
+    long published,
+    long events,
+    List<OperatorGauge> operators,
+    double inputPerSecond,
+    long sourceRecords,
+    long lateRecords,
+    long droppedTimers,
+    long listed,
+    long gaps,
+    long pending,
+    List<String> shed,
+    long captureBytes,
+    @Nullable Pace pace,
+    List<Hold> holds,
+    List<Sampling.Result> samples,
+    @Nullable Behind behind,
+    Setbacks setbacks,
+    @Nullable String problem,
+    @Nullable Crash crash) {
+
+  public static PipelineStatus broken(String name, String leader, String why) {
+    return new PipelineStatus(
+        name,
+        State.BROKEN,
+        leader,
+        List.of(),
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        0,
+        null,
+        List.of(),
+        List.of(),
+        null,
+        Setbacks.NONE,
+        why,
+        null);
+  }
+
+  /**
+   * A lasting backlog of live input.
+   *
+   * @param byMillis how long the input now being handled has waited; null if the input has no time,
+   *     or its leader has never seen it keep up
+   * @param catchUpMillis how long that will take at the present pace; null if it is not shrinking
+   */
+  public record Behind(long sinceMillis, @Nullable Long byMillis, @Nullable Long catchUpMillis) {}
+
+  /**
+   * The last committed epoch.
+   *
+   * @param intervalMillis how long it was meant to last
+   * @param durationMillis from its start to its commit
+   * @param logBytes of the last one whose capture is settled
+   */
+  public record Pace(
+      long intervalMillis, long durationMillis, long commitMillis, long stateBytes, long logBytes) {
+    public static @Nullable Pace of(History history) {
+      if (history.epochs().isEmpty()) {
+        return null;
+      }
+      Epoch last = history.epochs().getLast();
+      Epoch settled =
+          history.epochs().reversed().stream()
+              .filter(epoch -> epoch.status() != Epoch.Status.PENDING)
+              .findFirst()
+              .orElse(last);
+      return new Pace(
+          history.version().submission().longestEpochMillis(),
+          last.commitMillis() - last.startMillis(),
+          last.commitMillis(),
+          last.sizes().stateBytes(),
+          settled.sizes().logBytes());
+    }
+  }
+
+  public enum State {
+    STARTING,
+    RUNNING,
+    /** Waiting to run again after a task failed. */
+    RESTARTING,
+    /** Settling captures and publishing, after the end of input, a stop or a cancellation. */
+    ENDING,
+    /** Keeping its state until it is resumed. */
+    STOPPED,
+    FINISHED,
+    CANCELLED,
+    /** Unable to run, as when its manifest is damaged. Only its problem is known. */
+    BROKEN
+  }
+}

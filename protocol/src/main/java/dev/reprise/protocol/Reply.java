@@ -1,0 +1,53 @@
+package dev.reprise.protocol;
+
+import java.util.List;
+import java.util.Map;
+
+/** The answer to a {@link Request}. */
+public sealed interface Reply {
+  /**
+   * The controller's view.
+   *
+   * @param leaders each name in use, and its leader. Asking one for its status may yet give {@link
+   *     Unknown}
+   * @param loads what each node carries for each of its cores, by id
+   * @param draining the ids of the nodes that take no work
+   * @param sick why each of the nodes that are unfit for work is, by id
+   * @param resting the ended pipelines that need no leader, for which the controller answers
+   */
+  record Cluster(
+      Member controller,
+      List<Member> nodes,
+      Map<String, Member> leaders,
+      Map<String, Double> loads,
+      List<String> draining,
+      Map<String, String> sick,
+      List<String> resting)
+      implements Reply {}
+
+  record Done(PipelineStatus status) implements Reply {}
+
+  /**
+   * The newest term that the node knows its store to hold.
+   *
+   * @param fresh whether it wrote that pulse after it was asked
+   */
+  record Pulsed(Term term, boolean fresh) implements Reply {}
+
+  record Drained() implements Reply {}
+
+  /** Send the same request to this node at once. It may be the same node, for a long wait. */
+  record Redirect(Member to) implements Reply {}
+
+  /** Roles are changing hands: pause briefly, look up the controller again, and repeat. */
+  record Retry(String why) implements Reply {}
+
+  /** The pipeline has moved on from what the client saw. Nothing was done; prepare it again. */
+  record Outdated(String why) implements Reply {}
+
+  /** No pipeline has that name. */
+  record Unknown() implements Reply {}
+
+  /** The request can't be met. {@code why} is for the user. */
+  record Refused(String why) implements Reply {}
+}

@@ -1,0 +1,163 @@
+package dev.reprise.protocol;
+
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client asks, in a {@link ControlMessage.Ask} to the controller. Repeating one is always
+ * safe: do so from the controller on if the connection closes or no {@link Reply} comes in a few
+ * seconds.
+ */
+public sealed interface Request {
+  default boolean onlyReads() {
+    return this instanceof Overview || this instanceof Status || this instanceof Await;
+  }
+
+  /** Answered with {@link Reply.Cluster}. */
+  record Overview() implements Request {}
+
+  /** Begins a {@link StoreProof}. Any node answers, with {@link Reply.Pulsed}. */
+  record Pulse() implements Request {}
+
+  /** Redirected to the node, which answers with {@link Reply.Drained} once it has no work left. */
+  record Drain(String address, boolean undo) implements Request {}
+
+  /** Redirected to the pipeline's leader, which answers with {@link Reply.Done} once it holds. */
+  sealed interface OfPipeline extends Request {
+    String pipeline();
+  }
+
+  /**
+   * Starts a pipeline whose jar is in the store.
+   *
+   * @param id random, and the same each time that this request is repeated
+   * @param origin null to start with no state
+   * @param attemptsBefore how many numbers of attempts a fork leaves to its relatives
+   */
+  record Submit(
+      String id, Submission submission, Plan plan, @Nullable Origin origin, long attemptsBefore)
+      implements OfPipeline {
+    public Submit(String id, Submission submission, Plan plan, @Nullable Origin origin) {
+      this(id, submission, plan, origin, 0);
+    }
+
+    public Submit(String id, Submission submission, Plan plan) {
+      this(id, submission, plan, null);
+    }
+
+    @Override
+    public String pipeline() {
+      return submission.name();
+    }
+  }
+
+  /**
+   * Snapshots to start from, whose runs have been copied among the pipeline's own objects.
+   *
+   * @param name for people, as in "epoch 7 of eta"
+   * @param plan the one that took them
+   * @param afterEpoch if they stand in for the last epoch's, the number that it must still have
+   */
+  record Origin(String name, Plan plan, List<TaskSnapshot> snapshots, @Nullable Long afterEpoch) {
+    public Origin(String name, Plan plan, List<TaskSnapshot> snapshots) {
+      this(name, plan, snapshots, null);
+    }
+  }
+
+  /**
+   * Replaces the code, which commits nothing more. Done once an attempt has started with the new,
+   * or at once if the pipeline is stopped.
+   *
+   * @param dropped the operators whose state may be lost
+   * @param origin null to carry on from the last committed epoch
+   */
+  record Upgrade(
+      String id,
+      Seen seen,
+      Submission submission,
+      Plan plan,
+      List<String> dropped,
+      @Nullable Origin origin)
+      implements OfPipeline {
+    @Override
+    public String pipeline() {
+      return submission.name();
+    }
+  }
+
+  /**
+   * What the client of an {@link Upgrade} or a {@link Rescale} went by.
+   *
+   * @param change the last of the manifest
+   * @param version the id of the request that made the newest version
+   * @param committed likewise, of the version whose state it tried the new code against
+   * @param judged the operators whose state it tried, or was told to keep
+   */
+  record Seen(
+      long change, String version, int width, long attempt, String committed, List<String> judged) {
+    public static Seen in(History history, List<String> kept) {
+      return new Seen(
+          history.change(),
+          history.version().request(),
+          history.version().width(),
+          history.attempt(),
+          history.committed().request(),
+          Stream.concat(withState(history), kept.stream()).toList());
+    }
+
+    public static Stream<String> withState(History history) {
+      return history.snapshots().stream()
+          .filter(task -> !task.runs().isEmpty())
+          .map(TaskSnapshot::operator)
+          .distinct();
+    }
+  }
+
+  /**
+   * Stops or resumes it. A stop is done once the last epoch is settled and published.
+   *
+   * @param switches the count that the client saw in the manifest, so that a late repeat does
+   *     nothing
+   */
+  record Switch(String pipeline, boolean stop, long switches) implements OfPipeline {}
+
+  record Status(String pipeline) implements OfPipeline {}
+
+  /** Done as soon as the pipeline has finished or been cancelled, with all its output published. */
+  record Await(String pipeline) implements OfPipeline {}
+
+  record Cancel(String pipeline) implements OfPipeline {}
+
+  /**
+   * Done once an attempt has started at the new parallelism.
+   *
+   * @param seen keeps a late repeat from undoing a later rescale; null to rescale whatever happened
+   */
+  record Rescale(String pipeline, int parallelism, @Nullable Seen seen) implements OfPipeline {
+    public Rescale(String pipeline, int parallelism) {
+      this(pipeline, parallelism, null);
+    }
+  }
+
+  /**
+   * Replaces any hold on the same range, so one that has already ended releases it.
+   *
+   * @param seenChange the last that the client saw in the manifest. If a hold has changed since, it
+   *     gets {@link Reply.Outdated} and asks again, which a late repeat does not
+   */
+  record Keep(String pipeline, Hold hold, long seenChange) implements OfPipeline {
+    /** Whatever has happened. */
+    public Keep(String pipeline, Hold hold) {
+      this(pipeline, hold, Long.MAX_VALUE);
+    }
+  }
+
+  /** Expires the epochs that overlap the range; done once their objects are deleted. */
+  record Purge(String pipeline, long fromMillis, long toMillis) implements OfPipeline {}
+}

@@ -1,0 +1,74 @@
+package dev.reprise.protocol;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live nodes, oldest first.
+ *
+ * @param version no other roster of any term has it
+ * @param draining the ids of those that are giving up their work
+ * @param sick why each of those that are unfit for work is, by id
+ */
+public record Roster(
+    long term,
+    long version,
+    List<Member> members,
+    List<String> draining,
+    Map<String, String> sick) {
+  public static final Roster NONE = new Roster(0, 0, List.of(), List.of(), Map.of());
+
+  /** What makes one roster of another. In a large cluster, whole rosters would be a storm. */
+  public record Change(
+      long base,
+      long term,
+      long version,
+      List<Member> joined,
+      List<String> left,
+      List<String> draining,
+      Map<String, String> sick) {
+
+    public Roster applyTo(Roster before) {
+      Set<String> gone = new HashSet<>(left);
+      Stream<Member> kept = before.members.stream().filter(member -> !gone.contains(member.id()));
+      return new Roster(
+          term, version, Stream.concat(kept, joined.stream()).toList(), draining, sick);
+    }
+  }
+
+  public Change since(Roster base) {
+    // A node that is out of order leaves and joins again.
+    int kept = 0;
+    var left = Stream.<String>builder();
+    for (Member member : base.members) {
+      if (kept < members.size() && members.get(kept).equals(member)) {
+        kept++;
+      } else {
+        left.add(member.id());
+      }
+    }
+    List<Member> joined = List.copyOf(members.subList(kept, members.size()));
+    return new Change(base.version, term, version, joined, left.build().toList(), draining, sick);
+  }
+
+  /** Whether the node should have no work. If all are draining, their work has nowhere to go. */
+  public boolean drains(Member member) {
+    return draining.size() < members.size() && draining.contains(member.id());
+  }
+
+  /** Why the node is unfit for work, or null. It is fit enough if no other could take that. */
+  public @Nullable String sickness(Member member) {
+    String why = sick.get(member.id());
+    return why != null && members.stream().anyMatch(it -> !sick.containsKey(it.id()) && !drains(it))
+        ? why
+        : null;
+  }
+
+  public boolean takesWork(Member member) {
+    return !drains(member) && sickness(member) == null;
+  }
+}

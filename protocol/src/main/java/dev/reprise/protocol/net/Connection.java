@@ -1,0 +1,178 @@
+package dev.reprise.protocol.net;
+
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One socket's life: it is authenticated, joins its link, and takes the link down when it ends. */
+final class Connection extends ChannelInboundHandlerAdapter implements PacketReader.Frames {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int KEEP_ALIVE_SECONDS = 1;
+  private static final int SILENCE_SECONDS = 6;
+
+  private final Transport transport;
+  private final Channel channel;
+
+  /** The listening end learns its link from the caller's first frame. */
+  private @Nullable Link link;
+
+  private String closeReason = "it closed the connection without authenticating";
+
+  /** Counted one by one, so that a pause of this process, however long, adds only one. */
+  private int silentSeconds;
+
+  private Connection(Transport transport, Channel channel, @Nullable Link link) {
+    this.transport = transport;
+    this.channel = channel;
+    this.link = link;
+  }
+
+  static void call(Transport transport, Channel channel, Link link) {
+    if (Tls.guards(link.remote())) {
+      channel.pipeline().addLast(encrypting(transport.tls().calling(), channel));
+    }
+    new Connection(transport, channel, link).install(Handshake.Role.CALLER, link.remote().id());
+  }
+
+  static void answer(Transport transport, Channel channel) {
+    transport.strangers().arrived(channel);
+    var _ = channel.closeFuture().addListener(_ -> transport.strangers().left(channel));
+    if (Tls.guards(transport.self())) {
+      channel.pipeline().addLast(encrypting(transport.tls().answering(), channel));
+    }
+    new Connection(transport, channel, null)
+        .install(Handshake.Role.LISTENER, transport.self().id());
+  }
+
+  private static SslHandler encrypting(SslContext tls, Channel channel) {
+    SslHandler handler = tls.newHandler(channel.alloc());
+    handler.setHandshakeTimeoutMillis(0); // Our own handshake's limit covers it.
+    return handler;
+  }
+
+  /** A write that fails closes the connection, so nothing is ever sent after something lost. */
+  static void write(Channel channel, ByteBuf bytes) {
+    channel.writeAndFlush(bytes).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  private void install(Handshake.Role role, String listenerId) {
+    channel
+        .pipeline()
+        .addLast("handshake", new Handshake(transport.secret(), role, listenerId, _ -> open()))
+        .addLast(this);
+  }
+
+  private void open() {
+    closeReason = "the connection was closed";
+    if (link == null) {
+      transport.strangers().left(channel);
+    }
+    channel
+        .pipeline()
+        .addAfter("handshake", null, new PacketReader(this))
+        .addAfter("handshake", null, new IdleStateHandler(1, KEEP_ALIVE_SECONDS, 0));
+    if (link != null) {
+      write(channel, new PacketWriter().hello(transport.self()).finish(channel.alloc()));
+      link.attach(channel);
+    }
+  }
+
+  @Override
+  public void hello(Member caller) {
+    if (link != null) {
+      throw new Malformed("a second greeting");
+    }
+    link = transport.linkOfCaller(caller);
+    link.attach(channel);
+  }
+
+  @Override
+  public void message(byte[] message) {
+    transport.listener().received(greeted().remote(), message);
+  }
+
+  @Override
+  public void query(String name, byte[] request) {
+    transport.listener().queried(new Query(transport, greeted().remote(), name, request));
+  }
+
+  @Override
+  public Peer attempt(String name) {
+    greeted();
+    return transport.tasksOf(name);
+  }
+
+  private Link greeted() {
+    if (link == null) {
+      throw new Malformed("a frame before the greeting");
+    }
+    return link;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (link != null && channel.isWritable()) {
+      link.flushSoon();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent idle) {
+      if (idle.state() == IdleState.WRITER_IDLE) {
+        write(channel, new PacketWriter().finish(channel.alloc()));
+      } else {
+        silentSeconds = idle.isFirst() ? 1 : silentSeconds + 1;
+        if (silentSeconds >= SILENCE_SECONDS) {
+          close("nothing was heard from it for " + SILENCE_SECONDS + " s");
+        }
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    Throwable cause =
+        thrown instanceof DecoderException
+            ? Objects.requireNonNullElse(thrown.getCause(), thrown)
+            : thrown;
+    if (cause instanceof ProtocolException || cause instanceof Malformed) {
+      LOG.warn("Hung up on {}: {}", channel.remoteAddress(), cause.getMessage());
+    } else if (!(cause instanceof IOException)) {
+      LOG.error("Hung up on {}", channel.remoteAddress(), cause);
+    }
+    close(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+  }
+
+  private void close(String reason) {
+    closeReason = reason;
+    var _ = channel.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (link != null) {
+      link.close(closeReason);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.reprise.protocol.net;
+
+import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One attempt's batches and grants, between this node and the others. */
+public final class Exchange implements AutoCloseable {
+  /** Takes the frames of an attempt that is over. */
+  static final Peer NOWHERE =
+      new Peer() {
+        @Override
+        public void deliver(int task, int channel, Batch batch) {}
+
+        @Override
+        public void grant(int task, int route, int bytes, long consumerWatermark) {}
+      };
+
+  private static final int CALLS_AT_ONCE = 8;
+
+  private final Transport transport;
+  private final String attempt;
+  private final Consumer<String> onLoss;
+  private final Map<String, Link.Stream> streams = new HashMap<>();
+  private final List<Link> toCall = new ArrayList<>();
+  private final Semaphore calls = new Semaphore(CALLS_AT_ONCE);
+  private volatile BooleanSupplier unhurried = () -> false;
+  private volatile boolean lost;
+  private boolean closed;
+
+  Exchange(Transport transport, String attempt, Consumer<String> onLoss) {
+    this.transport = transport;
+    this.attempt = attempt;
+    this.onLoss = onLoss;
+  }
+
+  /** The attempt's tasks on another node. */
+  public synchronized Peer peer(Member node) {
+    return closed ? NOWHERE : streams.computeIfAbsent(node.id(), _ -> open(node));
+  }
+
+  private Link.Stream open(Member node) {
+    Link link = transport.link(node);
+    // One of each two nodes calls, and each calls about half of its peers.
+    String self = transport.self().id();
+    if ((self.compareTo(node.id()) < 0) == ((self.hashCode() ^ node.id().hashCode()) % 2 == 0)) {
+      toCall.add(link);
+    }
+    return link.open(attempt, this::lose, () -> unhurried.getAsBoolean());
+  }
+
+  private void lose(String why) {
+    lost = true;
+    calls.release(CALLS_AT_ONCE);
+    onLoss.accept(why);
+  }
+
+  /**
+   * Makes this node's share of the calls to its peers, and returns when all are answered or a loss
+   * is reported. Once every node has returned, each two are connected. It calls only a few at once,
+   * because handshakes share a thread with the messages that show a node to be alive.
+   */
+  public void connect() throws InterruptedException {
+    List<Link> links;
+    synchronized (this) {
+      links = new ArrayList<>(toCall);
+    }
+    Collections.shuffle(links); // Or all would call the same node first.
+    for (Link link : links) {
+      calls.acquire();
+      if (lost) {
+        return;
+      }
+      link.call();
+      link.whenSettled(calls::release);
+    }
+    if (!lost) {
+      calls.acquire(CALLS_AT_ONCE);
+    }
+  }
+
+  /** Names this node's tasks. No other node may start its own until this has returned. */
+  public synchronized void receiveInto(Peer tasks) {
+    if (!closed) {
+      transport.register(attempt, tasks);
+    }
+  }
+
+  /** Lets batches wait for fuller packets while that holds. It must be quick, and never block. */
+  public void takeTimeWhile(BooleanSupplier behind) {
+    unhurried = behind;
+  }
+
+  /** Drops all that is queued, and all that arrives later. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    transport.unregister(attempt);
+    streams.values().forEach(Link.Stream::close);
+  }
+}

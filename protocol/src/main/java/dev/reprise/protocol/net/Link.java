@@ -1,0 +1,346 @@
+package dev.reprise.protocol.net;
+
+import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this process sends to one other, from the first call until a connection between them ends. A
+ * link writes to one socket only and never reconnects: when it closes, each of its streams is told,
+ * and later traffic takes a new link. So a batch can't arrive after an earlier one was lost.
+ *
+ * <p>Messages go first, and streams take turns. Batches wait here until the socket has room, and a
+ * large one goes in pieces, so a message queues behind at most the socket's buffers.
+ *
+ * <p>A quiet link sends at once. A busy one is flushed by its event loop's own timer, or when a
+ * packet is full, so that tasks seldom pay for waking the loop, and small batches and grants share
+ * system calls.
+ */
+final class Link {
+  private static final long TICK_NANOS = 2_000_000;
+
+  /** Records that are working off a backlog have no latency to save. */
+  private static final long UNHURRIED_TICK_NANOS = 4 * TICK_NANOS;
+
+  private final Transport transport;
+  private final Member remote;
+
+  /** Only the socket's event loop uses it. */
+  private final PacketWriter packet = new PacketWriter();
+
+  private final CompletableFuture<Void> settled = new CompletableFuture<>();
+
+  // The rest is guarded by this.
+  private final Queue<Consumer<PacketWriter>> messages = new ArrayDeque<>();
+  private final Set<Stream> streams = new HashSet<>();
+  private final Queue<Stream> waiting = new ArrayDeque<>();
+
+  /** The first is written to. There is a second only if both ends called at the same moment. */
+  private final List<Channel> sockets = new ArrayList<>();
+
+  /** A large batch of which some has been sent. Only messages pass it. */
+  private @Nullable Sending sending;
+
+  private long queuedBytes;
+  private boolean called;
+  private boolean answered;
+  private boolean flushQueued;
+  private boolean timerRunning;
+  private @Nullable String closeReason;
+
+  Link(Transport transport, Member remote) {
+    this.transport = transport;
+    this.remote = remote;
+  }
+
+  Member remote() {
+    return remote;
+  }
+
+  /** Starts to connect, unless that is done or under way. */
+  synchronized void call() {
+    if (!called && sockets.isEmpty() && closeReason == null) {
+      called = true;
+      transport.call(this);
+    }
+  }
+
+  /** Runs {@code action}, which must not block, once this link has connected or closed. */
+  void whenSettled(Runnable action) {
+    var _ = settled.thenRun(action);
+  }
+
+  /** Whether the other end may be calling for this link. It calls once for each of its own. */
+  synchronized boolean answerOnce() {
+    boolean first = !answered;
+    answered = true;
+    return first;
+  }
+
+  synchronized void attach(Channel socket) {
+    if (closeReason != null) {
+      var _ = socket.close();
+      return;
+    }
+    sockets.add(socket);
+    settled.complete(null);
+    flushSoon();
+  }
+
+  /** Sends a frame ahead of every stream's. */
+  synchronized void sendFirst(Consumer<PacketWriter> message) {
+    if (closeReason == null) {
+      messages.add(message);
+      call();
+      flushSoon();
+    }
+  }
+
+  /** Opens a stream, whose loss is reported to {@code onLoss} with the reason. */
+  Stream open(String attempt, Consumer<String> onLoss, BooleanSupplier unhurried) {
+    Stream stream = new Stream(attempt, onLoss, unhurried);
+    String reason;
+    synchronized (this) {
+      reason = closeReason;
+      if (reason == null) {
+        streams.add(stream);
+        return stream;
+      }
+    }
+    stream.lose(reason);
+    return stream;
+  }
+
+  void close(String reason) {
+    List<Stream> lost;
+    List<Channel> open;
+    transport.forget(this);
+    synchronized (this) {
+      if (closeReason != null) {
+        return;
+      }
+      closeReason = reason;
+      lost = List.copyOf(streams);
+      open = List.copyOf(sockets);
+      messages.clear();
+    }
+    for (Channel socket : open) {
+      var _ = socket.close();
+    }
+    transport.listener().disconnected(remote, reason);
+    lost.forEach(stream -> stream.lose(reason));
+    settled.complete(null);
+  }
+
+  synchronized void flushSoon() {
+    if (flushQueued || sockets.isEmpty()) {
+      return;
+    }
+    flushQueued = true;
+    Channel socket = sockets.getFirst();
+    try {
+      socket.eventLoop().execute(() -> flush(socket, false));
+    } catch (RejectedExecutionException e) {
+      // The transport is closing, and this link with it.
+    }
+  }
+
+  private void flush(Channel socket, boolean onTimer) {
+    try {
+      writePacket(socket, onTimer);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      close("a packet could not be sent: " + e);
+    }
+  }
+
+  private void writePacket(Channel socket, boolean onTimer) {
+    boolean startTimer;
+    long tick;
+    synchronized (this) {
+      if (onTimer) {
+        timerRunning = false;
+      } else {
+        flushQueued = false;
+      }
+      while (!messages.isEmpty() && !packet.isFull()) {
+        messages.remove().accept(packet);
+      }
+      boolean hasData = socket.isWritable() && takeFromStreams();
+      startTimer = hasData && !timerRunning;
+      timerRunning |= startTimer;
+      tick = startTimer && isUnhurried() ? UNHURRIED_TICK_NANOS : TICK_NANOS;
+      if (packet.isFull()) {
+        flushSoon();
+      }
+    }
+    if (!packet.isEmpty()) {
+      Connection.write(socket, packet.finish(socket.alloc()));
+    }
+    if (startTimer) {
+      // Every link ticks at the same moments, so the loop wakes once for all of them.
+      long delay = tick - Math.floorMod(System.nanoTime(), tick);
+      var _ = socket.eventLoop().schedule(() -> flush(socket, true), delay, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private boolean isUnhurried() {
+    return streams.stream().allMatch(stream -> stream.unhurried.getAsBoolean());
+  }
+
+  private boolean takeFromStreams() {
+    boolean any = !waiting.isEmpty() || sending != null;
+    if (sending != null && !packet.isFull()) {
+      sendMore(sending);
+    }
+    while (!waiting.isEmpty() && !packet.isFull()) {
+      Stream stream = waiting.remove();
+      packet.attempt(stream.attempt);
+      do {
+        Frame frame = stream.frames.remove();
+        queuedBytes -= frame.bytes();
+        if (frame instanceof Delivery large && large.bytes() > 2 * PacketWriter.FULL_BYTES) {
+          sendMore(new Sending(stream.attempt, large, 0));
+        } else {
+          frame.writeTo(packet);
+        }
+      } while (!stream.frames.isEmpty() && !packet.isFull());
+      if (!stream.frames.isEmpty()) {
+        waiting.add(stream);
+      }
+    }
+    return any;
+  }
+
+  /** A piece fills the packet, so no other batch follows until this one has ended. */
+  private void sendMore(Sending large) {
+    Delivery whole = large.delivery;
+    if (whole.bytes() - large.sent > PacketWriter.FULL_BYTES) {
+      packet.piece(whole.batch, large.sent);
+      sending = new Sending(large.attempt, whole, large.sent + PacketWriter.FULL_BYTES);
+    } else {
+      packet.attempt(large.attempt).deliver(whole.task, whole.channel, whole.batch, large.sent);
+      sending = null;
+    }
+  }
+
+  private record Sending(String attempt, Delivery delivery, int sent) {}
+
+  private sealed interface Frame {
+    int bytes();
+
+    void writeTo(Peer packet);
+  }
+
+  private record Delivery(int task, int channel, Batch batch) implements Frame {
+    @Override
+    public int bytes() {
+      return batch.length();
+    }
+
+    @Override
+    public void writeTo(Peer packet) {
+      packet.deliver(task, channel, batch);
+    }
+  }
+
+  private record Grant(int task, int route, int credit, long watermark) implements Frame {
+    @Override
+    public int bytes() {
+      return 0;
+    }
+
+    @Override
+    public void writeTo(Peer packet) {
+      packet.grant(task, route, credit, watermark);
+    }
+  }
+
+  /** One attempt's traffic on this link. Once closed or lost, it drops what it is given. */
+  final class Stream implements Peer {
+    private final String attempt;
+    private final Consumer<String> onLoss;
+    private final BooleanSupplier unhurried;
+    private final Queue<Frame> frames = new ArrayDeque<>();
+    private boolean closed;
+
+    private Stream(String attempt, Consumer<String> onLoss, BooleanSupplier unhurried) {
+      this.unhurried = unhurried;
+      this.attempt = attempt;
+      this.onLoss = onLoss;
+    }
+
+    @Override
+    public void deliver(int task, int channel, Batch batch) {
+      if (batch.length() > PacketFormat.MAX_PAYLOAD_BYTES) {
+        lose(
+            "a batch has %d bytes, but the limit is %d"
+                .formatted(batch.length(), PacketFormat.MAX_PAYLOAD_BYTES));
+      } else {
+        add(new Delivery(task, channel, batch));
+      }
+    }
+
+    @Override
+    public void grant(int task, int route, int bytes, long consumerWatermark) {
+      add(new Grant(task, route, bytes, consumerWatermark));
+    }
+
+    private void add(Frame frame) {
+      synchronized (Link.this) {
+        if (closed) {
+          return;
+        }
+        if (frames.isEmpty()) {
+          waiting.add(this);
+        }
+        frames.add(frame);
+        queuedBytes += frame.bytes();
+        if (sockets.isEmpty()) {
+          call();
+        } else if ((!timerRunning || queuedBytes >= PacketWriter.FULL_BYTES)
+            && sockets.getFirst().isWritable()) {
+          flushSoon();
+        }
+      }
+    }
+
+    private void lose(String reason) {
+      if (close()) {
+        onLoss.accept("lost the connection to node " + remote + ": " + reason);
+      }
+    }
+
+    /** Returns whether it was open. */
+    boolean close() {
+      boolean unneeded;
+      synchronized (Link.this) {
+        if (closed) {
+          return false;
+        }
+        closed = true;
+        frames.forEach(frame -> queuedBytes -= frame.bytes());
+        frames.clear();
+        waiting.remove(this);
+        streams.remove(this);
+        unneeded = streams.isEmpty() && sockets.isEmpty() && !called && !answered;
+      }
+      if (unneeded) {
+        transport.forget(Link.this);
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.reprise.protocol.net;
+
+/**
+ * What an authenticated connection carries: packets, each of any number of frames. Headers come
+ * first, so that a reader can copy each payload from the socket's buffer straight to its own array.
+ *
+ * <pre>
+ * packet:  | length of the headers: 4 bytes | headers | payloads, in their headers' order |
+ *
+ * HELLO    | 1 | id | host | port | cores |              the caller's first frame
+ * MESSAGE  | 2 | payload length |                        for the control plane
+ * ATTEMPT  | 3 | name |                                  owns the frames after it in this packet
+ * BATCH    | 4 | task | channel | watermark | payload length |
+ * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names | 1 if it holds |
+ * GRANT    | 6 | task | route | watermark | bytes |
+ * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
+ * PIECE    | 8 | payload length |                        goes in front of the next batch's payload
+ * </pre>
+ *
+ * <p>Numbers are varints, and text is its length and its UTF-8. A watermark is the zigzag of its
+ * difference from the one before it in the packet. An empty packet shows that the sender is alive.
+ */
+final class PacketFormat {
+  static final int VERSION = 4;
+
+  static final int HELLO = 1;
+  static final int MESSAGE = 2;
+  static final int ATTEMPT = 3;
+  static final int BATCH = 4;
+  static final int BARRIER = 5;
+  static final int GRANT = 6;
+  static final int QUERY = 7;
+  static final int PIECE = 8;
+
+  static final int MAX_HEADERS_BYTES = 1 << 20;
+  static final int MAX_PAYLOAD_BYTES = 128 << 20;
+
+  private PacketFormat() {}
+}

@@ -1,0 +1,138 @@
+package dev.reprise.protocol.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers frames into a packet, as {@link PacketFormat} draws it. */
+final class PacketWriter implements Peer {
+  /** Large enough to make a system call cheap, and small enough to stay in the core's cache. */
+  static final int FULL_BYTES = 256 << 10;
+
+  private final ByteWriter headers = new ByteWriter();
+  private final List<Bytes> payloads = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
+  private int payloadBytes;
+  private long watermark;
+
+  PacketWriter hello(Member caller) {
+    headers.writeByte(PacketFormat.HELLO);
+    writeText(caller.id());
+    writeText(caller.host());
+    headers.writeVarint(caller.port());
+    headers.writeVarint(caller.cores());
+    return this;
+  }
+
+  PacketWriter message(byte[] message) {
+    headers.writeByte(PacketFormat.MESSAGE);
+    writePayload(Bytes.of(message));
+    return this;
+  }
+
+  PacketWriter query(String name, byte[] request) {
+    headers.writeByte(PacketFormat.QUERY);
+    writeText(name);
+    writePayload(Bytes.of(request));
+    return this;
+  }
+
+  PacketWriter attempt(String name) {
+    headers.writeByte(PacketFormat.ATTEMPT);
+    writeText(name);
+    return this;
+  }
+
+  @Override
+  public void deliver(int task, int channel, Batch batch) {
+    deliver(task, channel, batch, 0);
+  }
+
+  /** Sends a packet's worth of a large batch, from that offset, ahead of the batch itself. */
+  void piece(Batch batch, int from) {
+    headers.writeByte(PacketFormat.PIECE);
+    writePayload(slice(batch, from, FULL_BYTES));
+  }
+
+  private static Bytes slice(Batch batch, int from, int length) {
+    Bytes records = batch.records();
+    return new Bytes(records.array(), records.from() + from, records.from() + from + length);
+  }
+
+  /** The batch's first {@code sent} bytes have gone as pieces. */
+  void deliver(int task, int channel, Batch batch, int sent) {
+    Barrier barrier = batch.barrier();
+    writeStart(
+        barrier == null ? PacketFormat.BATCH : PacketFormat.BARRIER,
+        task,
+        channel,
+        batch.watermark());
+    writePayload(sent == 0 ? batch.records() : slice(batch, sent, batch.length() - sent));
+    batches.add(batch);
+    if (barrier != null) {
+      headers.writeVarint(barrier.epoch());
+      headers.writeVarint(barrier.captureNext().size());
+      barrier.captureNext().forEach(this::writeText);
+      headers.writeVarint(barrier.holds() ? 1 : 0);
+    }
+  }
+
+  @Override
+  public void grant(int task, int route, int bytes, long consumerWatermark) {
+    writeStart(PacketFormat.GRANT, task, route, consumerWatermark);
+    headers.writeVarint(bytes);
+  }
+
+  boolean isEmpty() {
+    return headers.size() == 0;
+  }
+
+  boolean isFull() {
+    return headers.size() + payloadBytes >= FULL_BYTES;
+  }
+
+  /** Returns the packet, and starts the next. */
+  ByteBuf finish(ByteBufAllocator allocator) {
+    ByteBuf packet = allocator.ioBuffer(Integer.BYTES + headers.size() + payloadBytes);
+    packet.writeInt(headers.size()).writeBytes(headers.array(), 0, headers.size());
+    for (Bytes payload : payloads) {
+      packet.writeBytes(payload.array(), payload.from(), payload.length());
+    }
+    batches.forEach(Batch::release);
+    batches.clear();
+    headers.clear();
+    payloads.clear();
+    payloadBytes = 0;
+    watermark = 0;
+    return packet;
+  }
+
+  private void writeStart(int type, int task, int channelOrRoute, long newWatermark) {
+    headers.writeByte(type);
+    headers.writeVarint(task);
+    headers.writeVarint(channelOrRoute);
+    headers.writeZigzag(newWatermark - watermark);
+    watermark = newWatermark;
+  }
+
+  private void writePayload(Bytes payload) {
+    headers.writeVarint(payload.length());
+    payloads.add(payload);
+    payloadBytes += payload.length();
+  }
+
+  private void writeText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    headers.writeVarint(bytes.length);
+    headers.write(bytes);
+  }
+}

@@ -1,0 +1,2 @@
+/** Authenticated connections between nodes. */
+package dev.reprise.protocol.net;

@@ -1,2 +1,0 @@
-/** Replays whole epochs straight from the store. */
-package dev.reprise.replay.audit;

@@ -1,2 +1,0 @@
-/** Copies a task, a key or a chain from the store into a bundle. */
-package dev.reprise.replay.fetch;

@@ -1,2 +1,0 @@
-/** Shrinks a bundle into a regression test. */
-package dev.reprise.replay.keep;

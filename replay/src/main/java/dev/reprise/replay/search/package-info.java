@@ -1,2 +1,0 @@
-/** Finds lines and keys in output and captures. */
-package dev.reprise.replay.search;

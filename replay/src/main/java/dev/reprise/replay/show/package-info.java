@@ -1,2 +1,0 @@
-/** Lists a bundle's events, and stops at one. */
-package dev.reprise.replay.show;

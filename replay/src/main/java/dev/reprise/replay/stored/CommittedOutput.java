@@ -1,0 +1,164 @@
+package dev.reprise.replay.stored;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.capture.log.Mark;
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.sink.StagedOutput;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The lines that a pipeline has committed. A capture pins them in the store; a gap's are there only
+ * until they are published, and are then read from the output's folder.
+ */
+public final class CommittedOutput implements AutoCloseable {
+  /**
+   * Whole lines that one task wrote to one route.
+   *
+   * @param firstLine how many it had written there before, in the epoch
+   */
+  public record Lines(
+      String operator, int task, int route, String output, long firstLine, Source bytes) {}
+
+  /** Reads and checks lines, on any thread. */
+  @FunctionalInterface
+  public interface Source {
+    /** The result may lie in {@code buffer}, which spares the heap an array for each large part. */
+    Bytes read(ByteWriter buffer) throws IOException;
+  }
+
+  private static final int FEW_SEGMENTS = 4;
+
+  private final Archive archive;
+  private final Map<String, Store> folders = new HashMap<>();
+
+  public CommittedOutput(Archive archive) {
+    this.archive = archive;
+  }
+
+  /** All of an epoch's output, task by task and in order. */
+  public List<Lines> all(Epoch epoch) throws IOException {
+    List<Lines> all = new ArrayList<>();
+    for (TaskSnapshot task : archive.manifest().snapshots(epoch)) {
+      Map<Integer, Long> before = new HashMap<>();
+      for (int number = 0; number < task.staged().size(); number++) {
+        int place = number;
+        StagedPart part = task.staged().get(place);
+        long firstLine = before.merge(part.route(), part.lines(), Long::sum) - part.lines();
+        all.add(
+            new Lines(
+                task.operator(),
+                task.index(),
+                part.route(),
+                part.output(),
+                firstLine,
+                buffer -> read(epoch, task, place, buffer)));
+      }
+    }
+    return all;
+  }
+
+  /**
+   * The little of a listed epoch's output that may have exactly this line, as far as it is indexed.
+   */
+  public List<Lines> mayHave(Epoch epoch, String line) throws IOException {
+    Bytes bytes = Bytes.of((line + "\n").getBytes(UTF_8));
+    Capture capture = Capture.read(archive, epoch);
+    List<Plan.Task> writers = new ArrayList<>();
+    for (Plan.Task task : capture.plan().tasks()) {
+      if (epoch.operators().contains(task.operator().name())
+          && !capture.closing(task).staged().isEmpty()) {
+        writers.add(task);
+      }
+    }
+    return Parallel.map(Thread::startVirtualThread, writers, task -> mayHave(capture, task, bytes))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Lines> mayHave(Capture capture, Plan.Task task, Bytes line)
+      throws IOException {
+    var log = new IndexedLog(capture, task);
+    List<Plan.Route> routes = capture.plan().routes(task);
+    List<Lines> found = new ArrayList<>();
+    List<Integer> segments = new ArrayList<>(log.withLine(line));
+    if (log.unfiltered().size() <= FEW_SEGMENTS) {
+      segments.addAll(log.unfiltered());
+    }
+    for (int segment : segments) {
+      for (int route = 0; route < routes.size(); route++) {
+        Mark.Sent from = log.mark(segment).sent().get(route);
+        Mark.Sent to = log.mark(segment + 1).sent().get(route);
+        if (to.bytes() > from.bytes()) {
+          List<StagedPart> parts = capture.staged(task, route);
+          found.add(
+              new Lines(
+                  task.operator().name(),
+                  task.index(),
+                  route,
+                  routes.get(route).target(),
+                  from.records(),
+                  _ -> Bytes.of(StagedPieces.read(capture.store(), parts, from, to))));
+        }
+      }
+    }
+    return found;
+  }
+
+  private Bytes read(Epoch epoch, TaskSnapshot task, int place, ByteWriter buffer)
+      throws IOException {
+    StagedPart part = task.staged().get(place);
+    StoredObject object = part.object();
+    try {
+      return StagedOutput.read(archive.store(), object, buffer);
+    } catch (NoSuchFileException e) {
+      var outputs = archive.history().destination(epoch, part.output()).submission().outputs();
+      String url = Objects.requireNonNull(outputs.get(part.output()));
+      if (!Connectors.isFolder(url)) {
+        throw e;
+      }
+      OutputUrl to = OutputUrl.parse(url);
+      String name =
+          Layout.published(archive.pipeline(), epoch, task, place) + to.compression().extension();
+      return StagedOutput.readFile(
+          folder(to.url()),
+          new StoredObject(name, object.length(), object.crc32c()),
+          to.compression(),
+          buffer);
+    }
+  }
+
+  /** An output folder, which stays open until this is closed. */
+  public synchronized Store folder(String url) throws IOException {
+    Store folder = folders.get(url);
+    if (folder == null) {
+      folder = Stores.open(url);
+      folders.put(url, folder);
+    }
+    return folder;
+  }
+
+  @Override
+  public synchronized void close() {
+    folders.values().forEach(Store::close);
+  }
+}

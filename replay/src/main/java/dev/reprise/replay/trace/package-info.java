@@ -1,2 +1,0 @@
-/** Follows a line back to the events that caused it. */
-package dev.reprise.replay.trace;

@@ -1,2 +1,0 @@
-/** Tries changed code on recorded epochs. */
-package dev.reprise.replay.trial;

@@ -1,2 +1,0 @@
-/** Finds the source or sink that a URL names. */
-package dev.reprise.runtime.connect;

@@ -1,0 +1,205 @@
+package dev.reprise.runtime.planning;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.FolderUrl;
+import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.PipelineChoice;
+import dev.reprise.engine.graph.ZoneHistory;
+import dev.reprise.engine.upgrade.Lifetimes;
+import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a version can start from another's snapshots. */
+public final class UpgradeCheck {
+  private UpgradeCheck() {}
+
+  /**
+   * Why it can't, or null if it can.
+   *
+   * @param dropped the operators whose state may be lost
+   */
+  public static @Nullable String refusal(
+      Version was,
+      List<TaskSnapshot> snapshots,
+      Submission submission,
+      Plan plan,
+      List<String> dropped) {
+    return refusal(
+        was.plan(), snapshots, was.submission().inputs(), plan, submission.inputs(), dropped);
+  }
+
+  /** The same, by each version's plan and the URLs of its inputs. */
+  public static @Nullable String refusal(
+      Plan was,
+      List<TaskSnapshot> snapshots,
+      Map<String, String> read,
+      Plan plan,
+      Map<String, String> reads,
+      List<String> dropped) {
+    for (Plan.Operator before : was.operators()) {
+      String name = before.name();
+      Plan.Operator after =
+          plan.operators().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
+      if (after == null && !dropped.contains(name)) {
+        return "the new code has no operator called '%s', so its %s would be lost. If it was renamed, keep its name; if it is to go, add --drop %s"
+            .formatted(name, before.kind() == Plan.Kind.SOURCE ? "position" : "state", name);
+      }
+      if (after != null && beginsSpreadingNewInput(name, was, plan)) {
+        return "%s can't begin spreading in the upgrade that gives it another input, since late records of its hot keys could be lost. Add the input first, and spreading in a later upgrade"
+            .formatted(name);
+      }
+      try {
+        if (after != null) {
+          check(before, after);
+          checkInput(read.get(name), reads.get(name));
+          checkTime(after, plan, snapshots);
+          if (!Objects.equals(before.stateSchema(), after.stateSchema())) {
+            checkEarlyDays(before, after, snapshots);
+            Lifetimes.checkAsNew(before, after, snapshots);
+          }
+        }
+      } catch (IllegalArgumentException e) {
+        return "%s can't carry on from its snapshot: %s. To start it afresh instead, give it a new name and add --drop %s"
+            .formatted(name, String.valueOf(e.getMessage()).replaceFirst("\\.$", ""), name);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The operator that adds up hot keys starts with no watermark. An input that is behind would keep
+   * it behind the window's own, so it would add late records to totals that are then dropped.
+   */
+  private static boolean beginsSpreadingNewInput(String window, Plan was, Plan plan) {
+    String adder = window + "-hot";
+    List<String> before = upstream(was, window).toList();
+    return !before.contains(adder)
+        && upstream(plan, window).anyMatch(adder::equals)
+        && !upstream(plan, adder).allMatch(before::contains);
+  }
+
+  private static Stream<String> upstream(Plan plan, String operator) {
+    return plan.feeding(operator).stream()
+        .flatMap(it -> Stream.concat(Stream.of(it.name()), upstream(plan, it.name())));
+  }
+
+  /** Event time never goes back, so an operator whose input has ended can take no more. */
+  private static void checkTime(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
+    if (operator.kind() != Plan.Kind.SOURCE
+        && operator.kind() != Plan.Kind.BROADCAST
+        && watermarks(operator, snapshots).anyMatch(EndOfInput::is)
+        && goesOn(operator, plan, snapshots)) {
+      throw new IllegalArgumentException(
+          "its input had ended, so every new record would be late. Go back to before that with"
+              + " --from-epoch");
+    }
+  }
+
+  private static void checkEarlyDays(
+      Plan.Operator was, Plan.Operator is, List<TaskSnapshot> snapshots) {
+    if (!Objects.equals(was.stateSchema(), is.stateSchema())
+        && watermarks(was, snapshots).anyMatch(it -> it > Long.MIN_VALUE && it < 0)
+        && ZoneHistory.differBefore1970(
+            StateUpgrade.parse(was.stateSchema()), StateUpgrade.parse(is.stateSchema()))) {
+      throw new IllegalArgumentException(
+          "its open windows are from before 1970, and were cut by other rules for their zone");
+    }
+  }
+
+  /** Whether records can still reach it. A table's changes are never late. */
+  private static boolean goesOn(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
+    if (operator.kind() == Plan.Kind.SOURCE) {
+      return watermarks(operator, snapshots).min().orElse(Long.MIN_VALUE) != Long.MAX_VALUE;
+    }
+    return plan.feeding(operator.name()).stream()
+        .anyMatch(it -> it.kind() != Plan.Kind.BROADCAST && goesOn(it, plan, snapshots));
+  }
+
+  private static LongStream watermarks(Plan.Operator operator, List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .filter(task -> task.operator().equals(operator.name()))
+        .mapToLong(TaskSnapshot::watermark);
+  }
+
+  private static void check(Plan.Operator before, Plan.Operator after) {
+    StateUpgrade upgrade = StateUpgrade.between(before, after, 0);
+    if (upgrade != null) {
+      upgrade.refuseRenames();
+    }
+    if (!Objects.equals(before.stateSchema(), after.stateSchema())) {
+      String was = StateUpgrade.parse(before.stateSchema()).getDoc();
+      String is = StateUpgrade.parse(after.stateSchema()).getDoc();
+      if (was != null && !was.equals(is)) {
+        throw new IllegalArgumentException("it has state for " + was + ", not for " + is);
+      }
+      if (!Objects.equals(
+          ZoneHistory.notedOn(StateUpgrade.parse(before.stateSchema())),
+          ZoneHistory.notedOn(StateUpgrade.parse(after.stateSchema())))) {
+        throw new IllegalArgumentException(
+            "it has state for "
+                + was
+                + " under other rules for that zone than this JDK has; to keep those, upgrade with"
+                + " the JDK that submitted it");
+      }
+    }
+    if (!layout(before).equals(layout(after))) {
+      throw new IllegalArgumentException("its files would be cut into records in another way");
+    }
+  }
+
+  private static Class<?> layout(Plan.Operator source) {
+    return source.encoding() == null ? Void.class : source.encoding().getClass();
+  }
+
+  /** Positions mean nothing in another input, though options such as a rate may change. */
+  private static void checkInput(@Nullable String was, @Nullable String is) {
+    if (was == null && is != null) {
+      throw new IllegalArgumentException(
+          "it has a position from before it was dropped, until the pipeline commits an epoch");
+    }
+    if (was != null && is != null && !isSameInput(was, is)) {
+      throw new IllegalArgumentException("its position is in " + was + ", not in " + is);
+    }
+  }
+
+  /** Whether two sets of parameters differ only in the records that they set aside. */
+  public static boolean meanTheSame(Map<String, String> was, Map<String, String> is) {
+    return Stream.concat(was.keySet().stream(), is.keySet().stream())
+        .filter(key -> !key.startsWith("reprise.") || key.equals(PipelineChoice.PARAMETER))
+        .allMatch(key -> Objects.equals(was.get(key), is.get(key)));
+  }
+
+  public static boolean isSameCode(Submission was, Submission is) {
+    return was.code().equals(is.code()) && meanTheSame(was.parameters(), is.parameters());
+  }
+
+  public static boolean isSameInput(String was, String is) {
+    return input(was).equals(input(is));
+  }
+
+  private static Object input(String url) {
+    if (!Connectors.isFolder(url)) {
+      // Any broker leads to a topic, whose id is in each position.
+      return List.of(
+          place(url).replaceFirst("^kafka://[^/]*", "kafka://"),
+          url.matches(".*[?&]follow=false(&.*)?"));
+    }
+    // A bounded folder's files were chosen when it was submitted.
+    FolderUrl folder = FolderUrl.parse(url);
+    return List.of(folder, folder.follow() ? "" : FolderUrl.pattern(url));
+  }
+
+  /** A URL without its options. */
+  public static String place(String url) {
+    return url.replaceFirst("/*(\\?.*)?$", "");
+  }
+}

@@ -1,4 +1,0 @@
-package dev.reprise.runtime.sink;
-
-/** Where one output of a pipeline goes. */
-public record Destination(String pipeline, String output, String url) {}

@@ -1,2 +1,0 @@
-/** Stages output, and hands committed output to sinks. */
-package dev.reprise.runtime.sink;

@@ -1,2 +1,0 @@
-/** Reads inputs' partitions. */
-package dev.reprise.runtime.source;

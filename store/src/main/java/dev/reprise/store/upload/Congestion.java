@@ -1,0 +1,148 @@
+package dev.reprise.store.upload;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Judges from a node's own uploads how busy the store is, and so how much capture may send.
+ *
+ * <p>Nodes can't see each other's traffic, but they all feel it as delay. An upload is slow when it
+ * takes several times what the best recent speed predicts. A slow upload halves capture's window,
+ * and a prompt one widens it. Times are {@link System#nanoTime} readings. Not thread-safe.
+ */
+final class Congestion {
+  static final int FIRST_CAPTURES = 8;
+
+  /** One connection to S3 carries under 100 MB/s. */
+  static final int MOST_CAPTURES = 32;
+
+  private static final double SLOWDOWN = 3;
+
+  /**
+   * No upload is slow before this. Shorter stalls come from syncs, and backing off won't end them.
+   */
+  static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The best speed is that of this period and the last, so a store that stays slow is relearnt. */
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** Smaller uploads need little bandwidth, and say little about it. */
+  static final long SMALL_BYTES = 1 << 20;
+
+  /** An aborted upload leaves bytes in the network's buffers, so tries must become rare. */
+  private static final long FIRST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long LONGEST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(32);
+
+  /** A log that would take this long can only be aborted again. */
+  private static final long HOPELESS_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** An upload of this size says something of a link that is narrow. */
+  private static final long TELLING_BYTES = 16 << 10;
+
+  /** How long the aborted log would take at the best speed seen with or after it, or else 0. */
+  private double retryNanos;
+
+  /** When the last telling upload landed, and at what speed. */
+  private long toldAt;
+
+  private double toldNanosPerByte;
+  private long abortedBytes;
+  private long holdNanos;
+  private long abortedAt;
+  private boolean leaving;
+  private double window = FIRST_CAPTURES;
+
+  /** How many captures may run while they start again, one more for each that lands. */
+  private int restarted = MOST_CAPTURES;
+
+  private double recentBytesPerNano = Double.POSITIVE_INFINITY;
+  private long narrowedAt;
+  private long periodStart;
+  private double bestBytesPerNano;
+  private double earlierBestBytesPerNano;
+
+  Congestion(long now) {
+    narrowedAt = now;
+    periodStart = now;
+  }
+
+  /** Whether an upload of this size should have ended by now. */
+  boolean slow(long bytes, long elapsedNanos) {
+    double best = Math.max(bestBytesPerNano, earlierBestBytesPerNano);
+    return elapsedNanos > GRACE_NANOS
+        && (bytes < SMALL_BYTES || elapsedNanos * best > SLOWDOWN * bytes);
+  }
+
+  /** A window that is not in use says nothing of the store, so it drifts back to the first. */
+  void landed(long bytes, long start, long now, int runningCaptures) {
+    if (!slow(bytes, now - start)) {
+      boolean widen = window < FIRST_CAPTURES || 2 * runningCaptures >= window;
+      window =
+          widen
+              ? Math.min(MOST_CAPTURES, window + 1 / Math.min(window, FIRST_CAPTURES))
+              : Math.max(FIRST_CAPTURES, window - 1 / window);
+    } else if (start - narrowedAt >= 0) { // Uploads that overlap report the same congestion.
+      window = Math.max(1, window / 2);
+      narrowedAt = now;
+    }
+    if (bytes >= TELLING_BYTES) {
+      toldAt = now;
+      toldNanosPerByte = (double) Math.max(1, now - start) / bytes;
+      double atThisSpeed = abortedBytes * toldNanosPerByte;
+      retryNanos = retryNanos == 0 ? atThisSpeed : Math.min(retryNanos, atThisSpeed);
+    }
+    if (bytes >= SMALL_BYTES) {
+      if (now - periodStart > PERIOD_NANOS) {
+        periodStart = now;
+        earlierBestBytesPerNano = bestBytesPerNano;
+        bestBytesPerNano = 0;
+      }
+      double speed = (double) bytes / Math.max(1, now - start);
+      bestBytesPerNano = Math.max(bestBytesPerNano, speed);
+      recentBytesPerNano = 1 / (0.75 / recentBytesPerNano + 0.25 / speed);
+    }
+  }
+
+  /** How many capture uploads may run at once. */
+  int captures() {
+    return Math.min((int) window, restarted);
+  }
+
+  /** Captures have been held back, and must not all start at once. */
+  void restartCaptures() {
+    restarted = 1;
+  }
+
+  /** Captures were in a checkpoint's way. They wait, and start again one at a time. */
+  void capturesAborted(long bytes, long start, long now) {
+    abortedBytes = bytes;
+    retryNanos = toldAt - start > 0 ? bytes * toldNanosPerByte : 0;
+    holdNanos = Math.clamp(4 * holdNanos, FIRST_HOLD_NANOS, LONGEST_HOLD_NANOS);
+    abortedAt = now;
+    window = 1;
+  }
+
+  /** A long hold would outlast the node, and its logs with it. */
+  void leaving() {
+    leaving = true;
+  }
+
+  boolean holdsCaptures(long now) {
+    long usual = retryNanos > HOPELESS_NANOS ? LONGEST_HOLD_NANOS : holdNanos;
+    return holdNanos > 0 && now - abortedAt < (leaving ? FIRST_HOLD_NANOS : usual);
+  }
+
+  boolean lastCaptureWasAborted() {
+    return holdNanos > 0;
+  }
+
+  void captureLanded() {
+    holdNanos = 0;
+    restarted = Math.min(MOST_CAPTURES, restarted + 1);
+  }
+
+  /** What one upload has lately carried in a quarter of the time that makes it slow. */
+  long briefBytes() {
+    return (long) (recentBytesPerNano * GRACE_NANOS / 4);
+  }
+}

@@ -1,0 +1,261 @@
+package dev.reprise.store.upload;
+
+import static dev.reprise.store.upload.Uploads.Priority.CAPTURE;
+import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.store.Abort;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.upload.Uploads.Priority;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class UploadQueueTest {
+  /** A write that has reached the store, and waits there for the test to decide its fate. */
+  private record Write(CompletableFuture<Optional<Exception>> fate) {
+    void land() {
+      fate.complete(Optional.empty());
+    }
+
+    void fail(Exception e) {
+      fate.complete(Optional.of(e));
+    }
+  }
+
+  private final ByteBuffer content = ByteBuffer.wrap(new byte[] {1, 2, 3});
+  private final BlockingQueue<Write> writes = new LinkedBlockingQueue<>();
+  private final UploadQueue queue = new UploadQueue(heldStore());
+  private final UploadQueue.Session session = queue.open();
+
+  @AfterEach
+  void close() {
+    queue.close();
+    writes.forEach(Write::land);
+  }
+
+  @Test
+  void retriesThroughAnOutageAndAFullStore() throws Exception {
+    var result = put(CHECKPOINT, "state");
+    writes.take().fail(new IOException("down"));
+    writes.take().fail(new StoreFull("test", "no space"));
+    Write last = writes.take();
+    assertThat(queue.storeFull()).isTrue();
+    last.land();
+    assertThat(result.get()).isEqualTo(Checked.describe("state", content));
+  }
+
+  @Test
+  void aCaptureGivesUpOnAFullStore() throws Exception {
+    var result = put(CAPTURE, "log");
+    writes.take().fail(new IOException("down"));
+    writes.take().fail(new StoreFull("test", "no space"));
+    assertThatThrownBy(result::get).hasCauseInstanceOf(StoreFull.class);
+  }
+
+  @Test
+  void aBugIsNotRetried() throws Exception {
+    var result = put(CHECKPOINT, "state");
+    writes.take().fail(new IllegalStateException());
+    assertThatThrownBy(result::get).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void stuckCapturesHoldUpNoCheckpoint() throws Exception {
+    for (int i = 0; i < 50; i++) {
+      assertThat(put(CAPTURE, "log" + i)).isNotDone();
+    }
+    for (int i = 0; i < Congestion.FIRST_CAPTURES; i++) {
+      writes.take();
+    }
+    var state = put(CHECKPOINT, "state");
+    writes.take().land();
+    assertThat(state.get().name()).isEqualTo("state");
+  }
+
+  @Test
+  void afterASlowCheckpointAPipelinesCapturesWaitForItsCommit() throws Exception {
+    var tasks = queue.open("p");
+    tasks.barrier();
+    var state = tasks.put(CHECKPOINT, "state", content);
+    Write slow = writes.take();
+    Thread.sleep(1100);
+    slow.land();
+    state.get();
+    var log = queue.open("p").put(CAPTURE, "log", content);
+    var other = queue.open("other").put(CAPTURE, "other", content);
+    writes.take().land();
+    other.get();
+    tasks.barrier();
+    assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    tasks.committed();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+  }
+
+  @Test
+  void capturesThatLandAtOnceGoOnBetweenSlowCommitsThatLeaveNoPause() throws Exception {
+    var tasks = queue.open("p");
+    var logs = queue.open("p");
+    Write second = null;
+    tasks.barrier();
+    // A stall of this thread makes a capture slow, so there may be several epochs.
+    for (int epoch = 0; epoch < 3 && second == null; epoch++) {
+      var state = tasks.put(CHECKPOINT, "state", content);
+      Write slow = writes.take();
+      Thread.sleep(1100);
+      slow.land();
+      state.get();
+      while (queue.bytesUnderWay(Long.MAX_VALUE) > 0) {
+        Thread.onSpinWait();
+      }
+      var _ = logs.put(CAPTURE, "first", content);
+      var _ = logs.put(CAPTURE, "second", content);
+      tasks.committed();
+      tasks.barrier();
+      writes.take().land();
+      second = writes.poll(500, TimeUnit.MILLISECONDS);
+    }
+
+    assertThat(second).as("a second capture in one epoch").isNotNull();
+    second.land();
+  }
+
+  @Test
+  void aCaptureThatHasBegunGivesWayToALateCheckpointAndLandsLater() throws Exception {
+    var log = put(CAPTURE, "log");
+    Write begun = writes.take();
+    var state = queue.open("p", Duration.ofSeconds(1)).put(CHECKPOINT, "state", content);
+    Write late = writes.take();
+
+    assertThat(begun.fate().get()).as("it was aborted").isPresent();
+    late.land();
+    state.get();
+    assertThat(log).isNotDone();
+    assertThat(queue.congested()).isTrue();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+  }
+
+  @Test
+  void aCommitIsNotLateWhileItIsNoSlowerThanItsPipelinesQuickest() throws Exception {
+    Duration usual = Duration.ofSeconds(2);
+    var distant = queue.open("p", Duration.ofSeconds(1));
+    distant.barrier();
+    Thread.sleep(usual);
+    distant.committed();
+
+    var _ = put(CAPTURE, "neighbour's log");
+    Write begun = writes.take();
+    long barrierAt = System.nanoTime();
+    distant.barrier();
+    assertThat(begun.fate().get()).as("it is aborted in the end").isPresent();
+    assertThat(Duration.ofNanos(System.nanoTime() - barrierAt)).isGreaterThan(usual);
+  }
+
+  @Test
+  void aCaptureThatLandsAfterItWasWithdrawnIsDeleted() throws Exception {
+    var log = put(CAPTURE, "log");
+    Write begun = writes.take();
+    log.cancel(false);
+    begun.land();
+
+    writes.take().land();
+    assertThatThrownBy(log::get).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void urgentCapturesWaitForNoCheckpoint() throws Exception {
+    try (var sharing = new UploadQueue(heldStore(), () -> true)) {
+      var state = sharing.open().put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));
+      Write large = writes.take();
+      var log = sharing.open().put(CAPTURE, "log", content);
+      writes.take().land();
+      assertThat(log.get().name()).isEqualTo("log");
+      assertThat(state).isNotDone();
+      large.land();
+    }
+  }
+
+  @Test
+  void capturesWaitForAnOverdueCheckpoint() throws Exception {
+    var state = put(CHECKPOINT, "state");
+    Write slow = writes.take();
+    Thread.sleep(1100);
+    var log = put(CAPTURE, "log");
+    assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    slow.land();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+    assertThat(state).isCompleted();
+  }
+
+  @Test
+  void capturesWaitForALargeCheckpointFromTheStart() throws Exception {
+    var state = session.put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));
+    var log = put(CAPTURE, "log");
+    Write first = writes.take();
+    assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    first.land();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+    assertThat(state).isCompleted();
+  }
+
+  @Test
+  void aWithdrawnUploadCompletesOnlyWhenItsBuffersAreFree() throws Exception {
+    var running = put(CHECKPOINT, "state");
+    Write write = writes.take();
+    Thread.sleep(1100);
+    var waiting = put(CAPTURE, "log");
+    assertThat(waiting.cancel(false)).isTrue();
+    assertThat(running.cancel(false)).isFalse();
+    session.close();
+    assertThat(running).isNotDone();
+    write.fail(new IOException("down"));
+    assertThatThrownBy(running::get).isInstanceOf(CancellationException.class);
+    assertThat(put(CHECKPOINT, "too late")).isCancelled();
+
+    var other = queue.open().put(CHECKPOINT, "other", content);
+    writes.take().land();
+    assertThat(other.get().name()).isEqualTo("other");
+  }
+
+  private CompletableFuture<StoredObject> put(Priority priority, String name) {
+    return session.put(priority, name, content);
+  }
+
+  private Store heldStore() {
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Store.class},
+            (_, _, _) -> {
+              var write = new Write(new CompletableFuture<>());
+              writes.add(write);
+              Optional<Exception> failure;
+              try (var _ = Abort.by(() -> write.fail(new IOException("aborted")))) {
+                failure = write.fate().join();
+              }
+              if (failure.isPresent()) {
+                throw failure.get();
+              }
+              return null;
+            });
+  }
+}
