@@ -18,14 +18,24 @@ import org.jspecify.annotations.Nullable;
  * @param pulseMillis the controller's time of day at the last write
  * @param pulses how many writes the controller had begun by then; 0 in 0.3.0 and earlier
  * @param storeUrl as the controller knows it; null in those releases
+ * @param version that of the formats which the controller writes; 0 in 0.4.0 and earlier
  */
 public record Term(
-    long number, Member controller, long pulseMillis, long pulses, @Nullable String storeUrl) {
+    long number,
+    Member controller,
+    long pulseMillis,
+    long pulses,
+    @Nullable String storeUrl,
+    int version) {
   private static final String FOLDER = "cluster/terms/";
   private static final int KEPT = 8;
 
   public Term(long number, Member controller, long pulseMillis) {
-    this(number, controller, pulseMillis, 1, null);
+    this(number, controller, pulseMillis, 1, null, VersionedJson.VERSION);
+  }
+
+  public boolean comesFromAnEarlierRelease() {
+    return version < VersionedJson.VERSION;
   }
 
   /** The newest term, if any node has ever started. Its controller may have died since. */
@@ -58,13 +68,15 @@ public record Term(
   /** Tries to create this term, and returns the newest, which may be a rival's or a later one. */
   public Term claim(Store store) throws IOException {
     store.create(
-        name(), VersionedJson.seal(new Term(number, controller, pulseMillis, pulses, store.url())));
+        name(),
+        VersionedJson.seal(
+            new Term(number, controller, pulseMillis, pulses, store.url(), version)));
     return current(store).orElseThrow();
   }
 
   /** Writes this term's pulse and returns the newest term. */
   public Term pulse(Store store, long nowMillis, long count) throws IOException {
-    var pulsed = new Term(number, controller, nowMillis, count, store.url());
+    var pulsed = new Term(number, controller, nowMillis, count, store.url(), version);
     try {
       store.put(name(), ByteBuffer.wrap(VersionedJson.seal(pulsed)));
     } catch (StoreFull _) {

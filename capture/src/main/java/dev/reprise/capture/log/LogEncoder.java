@@ -50,7 +50,7 @@ public final class LogEncoder {
     void write(byte[] bytes, int offset, int length);
   }
 
-  static final int VERSION = 4;
+  static final int VERSION = 5;
   static final int HEADER = 1;
   static final int LINES = 2;
   static final int OLD_INPUT = 3;

@@ -80,7 +80,7 @@ public final class EarlierRelease {
   }
 
   private static Optional<Term> earlierTerm(Store store) throws IOException {
-    return Term.current(store).filter(term -> term.pulses() == 0);
+    return Term.current(store).filter(Term::comesFromAnEarlierRelease);
   }
 
   /** The kernel takes the connections of a paused process. A forwarder to none hangs up. */

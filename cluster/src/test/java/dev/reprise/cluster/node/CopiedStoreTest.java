@@ -27,6 +27,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node or a client deals only with a cluster that shares its store, and its release. */
 @Timeout(120)
@@ -77,13 +79,15 @@ class CopiedStoreTest {
     }
   }
 
-  @Test
-  void aNodeWaitsForAnEarlierReleaseThatHasStalled() throws Exception {
+  /** Release 0.4.0 counts its pulses, and those before it do not. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7})
+  void aNodeWaitsForAnEarlierReleaseThatHasStalled(long pulses) throws Exception {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     var stalled = new ServerSocket(0, 1, loopback);
     try (Store store = Stores.open(dir.resolve("store").toString())) {
       var old = new Member("old", loopback.getHostAddress(), stalled.getLocalPort(), 1);
-      var term = new Term(1, old, System.currentTimeMillis() - 60_000, 0, null);
+      var term = new Term(1, old, System.currentTimeMillis() - 60_000, pulses, null, 0);
       store.create(term.name(), VersionedJson.seal(term));
 
       var starting = new FutureTask<>(() -> start(store));

@@ -42,8 +42,8 @@ public enum Rule {
   /** How output is encoded. */
   ENCODING(4);
 
-  /** The version of this release's rules. It is 3 for release 0.3.0, and 0 for earlier ones. */
-  public static final int CURRENT = 4;
+  /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
+  public static final int CURRENT = 5;
 
   private final int since;
 

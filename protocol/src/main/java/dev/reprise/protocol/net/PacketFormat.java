@@ -21,7 +21,7 @@ package dev.reprise.protocol.net;
  * difference from the one before it in the packet. An empty packet shows that the sender is alive.
  */
 final class PacketFormat {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   static final int HELLO = 1;
   static final int MESSAGE = 2;

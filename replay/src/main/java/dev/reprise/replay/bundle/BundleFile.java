@@ -28,7 +28,7 @@ public final class BundleFile implements AutoCloseable {
   static final byte[] MAGIC = "REPRISE\n".getBytes(StandardCharsets.US_ASCII);
 
   /** Version 1 has no chains, and only the log entries of a log's version 1. */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   static final int HEAD_BYTES = MAGIC.length + Integer.BYTES;
   static final int TABLE_BYTES = Section.values().length * 2 * Long.BYTES;

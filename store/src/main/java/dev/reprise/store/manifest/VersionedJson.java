@@ -14,16 +14,18 @@ import java.util.zip.CRC32C;
  * How the manifest and the control plane store a value: as text that a person can read.
  *
  * <pre>
- * reprise 4 9f3c01ab\n     the format's version, and the CRC32C of that and the rest
+ * reprise 5 9f3c01ab\n     the format's version, and the CRC32C of that and the rest
  * {"number":7,...}         JSON
  * </pre>
  */
 public final class VersionedJson {
-  private static final String FORMAT = "reprise 4 ";
+  public static final int VERSION = 5;
+
+  private static final String FORMAT = "reprise " + VERSION + " ";
 
   /** Earlier versions have fewer kinds of entry. */
   private static final List<String> READABLE =
-      List.of("reprise 1 ", "reprise 2 ", "reprise 3 ", FORMAT);
+      List.of("reprise 1 ", "reprise 2 ", "reprise 3 ", "reprise 4 ", FORMAT);
 
   /** These have a checksum of the JSON alone. */
   private static final List<String> UNCHECKED = READABLE.subList(0, 2);
