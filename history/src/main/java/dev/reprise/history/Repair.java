@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder null if the code did not get to the end, so that nothing was written
  * @param ended whether the pipeline has ended, so that there are only corrections
+ * @param lacksLastValues whether the corrections can't say what some keys' last values are
  */
-public record Repair(Trial trial, @Nullable String folder, boolean ended) {
+public record Repair(Trial trial, @Nullable String folder, boolean ended, boolean lacksLastValues) {
   /** A running pipeline is stopped once a round of catching up has left it so few epochs. */
   private static final int EPOCHS_LEFT = 2;
 
@@ -73,7 +74,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
         long listed = EpochRange.USUAL.last(archive.history());
         long left = listed + 1 - next;
         if (left > 0 && !add(run, archive, next, listed)) {
-          return new Repair(run.result(true), null, false);
+          return new Repair(run.result(true), null, false, false);
         }
         next = Math.max(next, listed + 1);
         if (left <= EPOCHS_LEFT || left >= behind) {
@@ -86,13 +87,13 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
       refuseToGuessJar(archive, subject);
       History history = archive.history();
       if (!add(run, archive, next, history.lastEpoch())) {
-        return new Repair(run.result(true), null, false);
+        return new Repair(run.result(true), null, false, false);
       }
       Trial trial = run.result(true);
       if (!history.ended()) {
         save(run, archive, first, subject, Stores.open(folder.toAbsolutePath().toString()));
       }
-      return new Repair(trial, folder.toString(), history.ended());
+      return new Repair(trial, folder.toString(), history.ended(), run.lacksLastValues);
     }
   }
 
@@ -235,7 +236,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
             : """
 
             The corrections are in %s, and the corrected state is beside them. %s is stopped, and is otherwise as it was.
-            To carry on from that state, run these, and then apply the corrections:
+            To carry on from that state, run these, and apply the corrections between the two:
               reprise upgrade %s --repair %s%s
               reprise resume %s\
             """

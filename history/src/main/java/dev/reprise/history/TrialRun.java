@@ -5,6 +5,7 @@ import dev.reprise.history.flow.CodeStopped;
 import dev.reprise.history.flow.PipelineRun;
 import dev.reprise.history.flow.RunFindings;
 import dev.reprise.history.flow.Wishes;
+import dev.reprise.history.lines.EarlierLines;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Code;
@@ -44,17 +45,20 @@ final class TrialRun implements Closeable {
   private LineChanges lines;
   PipelineRun flow;
 
-  private History history;
+  private Archive archive;
   private long first = Long.MAX_VALUE;
   private long last;
   private final List<Epoch> listed = new ArrayList<>();
   private @Nullable CodeStopped stopped;
 
+  /** Whether the corrections that {@link #result} wrote lack some key's last value. */
+  boolean lacksLastValues;
+
   TrialRun(Archive archive, Trial.Subject subject, @Nullable Path corrections, Progress progress)
       throws IOException {
     Trial.checkNew(corrections);
     this.pipeline = archive.pipeline();
-    this.history = archive.history();
+    this.archive = archive;
     this.corrections = corrections;
     this.progress = progress;
     if (subject.jar() != null) {
@@ -72,7 +76,7 @@ final class TrialRun implements Closeable {
 
   /** Runs those of some epochs that are listed, which must come after any that it has run. */
   void add(Archive archive, long from, long to) throws IOException, CannotVerify {
-    history = archive.history();
+    this.archive = archive;
     first = Math.min(first, from);
     last = to;
     List<Epoch> more = between(from, to).stream().filter(it -> !it.operators().isEmpty()).toList();
@@ -90,6 +94,7 @@ final class TrialRun implements Closeable {
                 .formatted(passes));
       }
       flow.close();
+      lines.close();
       lines = new LineChanges(scratch, corrections);
       flow = new PipelineRun(candidate, scratch, lines, wishes, progress);
       stopped = null;
@@ -107,7 +112,7 @@ final class TrialRun implements Closeable {
   }
 
   private List<Epoch> between(long from, long to) {
-    return history.epochs().stream()
+    return archive.history().epochs().stream()
         .filter(it -> from <= it.number() && it.number() <= to)
         .toList();
   }
@@ -118,7 +123,8 @@ final class TrialRun implements Closeable {
 
   /** {@code trusting} says whether the user takes the state before the range as right. */
   Trial result(boolean trusting) throws IOException {
-    LineChanges.Sum sum = lines.finish(isWhole(), progress);
+    LineChanges.Sum sum =
+        lines.finish(isWhole(), new EarlierLines(archive, first, progress), progress);
     RunFindings findings = flow.findings();
     List<Epoch> done = flow.done();
     var changes =
@@ -134,6 +140,14 @@ final class TrialRun implements Closeable {
           "another event now writes %s, which needs no correction"
               .formatted(Plurals.of(sum.moved(), "published line")));
     }
+    for (LineChanges.Keys keys : sum.keys()) {
+      differences.add(
+          "the sequence of lines differs for %s of %s, and the last value for %s"
+              .formatted(
+                  Plurals.of(keys.differing(), "key"),
+                  keys.output(),
+                  Plurals.of(keys.endingOtherwise(), "key")));
+    }
     boolean diverged =
         changes.changed() > 0 || !changes.thrown().isEmpty() || !differences.isEmpty();
 
@@ -148,6 +162,14 @@ final class TrialRun implements Closeable {
                 "no recorded input reaches %s up to epoch %s, so the code ran without it there"
                     .formatted(input, epoch)));
     unverified.addAll(gaps());
+    for (LineChanges.Keys keys : sum.keys()) {
+      if (keys.unknown() > 0) {
+        lacksLastValues = true;
+        unverified.add(
+            "this code writes no line for %s of %s in these epochs, and the captures don't go back far enough to show an earlier one. The corrections are otherwise whole, and mark those keys with lastValueUnknown. Give each the value that it had before epoch %s, or delete it if it had none"
+                .formatted(Plurals.of(keys.unknown(), "key"), keys.output(), first));
+      }
+    }
     Epoch start = listed.getFirst();
     if (!trusting && !diverged && dependsOnEarlierEvents(start)) {
       unverified.add(
@@ -163,7 +185,7 @@ final class TrialRun implements Closeable {
         changes,
         differences,
         unverified,
-        notes(findings, diverged));
+        notes(findings, diverged, sum));
   }
 
   private static String why(CodeStopped stopped) {
@@ -227,7 +249,7 @@ final class TrialRun implements Closeable {
         && flow.missedInputs().isEmpty();
   }
 
-  private List<String> notes(RunFindings findings, boolean diverged) {
+  private List<String> notes(RunFindings findings, boolean diverged, LineChanges.Sum sum) {
     List<String> notes = new ArrayList<>(findings.notes());
     List<Long> restarts = restarts();
     if (diverged && !restarts.isEmpty()) {
@@ -247,14 +269,24 @@ final class TrialRun implements Closeable {
     }
     if (corrections != null && !isWhole()) {
       notes.add("No corrections were written, since they would not be whole.");
+    } else if (corrections != null && !sum.keys().isEmpty() && mayHaveLaterLines()) {
+      notes.add(
+          "The corrections have each key's last value as of epoch %s, so they would undo any later line. For ones to upsert, use `reprise repair`."
+              .formatted(last));
     }
     return notes;
+  }
+
+  private boolean mayHaveLaterLines() {
+    History history = archive.history();
+    return last < history.lastEpoch() || !(history.stopped() || history.ended());
   }
 
   @Override
   public void close() throws IOException {
     try (scratch;
-        code) {
+        code;
+        var _ = lines) {
       flow.close();
     }
   }

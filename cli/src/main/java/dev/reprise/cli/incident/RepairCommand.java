@@ -15,6 +15,7 @@ import dev.reprise.history.EpochRange;
 import dev.reprise.history.Repair;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import java.io.IOException;
@@ -83,6 +84,9 @@ public final class RepairCommand extends PipelineCommand {
             new ProgressNotes());
     String more = kept.stream().map(it -> " --keep-state " + it).collect(joining());
     Terminal.print(format.json ? format.of(repair) : repair.text(more));
+    if (repair.lacksLastValues()) {
+      return Verdict.Outcome.CANNOT_VERIFY.exitCode();
+    }
     return repair.folder() != null ? Exit.OK : repair.trial().verdict().exitCode();
   }
 

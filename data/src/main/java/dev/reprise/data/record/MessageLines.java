@@ -177,6 +177,10 @@ public final class MessageLines {
       return plain ? new Bytes(array, bounds[0] + 1, bounds[1]) : bytes(fields - 1);
     }
 
+    public @Nullable Bytes key() {
+      return plain ? null : bytes(KEY);
+    }
+
     /** Where the message stood in its partition, or {@link #NO_OFFSET}. */
     public long offset() {
       return plain ? NO_OFFSET : number(0);

@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,11 @@ final class Departures implements Closeable {
   private final List<Departure> touched = new ArrayList<>();
   private final long[] counts;
   private boolean sameRoutes;
+
+  /** Whether several routes lead to one output, so that the order among their lines counts. */
+  private final boolean sharesAnOutput;
+
+  private long turns;
 
   private Step step = Step.watermarks(0, Long.MIN_VALUE, Long.MIN_VALUE);
   private Trace.Cursor trace = Trace.EMPTY.cursor();
@@ -124,6 +131,25 @@ final class Departures implements Closeable {
         }
       }
     }
+    List<String> outputs =
+        all.stream()
+            .map(it -> it.lines)
+            .filter(Objects::nonNull)
+            .map(ChangedLines::output)
+            .toList();
+    this.sharesAnOutput = Set.copyOf(outputs).size() < outputs.size();
+  }
+
+  private void noteTurns(Step of, boolean inProduction) {
+    Trace.Cursor cursor = of.result().trace().cursor();
+    for (int event = 0; sharesAnOutput && event < of.events(); event++) {
+      for (int route; (route = cursor.nextRoute()) != Trace.END_OF_EVENT; ) {
+        ChangedLines lines = (inProduction ? byRecordedRoute[route] : all.get(route)).lines;
+        if (lines != null) {
+          lines.turn(inProduction, turns++);
+        }
+      }
+    }
   }
 
   /** Begins one of production's steps. */
@@ -131,6 +157,7 @@ final class Departures implements Closeable {
     if (recorded.events() == 0 && !recorded.outputs().isEmpty()) {
       throw new Damaged("the store has more outputs than a task's log counts");
     }
+    noteTurns(recorded, true);
     step = recorded;
     trace = recorded.result().trace().cursor();
     passed = 0;
@@ -144,6 +171,7 @@ final class Departures implements Closeable {
       return;
     }
     played.outputs().forEach(it -> all.get(it.route()).is = it.records());
+    noteTurns(played, false);
     Arrays.fill(counts, 0);
     passed = step.result().trace().count(counts);
     for (LogEntry.Output output : played.outputs()) {
@@ -160,6 +188,7 @@ final class Departures implements Closeable {
    */
   void add(Step played, IntToLongFunction numbers) throws IOException {
     played.outputs().forEach(it -> all.get(it.route()).is = it.records());
+    noteTurns(played, false);
     Trace.Cursor own = played.result().trace().cursor();
     for (int index = 0; index < played.events(); index++) {
       long number = numbers.applyAsLong(index);

@@ -2,6 +2,7 @@ package dev.reprise.history.flow;
 
 import dev.reprise.history.lines.ChangedLines;
 import dev.reprise.history.lines.LineChanges;
+import dev.reprise.history.lines.RouteIds;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
@@ -26,7 +27,9 @@ record EpochRun(
   ChangedLines lines(Plan.Task task, String output, int recordedRoute, int route) {
     ChangedLines lines =
         lineChanges.open(
-            task.operator().name(), output, ids(task, recordedRoute), ids(task, route) + "c");
+            task.operator().name(),
+            task.index(),
+            new RouteIds(output, ids(task, recordedRoute), ids(task, route) + "c"));
     changed.add(lines);
     return lines;
   }

@@ -1,24 +1,18 @@
 package dev.reprise.history.lines;
 
-import static java.util.Objects.requireNonNull;
-
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.formats.TextLines;
 import dev.reprise.replay.Scratch;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * wait in two temporary files, which exist only if there are any.
  *
  * <pre>
- * hashes = for each change: sides: u8 | the hash of each side's line: 128 bits
+ * hashes = for each change: sides: u8 | for each side, its key's hash or else its line's: 128 bits
  * texts  = for each change: number: i64 | for each side: length: i32 | line
  * </pre>
  */
@@ -38,9 +32,17 @@ public final class ChangedLines implements Closeable {
   private static final int WAS = 1;
   private static final int IS = 2;
 
+  /** A side's bit, shifted by so much, says that its line has a key. */
+  private static final int KEYED = 2;
+
   /** Hears one side of a change. Its line is known by {@code high} and {@code low}. */
   interface HashListener {
     void line(int change, boolean withdrawn, long high, long low);
+  }
+
+  /** Hears one side of a change, whose line has a key. */
+  interface KeyListener {
+    void line(int change, boolean withdrawn, OutputKey key);
   }
 
   /** Hears a change. A side is null if the change lacks it, or if its text was not kept. */
@@ -52,48 +54,51 @@ public final class ChangedLines implements Closeable {
   record Line(String id, @Nullable Bytes text) {}
 
   final String operator;
-  final String output;
-  final String withdrawnIds;
-  final String addedIds;
+  final int task;
+  final RouteIds ids;
+  final KeyedLines keyed;
 
   /** The changes whose line on that side is also on the other, somewhere in the run. */
   final BitSet keptAfterAll = new BitSet();
 
   final BitSet publishedAfterAll = new BitSet();
 
-  private final Scratch scratch;
   private final boolean keepsAll;
   private final long salt;
-  private @Nullable Spool spool;
+  private final Spool hashes;
+  private final Spool texts;
   private long passed;
+  private long written;
   private int changes;
   long withdrawn;
   long added;
 
-  private record Spool(Path hashFile, Path textFile) {}
-
-  private @Nullable DataOutputStream hashes;
-  private @Nullable DataOutputStream texts;
-
-  ChangedLines(
-      String operator,
-      String output,
-      String withdrawnIds,
-      String addedIds,
-      Scratch scratch,
-      boolean keepsAll) {
+  ChangedLines(String operator, int task, RouteIds ids, Scratch scratch, boolean keepsAll) {
     this.operator = operator;
-    this.output = output;
-    this.withdrawnIds = withdrawnIds;
-    this.addedIds = addedIds;
-    this.scratch = scratch;
+    this.task = task;
+    this.ids = ids;
+    this.keyed = new KeyedLines(scratch, keepsAll);
+    this.hashes = new Spool(scratch);
+    this.texts = new Spool(scratch);
     this.keepsAll = keepsAll;
-    this.salt = Hashing.wyhashFinal4().hashCharsToLong(output);
+    this.salt = Hashing.wyhashFinal4().hashCharsToLong(ids.output());
+  }
+
+  public String output() {
+    return ids.output();
+  }
+
+  /**
+   * Gives the place of one side's next line among all of its task's. A task that has several routes
+   * to one output must call this for each line.
+   */
+  public void turn(boolean inProduction, long turn) {
+    keyed.turn(inProduction, turn);
   }
 
   /** Takes production's next lines, and those that stand in their place. */
   public void compare(Bytes was, int wasCount, Bytes is, int isCount) throws IOException {
-    if (!was.equals(is)) {
+    if (!was.equals(is) || hasMessages(was)) {
       List<Bytes> before = SourceLines.split(was);
       List<Bytes> after = SourceLines.split(is);
       int wasEnd = wasCount;
@@ -105,63 +110,103 @@ public final class ChangedLines implements Closeable {
       for (int i = 0; i < Math.max(wasEnd, isEnd); i++) {
         Bytes old = i < wasEnd ? before.get(i) : null;
         Bytes now = i < isEnd ? after.get(i) : null;
-        if (!Objects.equals(old, now)) {
-          add(passed + i, old, now);
+        if (old != null && old.equals(now)) {
+          addUnchanged(passed + i, written + i, old);
+        } else {
+          add(passed + i, written + i, old, now);
         }
+      }
+      for (int i = 0; wasEnd + i < wasCount; i++) {
+        addUnchanged(passed + wasEnd + i, written + isEnd + i, before.get(wasEnd + i));
       }
     }
     passed += wasCount;
+    written += isCount;
   }
 
-  private void add(long number, @Nullable Bytes was, @Nullable Bytes is) throws IOException {
-    if (hashes == null || texts == null) {
-      spool = new Spool(scratch.file(".hashes"), scratch.file(".lines"));
-      hashes = create(spool.hashFile);
-      texts = create(spool.textFile);
+  private static boolean hasMessages(Bytes lines) {
+    byte mark = MessageLines.MARK;
+    return TextLines.find(lines.array(), lines.from(), lines.to(), mark, mark) < lines.to();
+  }
+
+  private void addUnchanged(long number, long ownNumber, Bytes line) throws IOException {
+    OutputKey key = keyOf(line);
+    if (key != null) {
+      keyed.add(key, true, true, number, ownNumber, KeyedLines.UNCHANGED, line);
     }
-    boolean withText = hasText(changes++);
+  }
+
+  private @Nullable OutputKey keyOf(@Nullable Bytes line) {
+    return line == null ? null : OutputKey.of(ids.output(), line);
+  }
+
+  private void add(long number, long ownNumber, @Nullable Bytes was, @Nullable Bytes is)
+      throws IOException {
+    int change = changes++;
     withdrawn += was == null ? 0 : 1;
     added += is == null ? 0 : 1;
-    hashes.writeByte((was == null ? 0 : WAS) | (is == null ? 0 : IS));
-    if (withText) {
-      texts.writeLong(number);
+    OutputKey wasKey = keyOf(was);
+    OutputKey isKey = keyOf(is);
+    hashes.out().writeByte(sides(was, is) | (sides(wasKey, isKey) << KEYED));
+    if (hasText(change)) {
+      texts.out().writeLong(number);
     }
-    for (Bytes line : new @Nullable Bytes[] {was, is}) {
-      if (line != null) {
+    for (int side = WAS; side <= IS; side++) {
+      Bytes line = side == WAS ? was : is;
+      OutputKey key = side == WAS ? wasKey : isKey;
+      if (line == null) {
+        continue;
+      }
+      if (key == null) {
         HashValue128 hash = HASH.hashBytesTo128Bits(line.array(), line.from(), line.length());
-        hashes.writeLong(hash.getMostSignificantBits() ^ salt);
-        hashes.writeLong(hash.getLeastSignificantBits());
-        if (withText) {
-          texts.writeInt(line.length() - 1);
-          texts.write(line.array(), line.from(), line.length() - 1);
-        }
+        hashes.out().writeLong(hash.getMostSignificantBits() ^ salt);
+        hashes.out().writeLong(hash.getLeastSignificantBits());
+      } else {
+        key.write(hashes.out());
+        keyed.add(key, side == WAS, side == IS, number, ownNumber, change, line);
+      }
+      if (hasText(change)) {
+        texts.out().writeInt(line.length() - 1);
+        texts.out().write(line.array(), line.from(), line.length() - 1);
       }
     }
+  }
+
+  private static int sides(@Nullable Object was, @Nullable Object is) {
+    return (was == null ? 0 : WAS) | (is == null ? 0 : IS);
   }
 
   private boolean hasText(int change) {
     return keepsAll || change < EXAMPLES;
   }
 
-  private static DataOutputStream create(Path file) throws IOException {
-    return new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
-  }
-
-  private static DataInputStream open(Path file) throws IOException {
-    return new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16));
-  }
-
   boolean isEmpty() {
     return changes == 0;
   }
 
+  /** Gives the lines that have no key. */
   void forEachHash(HashListener listener) throws IOException {
-    try (var in = open(requireNonNull(spool).hashFile)) {
+    forEachSide(false, listener);
+  }
+
+  void forEachKey(KeyListener listener) throws IOException {
+    if (!keyed.isEmpty()) {
+      forEachSide(
+          true, (change, was, high, low) -> listener.line(change, was, new OutputKey(high, low)));
+    }
+  }
+
+  private void forEachSide(boolean withKey, HashListener listener) throws IOException {
+    try (var in = hashes.open()) {
       for (int change = 0; change < changes; change++) {
         int sides = in.readByte();
         for (int side = WAS; side <= IS; side++) {
           if ((sides & side) != 0) {
-            listener.line(change, side == WAS, in.readLong(), in.readLong());
+            long high = in.readLong();
+            long low = in.readLong();
+            if (withKey == ((sides & (side << KEYED)) != 0)) {
+              listener.line(change, side == WAS, high, low);
+            }
           }
         }
       }
@@ -171,15 +216,16 @@ public final class ChangedLines implements Closeable {
   /** Leaves out the lines that have only moved. */
   void forEachChange(ChangeListener listener) throws IOException {
     var unknown = new Line("", null);
-    try (var sidesIn = open(requireNonNull(spool).hashFile);
-        var in = open(spool.textFile)) {
+    try (var sidesIn = hashes.open();
+        var in = texts.open()) {
       for (int change = 0; change < changes; change++) {
         int sides = sidesIn.readByte();
-        sidesIn.skipNBytes(2L * Long.BYTES * Integer.bitCount(sides));
+        sidesIn.skipNBytes(2L * Long.BYTES * Integer.bitCount(sides & (WAS | IS)));
         boolean withText = hasText(change);
         long number = withText ? in.readLong() : 0;
-        Line was = (sides & WAS) == 0 ? null : withText ? read(withdrawnIds + number, in) : unknown;
-        Line is = (sides & IS) == 0 ? null : withText ? read(addedIds + change, in) : unknown;
+        Line was =
+            (sides & WAS) == 0 ? null : withText ? read(ids.published() + number, in) : unknown;
+        Line is = (sides & IS) == 0 ? null : withText ? read(ids.added() + change, in) : unknown;
         was = keptAfterAll.get(change) ? null : was;
         is = publishedAfterAll.get(change) ? null : is;
         if (was != null || is != null) {
@@ -196,10 +242,9 @@ public final class ChangedLines implements Closeable {
   /** Ends the epoch. */
   @Override
   public void close() throws IOException {
-    try (var _ = hashes;
-        var _ = texts) {
-      hashes = null;
-      texts = null;
+    try (hashes;
+        texts) {
+      keyed.close();
     }
   }
 }

@@ -35,18 +35,24 @@ final class CorrectionWriter implements Closeable {
     json.setRootValueSeparator(null);
   }
 
-  void write(String output, ChangedLines.@Nullable Line was, ChangedLines.@Nullable Line is)
+  /** {@code lastValueUnknown} is for a key that has no line left, and no known earlier one. */
+  void withdraw(String output, ChangedLines.Line line, boolean lastValueUnknown)
       throws IOException {
-    if (was != null) {
-      write("withdraw", output, was, null);
-    }
-    if (is != null) {
-      write("add", output, is, was == null ? null : was.id());
-    }
+    write("withdraw", output, line, null, lastValueUnknown ? "lastValueUnknown" : null);
+  }
+
+  /** {@code superseded} says that a later correction has the last value of the line's key. */
+  void add(String output, ChangedLines.Line line, @Nullable String replaces, boolean superseded)
+      throws IOException {
+    write("add", output, line, replaces, superseded ? "superseded" : null);
   }
 
   private void write(
-      String action, String output, ChangedLines.Line line, @Nullable String replaces)
+      String action,
+      String output,
+      ChangedLines.Line line,
+      @Nullable String replaces,
+      @Nullable String mark)
       throws IOException {
     json.writeStartObject();
     json.writeStringField("action", action);
@@ -54,6 +60,9 @@ final class CorrectionWriter implements Closeable {
     json.writeStringField("id", line.id());
     if (replaces != null) {
       json.writeStringField("replaces", replaces);
+    }
+    if (mark != null) {
+      json.writeBooleanField(mark, true);
     }
     byte[] text = requireNonNull(line.text()).toArray();
     if (text.length > 0 && MessageLines.isMessage(text, 0)) {

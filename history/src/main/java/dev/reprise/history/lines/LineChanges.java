@@ -2,6 +2,7 @@ package dev.reprise.history.lines;
 
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,35 +14,55 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** All the lines in which a run differs from what production published. */
-public final class LineChanges {
+public final class LineChanges implements Closeable {
   /**
    * The sum of them.
    *
    * @param moved the lines that were published, but that another event now writes
    */
-  public record Sum(List<OutputChange> rows, long moved) {}
+  public record Sum(List<OutputChange> rows, long moved, List<Keys> keys) {}
+
+  /**
+   * The keys of one output whose sequences of lines differ from production's.
+   *
+   * @param endingOtherwise those whose last line in the range differs too
+   * @param unknown those whose right last value the corrections lack
+   */
+  public record Keys(String output, long differing, long endingOtherwise, long unknown) {
+    Keys plus(Keys more) {
+      return new Keys(
+          output,
+          differing + more.differing,
+          endingOtherwise + more.endingOtherwise,
+          unknown + more.unknown);
+    }
+  }
 
   private final Scratch scratch;
   private final @Nullable Path corrections;
   private final List<ChangedLines> all = new ArrayList<>();
+  private final KeyChanges keys;
 
   /** {@code corrections} is the file that {@link #finish} may write, if any. */
   public LineChanges(Scratch scratch, @Nullable Path corrections) {
     this.scratch = scratch;
     this.corrections = corrections;
+    this.keys = new KeyChanges(scratch);
   }
 
-  /** Starts one route's epoch. The ids of its lines will be these texts and a number. */
-  public ChangedLines open(String operator, String output, String withdrawnIds, String addedIds) {
-    return new ChangedLines(operator, output, withdrawnIds, addedIds, scratch, corrections != null);
+  /** Starts one route's epoch. */
+  public ChangedLines open(String operator, int task, RouteIds ids) {
+    return new ChangedLines(operator, task, ids, scratch, corrections != null);
   }
 
   /** Takes the next epoch's routes, which have been closed. */
-  public void addEpoch(Collection<ChangedLines> routes) {
-    routes.stream()
-        .filter(it -> !it.isEmpty())
-        .sorted(Comparator.comparing(it -> it.addedIds + it.withdrawnIds))
-        .forEach(all::add);
+  public void addEpoch(Collection<ChangedLines> routes) throws IOException {
+    List<ChangedLines> sorted =
+        routes.stream()
+            .sorted(Comparator.comparing(it -> it.ids.added() + it.ids.published()))
+            .toList();
+    keys.addEpoch(sorted);
+    sorted.stream().filter(it -> !it.isEmpty()).forEach(all::add);
   }
 
   /**
@@ -49,30 +70,54 @@ public final class LineChanges {
    *
    * @param whole whether they are all that there are, so that corrections can be written
    */
-  public Sum finish(boolean whole, Progress progress) throws IOException {
-    long moved = MovedLines.mark(all, Runtime.getRuntime().maxMemory() / 4);
+  public Sum finish(boolean whole, EarlierLines earlier, Progress progress) throws IOException {
+    long moved = MovedLines.mark(all, Runtime.getRuntime().maxMemory() / 4) + markMovedByKey();
     Map<List<String>, OutputChange.Tally> tallies = new LinkedHashMap<>();
     try (var out = corrections == null || !whole ? null : new CorrectionWriter(corrections)) {
+      if (out != null) {
+        keys.findEarlierValues(earlier);
+      }
       for (int i = 0; i < all.size(); i++) {
         ChangedLines some = all.get(i);
         var tally =
             tallies.computeIfAbsent(
-                List.of(some.operator, some.output), _ -> new OutputChange.Tally());
+                List.of(some.operator, some.ids.output()), _ -> new OutputChange.Tally());
         some.forEachChange((was, is) -> {
           tally.add(was, is);
           if (out != null) {
-            out.write(some.output, was, is);
+            keys.write(some.ids, was, is, out);
           }
         });
         progress.counted("summing up changes, part", i + 1, all.size());
       }
       if (out != null) {
+        keys.writeLastValues(out);
         out.commit();
       }
     }
     List<OutputChange> rows = new ArrayList<>();
     tallies.forEach((names, tally) -> rows.add(tally.of(names.getFirst(), names.getLast())));
     rows.removeIf(it -> it.changed() + it.added() + it.removed() == 0);
-    return new Sum(rows, moved);
+    return new Sum(rows, moved, keys.sum(corrections != null && whole));
+  }
+
+  /** A line with a key has only moved if all of that key's lines are in the order that they had. */
+  private long markMovedByKey() throws IOException {
+    long moved = 0;
+    for (ChangedLines some : all) {
+      int before = some.publishedAfterAll.cardinality();
+      some.forEachKey((change, withdrawn, key) -> {
+        if (keys.isAsPublished(key)) {
+          (withdrawn ? some.keptAfterAll : some.publishedAfterAll).set(change);
+        }
+      });
+      moved += some.publishedAfterAll.cardinality() - before;
+    }
+    return moved;
+  }
+
+  @Override
+  public void close() throws IOException {
+    keys.close();
   }
 }

@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Finds the lines that are withdrawn in one place and added in another, as when a timer fires an
- * epoch sooner. They need no correction. The work goes by hashes, in slices that fit in memory.
+ * Finds the lines with no key that are withdrawn in one place and added in another, as when a timer
+ * fires an epoch sooner. They need no correction. The work goes by hashes, in slices that fit in
+ * memory.
  */
 final class MovedLines {
   private static final int BYTES_A_LINE = 96;

@@ -1,0 +1,126 @@
+package dev.reprise.history.lines;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.SourceLines;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * What a pipeline published before a range, an epoch at a time and the newest first. It ends at an
+ * epoch with no capture. Such a one keeps no output, or stands for a repair or a fork, before which
+ * the sinks hold other lines than the store does.
+ */
+public final class EarlierLines {
+  interface Listener {
+    /** {@code text} lacks its line feed. */
+    void line(RouteIds route, long number, Bytes text);
+  }
+
+  private final Archive archive;
+  private final long firstOfRange;
+  private final Progress progress;
+  private long epoch;
+  private Set<String> outputs = Set.of();
+
+  public EarlierLines(Archive archive, long firstOfRange, Progress progress) {
+    this.archive = archive;
+    this.firstOfRange = firstOfRange;
+    this.progress = progress;
+    this.epoch = firstOfRange;
+  }
+
+  /** Moves to these outputs' lines of the epoch before, and says whether there is one to read. */
+  boolean stepBack(Set<String> wanted) {
+    if (archive
+        .history()
+        .epoch(epoch - 1)
+        .filter(it -> it.status() == Epoch.Status.LISTED)
+        .isEmpty()) {
+      return false;
+    }
+    epoch--;
+    outputs = new TreeSet<>(wanted);
+    progress.counted(
+        "looking for keys' earlier values, epoch", firstOfRange - epoch, firstOfRange - 1);
+    return true;
+  }
+
+  boolean isAtTheStart() {
+    return epoch == 1;
+  }
+
+  /** Gives each task's lines in the order that it wrote them. */
+  void forEachLine(Listener listener) throws IOException {
+    Epoch at = archive.history().epoch(epoch).orElseThrow();
+    for (TaskSnapshot task : archive.manifest().snapshots(at)) {
+      for (String output : outputs) {
+        read(at, task, output, listener);
+      }
+    }
+  }
+
+  private void read(Epoch at, TaskSnapshot task, String output, Listener listener)
+      throws IOException {
+    Map<Integer, Route> routes = new TreeMap<>();
+    StoredObject order = null;
+    for (StagedPart part : task.staged()) {
+      if (part.output().equals(output)) {
+        String ids =
+            Layout.outputIds(task.operator(), task.index(), at.attempt(), epoch, part.route());
+        routes.computeIfAbsent(part.route(), _ -> new Route(output, ids)).unread.add(part);
+        order = part.order();
+      }
+    }
+    var turns = new ByteReader(order == null ? new byte[0] : Checked.read(archive.store(), order));
+    while (turns.remaining() > 0) {
+      Route route = routes.get((int) turns.readVarint());
+      for (long left = turns.readVarint(); left > 0; left--) {
+        if (route == null || !route.passOne(listener)) {
+          throw new Damaged("the order of " + output + " in epoch " + epoch + " does not fit it");
+        }
+      }
+    }
+    for (Route route : routes.values()) {
+      while (route.passOne(listener)) {}
+    }
+  }
+
+  private final class Route {
+    final Queue<StagedPart> unread = new ArrayDeque<>();
+    private final RouteIds ids;
+    private Bytes rest = Bytes.EMPTY;
+    private long number;
+
+    Route(String output, String published) {
+      this.ids = new RouteIds(output, published, "");
+    }
+
+    boolean passOne(Listener listener) throws IOException {
+      while (rest.length() == 0) {
+        if (unread.isEmpty()) {
+          return false;
+        }
+        rest = Bytes.of(Checked.read(archive.store(), unread.remove().object()));
+      }
+      Bytes line = new SourceLines(rest).next();
+      rest = new Bytes(rest.array(), line.to(), rest.to());
+      listener.line(ids, number++, new Bytes(line.array(), line.from(), line.to() - 1));
+      return true;
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.reprise.history.lines;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.reprise.api.Message;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.history.lines.ChangedLines.Line;
+import dev.reprise.history.lines.KeyTable.Row;
+import dev.reprise.replay.Scratch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares each key's sequence of lines with production's, and ends the corrections of a key whose
+ * sequence differs with its right last value.
+ */
+final class KeyChanges implements Closeable {
+  private interface RowAction {
+    void accept(Row row, RouteIds route) throws IOException;
+  }
+
+  private final KeyTable table;
+  private final List<RouteIds> routes = new ArrayList<>();
+
+  /** The keys that may differ, in the order that they were met. */
+  private final Spool listed;
+
+  private long listedKeys;
+
+  /** Whether the output before the range has been read back to the pipeline's first line. */
+  private boolean knowsAllEarlierLines;
+
+  KeyChanges(Scratch scratch) {
+    this.table = new KeyTable(scratch);
+    this.listed = new Spool(scratch);
+  }
+
+  /** Takes the next epoch's routes. Where several tasks write a key, the later counts as last. */
+  void addEpoch(List<ChangedLines> all) throws IOException {
+    int firstOfEpoch = routes.size();
+    var byWriter =
+        all.stream()
+            .filter(it -> !it.keyed.isEmpty())
+            .collect(
+                groupingBy(
+                    it -> List.of(it.operator, it.task, it.ids.output()),
+                    LinkedHashMap::new,
+                    toList()));
+    for (List<ChangedLines> own : byWriter.values()) {
+      int writer = routes.size();
+      own.forEach(it -> routes.add(it.ids));
+      KeyedLines.drain(
+          own.stream().map(it -> it.keyed).toList(),
+          (route, line) -> add(line, writer + route, writer, firstOfEpoch));
+    }
+  }
+
+  private void add(KeyedLines.Line line, int route, int writer, int firstOfEpoch)
+      throws IOException {
+    Row row = table.select(line.key());
+    if (line.was()) {
+      row.was = Hashing.xxh3_64().hashLongLongToLong(row.was, line.hash());
+      row.wasLast = line.hash();
+      row.contested = row.wasWriter == writer ? row.contested : row.wasWriter >= firstOfEpoch;
+      row.wasWriter = writer;
+    }
+    if (line.is()) {
+      row.is = Hashing.xxh3_64().hashLongLongToLong(row.is, line.hash());
+      row.isLast = line.hash();
+    }
+    row.changed |= line.change() != KeyedLines.UNCHANGED;
+    if (line.was() != line.is() && !row.listed) {
+      row.listed = true;
+      line.key().write(listed.out());
+      listedKeys++;
+    }
+    if (line.is() || !row.hasValue) {
+      row.hasValue = line.is();
+      setLast(row, route, line.number(), line.change(), line.text());
+    } else {
+      table.put(row);
+    }
+  }
+
+  private void setLast(Row row, int route, long number, int change, Bytes text) {
+    row.route = route;
+    row.number = number;
+    row.change = change;
+    table.put(row);
+    if (text.length() > 0) {
+      table.putText(text);
+    }
+  }
+
+  /** Whether the key has the lines that it had, in the same order. */
+  boolean isAsPublished(OutputKey key) {
+    return !table.select(key).differs();
+  }
+
+  /** Finds the values that the keys which have no line left had before the range. */
+  void findEarlierValues(EarlierLines earlier) throws IOException {
+    Map<String, Long> lacking = new HashMap<>();
+    forEachDiffering((row, route) -> {
+      if (!row.hasValue) {
+        lacking.merge(route.output(), 1L, Long::sum);
+      }
+    });
+    Map<RouteIds, Integer> numbers = new HashMap<>();
+    while (!lacking.isEmpty() && earlier.stepBack(lacking.keySet())) {
+      int firstOfEpoch = routes.size();
+      earlier.forEachLine((route, number, text) -> {
+        OutputKey key = OutputKey.of(route.output(), text);
+        Row row = key == null ? null : table.select(key);
+        if (row != null && row.listed && (!row.hasValue || row.route >= firstOfEpoch)) {
+          if (!row.hasValue) {
+            lacking.computeIfPresent(route.output(), (_, keys) -> keys == 1 ? null : keys - 1);
+          }
+          if (numbers.putIfAbsent(route, routes.size()) == null) {
+            routes.add(route);
+          }
+          row.hasValue = true;
+          setLast(row, requireNonNull(numbers.get(route)), number, KeyedLines.UNCHANGED, text);
+        }
+      });
+    }
+    knowsAllEarlierLines = earlier.isAtTheStart();
+  }
+
+  /** Writes a change, but leaves a key's last line to {@link #writeLastValues}. */
+  void write(RouteIds route, @Nullable Line was, @Nullable Line is, CorrectionWriter out)
+      throws IOException {
+    if (was != null) {
+      Row row = rowOf(route, was);
+      out.withdraw(route.output(), was, row != null && isUnknown(row));
+    }
+    if (is != null) {
+      Row row = rowOf(route, is);
+      if (row != null && is.id().equals(idOfLast(row))) {
+        row.replaces = was != null;
+        table.put(row);
+      } else {
+        out.add(route.output(), is, was == null ? null : was.id(), row != null);
+      }
+    }
+  }
+
+  private @Nullable Row rowOf(RouteIds route, Line line) {
+    OutputKey key = OutputKey.of(route.output(), requireNonNull(line.text()));
+    return key == null ? null : table.select(key);
+  }
+
+  private String idOfLast(Row row) {
+    RouteIds route = routes.get(row.route);
+    return row.change == KeyedLines.UNCHANGED
+        ? route.published() + row.number
+        : route.added() + row.change;
+  }
+
+  private boolean isUnknown(Row row) {
+    return !row.hasValue && !knowsAllEarlierLines;
+  }
+
+  /** A last line that was published is withdrawn and added, so the count of lines stays right. */
+  void writeLastValues(CorrectionWriter out) throws IOException {
+    forEachDiffering((row, route) -> {
+      String published = route.published() + row.number;
+      if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
+        var line = new Line(idOfLast(row), table.text());
+        out.add(route.output(), line, row.replaces ? published : null, false);
+      } else if (row.hasValue) {
+        out.withdraw(route.output(), new Line(published, table.text()), false);
+        out.add(route.output(), new Line(published + "c", table.text()), published, false);
+      } else if (!isUnknown(row)) {
+        out.add(route.output(), new Line(published + "c", tombstone(table.text())), null, false);
+      }
+    });
+  }
+
+  private static Bytes tombstone(Bytes line) {
+    byte[] key = requireNonNull(OutputKey.bytesOf(line)).toArray();
+    var out = new ByteWriter();
+    MessageLines.write(
+        MessageLines.NO_OFFSET, new Message(key, null, List.of(), Message.NO_TIMESTAMP), out);
+    return Bytes.of(out);
+  }
+
+  /** {@code corrected} says whether corrections were written. */
+  List<LineChanges.Keys> sum(boolean corrected) throws IOException {
+    Map<String, LineChanges.Keys> sums = new TreeMap<>();
+    forEachDiffering((row, route) ->
+        sums.merge(
+            route.output(),
+            new LineChanges.Keys(
+                route.output(),
+                1,
+                row.wasLast == row.isLast ? 0 : 1,
+                corrected && isUnknown(row) ? 1 : 0),
+            LineChanges.Keys::plus));
+    return List.copyOf(sums.values());
+  }
+
+  private void forEachDiffering(RowAction action) throws IOException {
+    listed.close();
+    try (var in = listed.open()) {
+      for (long i = 0; i < listedKeys; i++) {
+        Row row = table.select(OutputKey.read(in));
+        if (row.differs()) {
+          action.accept(row, routes.get(row.route));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (table) {
+      listed.close();
+    }
+  }
+}

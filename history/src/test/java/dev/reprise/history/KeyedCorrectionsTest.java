@@ -1,0 +1,228 @@
+package dev.reprise.history;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.Envelope;
+import dev.reprise.api.Format;
+import dev.reprise.api.Pipeline;
+import dev.reprise.incident.Recording;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.verify.Verdict;
+import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Entry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table that has upserted the output, and then the corrections, has the fix's last values. */
+class KeyedCorrectionsTest {
+  /**
+   * Says what the bug and the fix each write for an event: keys and values, such as {@code a1 b0}.
+   * The value 0 is a tombstone, and takes a route of its own.
+   */
+  public static final class Script extends Bank {
+    public record Step(String group, String bug, String fix) {}
+
+    public record Row(String key, int value) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      boolean fixed = Boolean.parseBoolean(pipeline.parameter("fixed", "false"));
+      var rows =
+          pipeline
+              .read("in", Step.class)
+              .untimed()
+              .keyBy(Step::group)
+              .process(
+                  "ledger",
+                  Long.class,
+                  Row.class,
+                  (step, _, out) -> rows(step, fixed).forEach(out::emit));
+      rows.filter(it -> it.value > 0)
+          .writeTo(
+              "posted",
+              Format.envelope(
+                  Format.csv().withoutHeader(), (Row it, Envelope to) -> to.key(it.key)));
+      rows.filter(it -> it.value == 0)
+          .writeTo(
+              "posted",
+              Format.envelope(Format.json(), (Row it, Envelope to) -> to.key(it.key).tombstone()));
+      List.of("large", "running", "turnover").forEach(rows.filter(_ -> false)::writeTo);
+    }
+
+    static Stream<Row> rows(Step step, boolean fixed) {
+      return Stream.of((fixed ? step.fix : step.bug).split(" "))
+          .filter(it -> !it.isEmpty())
+          .map(it -> new Row(step.group + it.charAt(0), it.charAt(1) - '0'));
+    }
+  }
+
+  @TempDir Path dir;
+  private final List<List<Script.Step>> epochs = new ArrayList<>();
+  private List<JsonNode> corrections;
+
+  private void commit(Recording run, List<Script.Step> steps) throws Exception {
+    epochs.add(steps);
+    run.feedLine(
+            steps.stream().map(it -> Json.MAPPER.valueToTree(it).toString()).collect(joining("\n")))
+        .commitAfter(2L * steps.size());
+  }
+
+  /** Records an epoch for each pair of what the bug and the fix write. */
+  private Recording record(String... bugAndFix) throws Exception {
+    var run = new Recording(dir, 1, Script.class).start(1, Set.of("in", "ledger"));
+    for (int i = 0; i < bugAndFix.length; i += 2) {
+      commit(run, List.of(new Script.Step("", bugAndFix[i], bugAndFix[i + 1])));
+    }
+    return run.stop();
+  }
+
+  private Trial attempt(Recording run, int from) throws Exception {
+    Path file = dir.resolve("corrections-" + from);
+    Trial trial =
+        Trial.run(
+            run.store,
+            Recording.NAME,
+            new Trial.Subject(null, new Answers().set(Map.of("fixed", "true"))),
+            EpochRange.fromEpoch(from),
+            file,
+            Progress.NONE);
+    corrections =
+        Json.MAPPER
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(Files.readAllBytes(file))
+            .readAll();
+    return trial;
+  }
+
+  /** All that is written if the fix takes over as this epoch begins. */
+  private List<Script.Row> written(int fixedFrom) {
+    return IntStream.range(0, epochs.size())
+        .mapToObj(i -> epochs.get(i).stream().flatMap(it -> Script.rows(it, i + 1 >= fixedFrom)))
+        .flatMap(Function.identity())
+        .toList();
+  }
+
+  private static Script.Row row(JsonNode correction) {
+    String line = correction.get("line").asText("0");
+    return new Script.Row(correction.get("key").asText(), line.charAt(line.length() - 1) - '0');
+  }
+
+  private List<JsonNode> only(String action) {
+    return corrections.stream().filter(it -> it.get("action").asText().equals(action)).toList();
+  }
+
+  private static Map<String, Integer> upserted(List<Script.Row> rows, List<JsonNode> then) {
+    Map<String, Integer> table = new HashMap<>();
+    Stream.concat(rows.stream(), then.stream().map(KeyedCorrectionsTest::row))
+        .forEach(it -> table.compute(it.key(), (_, _) -> it.value() == 0 ? null : it.value()));
+    return table;
+  }
+
+  private void check(int from) {
+    List<Script.Row> published = written(Integer.MAX_VALUE);
+    Map<String, Integer> right = upserted(written(from), List.of());
+    List<JsonNode> last = only("add").stream().filter(it -> !it.has("superseded")).toList();
+    assertThat(upserted(published, only("add"))).isEqualTo(right);
+    assertThat(upserted(published, last.reversed())).isEqualTo(right);
+    assertThat(last).extracting(it -> it.get("key")).doesNotHaveDuplicates();
+    assertThat(corrections).extracting(it -> it.get("id")).doesNotHaveDuplicates();
+
+    List<Script.Row> lines = new ArrayList<>(published);
+    only("withdraw").forEach(it -> assertThat(lines.remove(row(it))).isTrue());
+    only("add").forEach(it -> lines.add(row(it)));
+    assertThat(lines.stream().filter(it -> it.value() > 0))
+        .containsExactlyInAnyOrderElementsOf(
+            written(from).stream().filter(it -> it.value() > 0).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void anyFixLeavesAnUpsertedTableRight(int seed) throws Exception {
+    var random = new Random(seed);
+    try (var run = new Recording(dir, 1, Script.class)) {
+      for (int epoch = 0; epoch < 4; epoch++) {
+        if (epoch % 2 == 0) {
+          run.start(1 + random.nextInt(3), Set.of("in", "ledger"));
+        }
+        List<Script.Step> steps = new ArrayList<>();
+        while (steps.size() < 300) {
+          String bug = writes(random);
+          steps.add(
+              new Script.Step(
+                  "g" + random.nextInt(200), bug, random.nextBoolean() ? bug : writes(random)));
+        }
+        commit(run, steps);
+      }
+      run.stop();
+      for (int from = 1; from <= 4; from++) {
+        assertThat(attempt(run, from).unverified()).isEmpty();
+        check(from);
+      }
+    }
+  }
+
+  private static String writes(Random random) {
+    return Stream.generate(() -> (random.nextBoolean() ? "a" : "b") + random.nextInt(3))
+        .limit(random.nextInt(4))
+        .collect(joining(" "));
+  }
+
+  @Test
+  void valuesThatChangePlacesAreCorrected() throws Exception {
+    try (var run = record("a1", "a2", "a2", "a1")) {
+      assertThat(attempt(run, 1).changes().changed()).isEqualTo(2);
+      check(1);
+    }
+  }
+
+  @Test
+  void anotherOrderAmongRoutesDiverges() throws Exception {
+    try (var run = record("a1 a0", "a0 a1")) {
+      assertThat(attempt(run, 1).verdict()).isEqualTo(Verdict.Outcome.DIVERGED);
+      check(1);
+    }
+  }
+
+  @Test
+  void theSameSequenceFromOtherEventsNeedsNoCorrection() throws Exception {
+    try (var run = record("a1 a2", "a1", "", "a2")) {
+      assertThat(attempt(run, 1).changes().changed()).isZero();
+      assertThat(corrections).isEmpty();
+    }
+  }
+
+  @Test
+  void aValueThatHasExpiredIsNotGuessed() throws Exception {
+    try (var run = record("a1", "a1", "b1", "b1", "a2 b2", "")) {
+      run.append(new Entry.Expired(1, 1, 0));
+      assertThat(attempt(run, 3).unverified())
+          .singleElement()
+          .asString()
+          .contains("1 key of posted");
+      assertThat(only("add"))
+          .map(KeyedCorrectionsTest::row)
+          .containsExactly(new Script.Row("b", 1));
+      assertThat(corrections)
+          .filteredOn(it -> it.has("lastValueUnknown"))
+          .map(KeyedCorrectionsTest::row)
+          .containsExactly(new Script.Row("a", 2));
+    }
+  }
+}
