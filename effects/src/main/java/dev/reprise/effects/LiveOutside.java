@@ -1,5 +1,6 @@
 package dev.reprise.effects;
 
+import org.jspecify.annotations.Nullable;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
@@ -39,6 +40,9 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   private long readingEvent;
   private long reads;
 
+  /** The waiting record that last read the clock, or null if an event did so itself. */
+  private @Nullable RecordSeed lastReader;
+
   /**
    * Makes a task's outside.
    *
@@ -58,18 +62,22 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   @Override
   protected long millis() {
     long event = event();
-    reads = event == readingEvent ? reads + 1 : 1;
+    reads = event == readingEvent ? reads : 0;
     readingEvent = event;
-    readClock();
+    RecordSeed record = recordSeed();
+    // A fix may drop the record at which the clock moved, so each later reader needs its own tick.
+    boolean repeats = record != lastReader && !ticks.isEmpty() && ticks.getLast().event() == event;
+    lastReader = record;
+    readClock(record == null ? reads++ : record.nextRead(), repeats);
     return clock;
   }
 
-  private void readClock() {
+  private void readClock(long read, boolean repeats) {
     long now = Math.max(clock, System.currentTimeMillis());
     if (firstClock == OutsideReadings.NO_CLOCK) {
       firstClock = now;
-    } else if (now != clock) {
-      ticks.add(new OutsideReadings.Tick(readingEvent, reads - 1, now));
+    } else if (now != clock || repeats) {
+      ticks.add(new OutsideReadings.Tick(readingEvent, read, now));
     }
     clock = now;
   }
@@ -139,7 +147,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
    */
   public Bytes readings() {
     if (firstClock == OutsideReadings.NO_CLOCK) {
-      readClock();
+      readClock(0, false);
     }
     OwnDefaults all = OwnDefaults.ofCaller();
     all.current.forEach((kind, own) -> {

@@ -28,6 +28,8 @@ public abstract class Outside {
   private static final ThreadLocal<@Nullable Outside> CURRENT = new ThreadLocal<>();
   private static final Origin UNRECORDED = new Origin(0, 0, 0, false);
 
+  private static final byte[] NO_SEED = {};
+
   private Origin origin = UNRECORDED;
   private Map<String, String> environment = Map.of();
   private @Nullable ZoneId zone;
@@ -39,7 +41,12 @@ public abstract class Outside {
   private long eventOfDefaults;
   private long defaultsRead;
   private boolean randomByEvent;
+  private boolean seedsRecords;
   private @Nullable RandomDraws draws;
+
+  /** Of the waiting record that the event is handling, if it has one. */
+  private @Nullable RecordSeed recordSeed;
+
   private @Nullable BiConsumer<Origin, Origin.Drawn> drawListener;
 
   /** How many static initializers are running. Those of a log that is not keyed don't count. */
@@ -70,6 +77,7 @@ public abstract class Outside {
     oldRules = header.hasOldRules();
     oldValues = !header.follows(Rule.STORED_VALUES);
     randomByEvent = header.follows(Rule.RANDOM_BY_EVENT);
+    seedsRecords = header.follows(Rule.RECORD_SEEDS);
     ownDefaults = header.follows(Rule.OWN_DEFAULTS);
     zone = null;
     locale = null;
@@ -167,12 +175,42 @@ public abstract class Outside {
     return origin == UNRECORDED;
   }
 
+  /** Draws the seed of a record that will be handled later. It is empty if the log has none. */
+  public static byte[] drawRecordSeed() {
+    Outside outside = CURRENT.get();
+    return outside != null && outside.seedsRecord() ? RecordSeed.bytesOf(outside.nextUuid()) : NO_SEED;
+  }
+
+  /**
+   * In an older log, a record that production lacked has a seed too, so that it takes no other
+   * record's values. A kept test goes on drawing those that were approved.
+   */
+  private boolean seedsRecord() {
+    return seedsRecords || (randomByEvent && origin.drawn().isEmpty() && event() < 0);
+  }
+
+  /** Until {@link #endRecord}, random values and reads of the clock belong to this seed's record. */
+  public static void beginRecord(byte[] seed) {
+    Outside outside = CURRENT.get();
+    if (outside != null) {
+      outside.recordSeed = seed.length == 0 ? null : new RecordSeed(seed);
+    }
+  }
+
+  public static void endRecord() {
+    beginRecord(NO_SEED);
+  }
+
+  final @Nullable RecordSeed recordSeed() {
+    return recordSeed;
+  }
+
   final long nextLong() {
-    return draws().nextLong(event());
+    return recordSeed != null ? recordSeed.nextLong() : draws().nextLong(event());
   }
 
   final UUID nextUuid() {
-    return draws().nextUuid(event());
+    return recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event());
   }
 
   private RandomDraws draws() {

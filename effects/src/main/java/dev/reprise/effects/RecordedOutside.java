@@ -30,6 +30,9 @@ public final class RecordedOutside extends Outside {
 
   private record Place(long event, Question question) {}
 
+  private record Read(long event, long number) {}
+
+  private final Map<Read, Integer> tickOfRead = new HashMap<>();
   private final Map<Place, Answer> answers = new HashMap<>();
   private final Map<String, Boolean> settersInTheCode = new HashMap<>();
   private final Map<String, OutsideReadings.Default> earlierDefaults = new HashMap<>();
@@ -79,6 +82,11 @@ public final class RecordedOutside extends Outside {
     readings = OutsideReadings.decode(recorded);
     clock = Math.max(clock, readings.clock());
     nextTick = 0;
+    tickOfRead.clear();
+    for (int i = 0; i < readings.ticks().size(); i++) {
+      OutsideReadings.Tick tick = readings.ticks().get(i);
+      tickOfRead.put(new Read(tick.event(), tick.read()), i);
+    }
     reads = 0;
     readsOfTick = 0;
     forgetDefaultsRead();
@@ -108,11 +116,14 @@ public final class RecordedOutside extends Outside {
       return System.currentTimeMillis();
     }
     long event = event();
-    reads = event == readingEvent ? reads + 1 : 1;
+    reads = event == readingEvent ? reads : 0;
     readingEvent = event;
+    RecordSeed record = recordSeed();
+    var read = new Read(event, record == null ? reads++ : record.nextRead());
     List<OutsideReadings.Tick> ticks = readings.ticks();
-    for (; nextTick < ticks.size() && isPast(ticks.get(nextTick)); nextTick++) {
-      clock = ticks.get(nextTick).clock();
+    int own = ticks.isEmpty() ? -1 : tickOfRead.getOrDefault(read, -1);
+    while (nextTick < ticks.size() && (nextTick <= own || ticks.get(nextTick).event() < event)) {
+      clock = ticks.get(nextTick++).clock();
       readsOfTick = 0;
     }
     if (++readsOfTick > MOST_READS_OF_ONE_TICK) {
@@ -124,10 +135,6 @@ public final class RecordedOutside extends Outside {
   @Override
   long peek() {
     return clock;
-  }
-
-  private boolean isPast(OutsideReadings.Tick tick) {
-    return tick.event() < readingEvent || (tick.event() == readingEvent && tick.read() < reads);
   }
 
   @Override

@@ -39,7 +39,10 @@ public record OutsideReadings(
     this(clock, ticks, asked, List.of());
   }
 
-  /** What the clock says from one read of an event on, counting each event's reads from 0. */
+  /**
+   * What the clock says from one read of an event on. Each event's reads count from 0, and those of a
+   * waiting record that it releases from a number that the record's seed gives.
+   */
   public record Tick(long event, long read, long clock) {}
 
   /**

@@ -40,7 +40,9 @@ public enum Rule {
   /** How input is decoded. */
   DECODING(JsonRule.DECODING.since),
   /** How output is encoded. */
-  ENCODING(4);
+  ENCODING(4),
+  /** A record that waits for its time has a seed of its own, and its own readings of the clock. */
+  RECORD_SEEDS(5);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
   public static final int CURRENT = 5;

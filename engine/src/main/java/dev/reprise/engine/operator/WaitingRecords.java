@@ -1,15 +1,19 @@
 package dev.reprise.engine.operator;
 
 import dev.reprise.api.Emitter;
-import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
+import dev.reprise.effects.Outside;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.collection.TimeOrderedView;
 import java.util.function.Consumer;
 
-/** The current key's records that wait for the watermark to reach their time. */
+/**
+ * The current key's records that wait for the watermark to reach their time. One timer releases all
+ * the records of a time, so each keeps a seed from its arrival, and draws its random values from
+ * that.
+ */
 record WaitingRecords<T>(TimeOrderedView records, Codec<T> codec, Emitter<? super T> late) {
   void add(T record, EventSlot slot, Outbox outbox) {
     if (outbox.time() <= slot.watermark) {
@@ -19,8 +23,7 @@ record WaitingRecords<T>(TimeOrderedView records, Codec<T> codec, Emitter<? supe
     }
     var bytes = new ByteWriter();
     codec.write(record, bytes);
-    records.add(
-        EventSlot.wakeTime(outbox.time()), new ByteReader().reset(bytes.array(), 0, bytes.size()));
+    records.add(EventSlot.wakeTime(outbox.time()), Outside.drawRecordSeed(), bytes.toArray());
   }
 
   /** The time of the first, or {@link KeyedState#NO_WAKE}. */
@@ -29,7 +32,16 @@ record WaitingRecords<T>(TimeOrderedView records, Codec<T> codec, Emitter<? supe
   }
 
   void release(long upTo, Consumer<T> handler) {
-    records.scan(Long.MIN_VALUE, upTo, (_, bytes) -> handler.accept(codec.read(bytes)));
+    try {
+      records.scanTagged(
+          upTo,
+          (seed, bytes) -> {
+            Outside.beginRecord(seed);
+            handler.accept(codec.read(bytes));
+          });
+    } finally {
+      Outside.endRecord();
+    }
     records.tree.expire(upTo);
   }
 }

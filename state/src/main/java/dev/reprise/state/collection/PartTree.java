@@ -34,6 +34,8 @@ public final class PartTree {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Found(byte[] key, ByteReader value) {}
 
+  private static final byte[] NO_SUFFIX = {};
+
   private final Parts parts;
   private byte[] root = TreeNode.EMPTY;
   private int nodeBytes = NODE_BYTES;
@@ -209,14 +211,25 @@ public final class PartTree {
 
   /** Adds an entry after all that were added this way with the same prefix. */
   void append(byte[] prefix, long time, byte[] value) {
+    append(prefix, NO_SUFFIX, time, value);
+  }
+
+  /** The same, with bytes at the end of its key that take no part in the order. */
+  void append(byte[] prefix, byte[] suffix, long time, byte[] value) {
     int length = Math.ceilDiv(64 - Long.numberOfLeadingZeros(appended), 8);
-    byte[] key = Arrays.copyOf(prefix, prefix.length + 1 + length);
+    byte[] key = Arrays.copyOf(prefix, prefix.length + 1 + length + suffix.length);
     key[prefix.length] = (byte) length;
     for (int i = 0; i < length; i++) {
-      key[key.length - 1 - i] = (byte) (appended >>> (8 * i));
+      key[prefix.length + length - i] = (byte) (appended >>> (8 * i));
     }
+    System.arraycopy(suffix, 0, key, key.length - suffix.length, suffix.length);
     put(key, time, value);
     appended++;
+  }
+
+  /** The suffix of the key of an entry that was appended with a prefix of this length. */
+  static byte[] suffix(byte[] key, int prefixLength) {
+    return Arrays.copyOfRange(key, prefixLength + 1 + key[prefixLength], key.length);
   }
 
   /** An entry that is replaced keeps the later of its two times, and its value is returned. */

@@ -1,5 +1,6 @@
 package dev.reprise.state.collection;
 
+import java.util.function.Consumer;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.LittleEndian;
 import java.util.Arrays;
@@ -10,6 +11,11 @@ public final class TimeOrderedView {
   /** Takes a value, which it can read once. */
   public interface Visitor {
     void visit(long time, ByteReader value);
+  }
+
+  /** Takes a value with its tag, which is empty if it was added without one. */
+  public interface TaggedVisitor {
+    void visit(byte[] tag, ByteReader value);
   }
 
   public final PartTree tree;
@@ -40,6 +46,17 @@ public final class TimeOrderedView {
         key(time), time, Arrays.copyOfRange(value.array(), value.position(), value.limit()));
   }
 
+  /** Adds a value with a tag. That is no part of the value, so an upgrade leaves it as it is. */
+  public void add(long time, byte[] tag, byte[] value) {
+    tree.append(key(time), tag, time, value);
+  }
+
+  /** Visits the values up to and including a time. */
+  public void scanTagged(long to, TaggedVisitor visitor) {
+    scanEntries(
+        Long.MIN_VALUE, to, it -> visitor.visit(PartTree.suffix(it.key(), Long.BYTES), it.value()));
+  }
+
   /** The earliest time at or after {@code from} that has a value, or {@link Long#MAX_VALUE}. */
   public long ceiling(long from) {
     PartTree.@Nullable Found found = tree.size() == 0 ? null : tree.ceiling(key(from));
@@ -48,6 +65,10 @@ public final class TimeOrderedView {
 
   /** Visits the values from one time to another, both included. */
   public void scan(long from, long to, Visitor visitor) {
+    scanEntries(from, to, it -> visitor.visit(it.time(), it.value()));
+  }
+
+  private void scanEntries(long from, long to, Consumer<TreeNode> visitor) {
     if (tree.size() == 0) {
       return;
     }
@@ -56,7 +77,7 @@ public final class TimeOrderedView {
         entry -> {
           long time = entry.time();
           if (time <= to) {
-            visitor.visit(time, entry.value());
+            visitor.accept(entry);
           }
           return time <= to;
         });
