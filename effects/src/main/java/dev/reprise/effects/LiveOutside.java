@@ -1,6 +1,5 @@
 package dev.reprise.effects;
 
-import org.jspecify.annotations.Nullable;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Production's outside, which notes all that it tells a cause's events. */
 public final class LiveOutside extends Outside implements AutoCloseable {

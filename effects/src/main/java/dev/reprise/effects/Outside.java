@@ -178,7 +178,9 @@ public abstract class Outside {
   /** Draws the seed of a record that will be handled later. It is empty if the log has none. */
   public static byte[] drawRecordSeed() {
     Outside outside = CURRENT.get();
-    return outside != null && outside.seedsRecord() ? RecordSeed.bytesOf(outside.nextUuid()) : NO_SEED;
+    return outside != null && outside.seedsRecord()
+        ? RecordSeed.bytesOf(outside.nextUuid())
+        : NO_SEED;
   }
 
   /**
@@ -189,7 +191,9 @@ public abstract class Outside {
     return seedsRecords || (randomByEvent && origin.drawn().isEmpty() && event() < 0);
   }
 
-  /** Until {@link #endRecord}, random values and reads of the clock belong to this seed's record. */
+  /**
+   * Until {@link #endRecord}, random values and reads of the clock belong to this seed's record.
+   */
   public static void beginRecord(byte[] seed) {
     Outside outside = CURRENT.get();
     if (outside != null) {

@@ -1,6 +1,7 @@
 package dev.reprise.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Pipeline;
 import dev.reprise.incident.keep.Keeper;
@@ -63,10 +64,12 @@ class DroppedInputTest {
   }
 
   @Test
-  void aChainHasTheDroppedLinesThatNameItsKeys() throws Exception {
+  void aChainHasTheDroppedLines() throws Exception {
     Path chain = chain(3, Selection.Chain.Width.CHEAP);
 
-    assertThat(focus(chain).toString()).contains("total 5 -> 1559");
+    // Nothing in this chain shows that the payment which the fix gives bob goes to another branch.
+    assertThatThrownBy(() -> focus(chain)).hasMessageContaining("--wide");
+    assertThat(focus(chain(3, Selection.Chain.Width.ALL)).toString()).contains("total 5 -> 1559");
     Keeper.Kept kept = Keeper.keep(chain, fixed, project, null);
     assertThat(kept.scope()).contains("in, ledger, branches");
     assertThat(lastOutput(kept)).endsWith("\"total\":1559}}");
@@ -74,7 +77,8 @@ class DroppedInputTest {
 
   @Test
   void aWideChainHasKeysThatProductionNeverHeardFrom() throws Exception {
-    assertThat(focus(chain(4, Selection.Chain.Width.CHEAP))).isNull();
+    assertThatThrownBy(() -> focus(chain(4, Selection.Chain.Width.CHEAP)))
+        .hasMessageContaining("--wide");
 
     Path wide = chain(4, Selection.Chain.Width.ALL);
     assertThat(focus(wide).toString()).contains("total 1 -> 778");

@@ -109,6 +109,18 @@ public final class ChainParts implements Closeable {
     return limits.contains(Contents.Chain.onlyProductionsKeys(operator));
   }
 
+  /** Whether some of the source's lines that sent the operator nothing were left out. */
+  public boolean lacksDroppedLines(String source, String operator) {
+    return limits.contains(Contents.Chain.lacksDroppedLines(source, operator));
+  }
+
+  /** Whether the chain has every event of the operator, in the epochs that it has of it. */
+  public boolean hasWholeTasksOf(String operator) {
+    return all.stream()
+        .map(Bundle::contents)
+        .anyMatch(it -> it.operator().equals(operator) && it.wholeTask());
+  }
+
   public long events() {
     return all.stream().mapToLong(part -> part.contents().events()).sum();
   }

@@ -40,8 +40,8 @@ public record OutsideReadings(
   }
 
   /**
-   * What the clock says from one read of an event on. Each event's reads count from 0, and those of a
-   * waiting record that it releases from a number that the record's seed gives.
+   * What the clock says from one read of an event on. Each event's reads count from 0, and those of
+   * a waiting record that it releases from a number that the record's seed gives.
    */
   public record Tick(long event, long read, long clock) {}
 

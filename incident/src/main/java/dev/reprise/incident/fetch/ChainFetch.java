@@ -117,7 +117,7 @@ final class ChainFetch {
             selection,
             event != null && selection.width() != Selection.Chain.Width.LINE,
             limits);
-    this.dropped = new DroppedLines(window, plan);
+    this.dropped = new DroppedLines(window);
   }
 
   static Contents fetch(Archive archive, Selection.Chain selection, Path file, Progress progress)
@@ -175,7 +175,9 @@ final class ChainFetch {
       follow(operator, direct, records);
     }
     if (selection.width() == Selection.Chain.Width.CHEAP) {
-      dropped.note(operator, events);
+      try (ChainParts parts = ChainParts.open(files.stream().filter(Files::exists).toList())) {
+        parts.all().forEach(it -> dropped.note(it.contents()));
+      }
     }
   }
 
@@ -415,7 +417,6 @@ final class ChainFetch {
           .computeIfAbsent(record.epoch, _ -> new HashMap<>())
           .computeIfAbsent(channel.route(), _ -> new HashMap<>())
           .merge(record.arrival, direct, Boolean::logicalOr);
-      dropped.noteRecord(operator, channel, record);
     } else {
       limits.add(
           "In epochs where the chain lacks %s, what made it send its records is unknown."

@@ -54,14 +54,18 @@ public final class EventChanges {
                 production == null ? file : WholeHashes.copy(bundle, production, scratch).file());
         ChainParts parts = ChainParts.of(exact, scratch)) {
       var tally = new ChangeTally.Builder(bundle.contents().output());
-      tally.ran(
+      Ran ran =
           compare(
               parts,
               parts.events() <= EVENTS_WITH_STATES ? production : null,
               answers.givenTo(code),
               scratch,
               progress,
-              (_, pair) -> tally.add(pair).ifPresent(each)));
+              (_, pair) -> tally.add(pair).ifPresent(each));
+      if (ran.doubt != null) {
+        throw new CannotVerify(ran.doubt);
+      }
+      tally.ran(ran);
       return tally.build();
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
@@ -75,9 +79,14 @@ public final class EventChanges {
    * @param skipped how many were not, since the code threw
    * @param thrown what the code threw, and on which event
    * @param divergence the last part's first, which may lie in no one event, as a watermark's does
+   * @param doubt as {@link Rerun#doubt}
    */
   public record Ran(
-      long events, long skipped, @Nullable String thrown, @Nullable Divergence divergence) {}
+      long events,
+      long skipped,
+      @Nullable String thrown,
+      @Nullable Divergence divergence,
+      @Nullable String doubt) {}
 
   /** With {@code production}, states are compared field by field, and otherwise by fingerprint. */
   public static Ran compare(
@@ -135,7 +144,8 @@ public final class EventChanges {
                   + (failure.thrown() instanceof UnansweredCall
                       ? ". Give the answer with --answers FILE"
                       : ""),
-          after.divergence());
+          after.divergence(),
+          after.doubt());
     }
   }
 }

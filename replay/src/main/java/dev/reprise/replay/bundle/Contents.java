@@ -72,6 +72,12 @@ public record Contents(
       return "Across a rescale, an upgrade or a gap, the chain has only the keys that %s had in production, so it can't judge a fix that sends it another."
           .formatted(operator);
     }
+
+    /** The limit of a chain that could not take all dropped lines. Replay looks for its words. */
+    public static String lacksDroppedLines(String source, String operator) {
+      return "The chain lacks some of the lines of %s that sent %s nothing, so it can't judge code that may let them through. Fetch it with --wide, or judge that code with try."
+          .formatted(source, operator);
+    }
   }
 
   /** Which events of the task or key the bundle has. */

@@ -108,6 +108,11 @@ public final class SliceReader {
     return log.mark(log.segments()).events();
   }
 
+  /** How many outputs it gave on a route. */
+  public long sent(int route) {
+    return log.mark(log.segments()).sent().get(route).records();
+  }
+
   /** How many segments the log has. */
   public int segments() {
     return log.segments();

@@ -62,7 +62,14 @@ public final class Replay {
         }
         Verdict verdict = chain(bundle, code, production, scratch, print);
         String missed =
-            verdict.verdict() == Verdict.Outcome.DIVERGED ? missed(bundle, code, scratch) : null;
+            switch (verdict.verdict()) {
+              case DIVERGED -> missed(bundle, code, scratch);
+              case IDENTICAL ->
+                  jar == null && answers.parameters().isEmpty()
+                      ? null
+                      : untried(bundle.contents().chain());
+              case CANNOT_VERIFY -> null;
+            };
         return missed == null ? verdict : Verdict.cannotVerify(scope, new CannotVerify(missed));
       }
     } catch (CannotVerify e) {
@@ -77,11 +84,22 @@ public final class Replay {
       Bundle chain, Supplier<PipelineDefinition> code, Scratch scratch) throws IOException {
     try (ChainParts parts = ChainParts.of(chain, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
-      while (rerun.missed() == null && rerun.next() != null) {}
-      return rerun.missed();
+      while (rerun.doubt() == null && rerun.next() != null) {}
+      return rerun.doubt();
     } catch (CannotVerify | RuntimeException e) {
       return null; // The divergence stands, and a list of the changes says what stopped it.
     }
+  }
+
+  /** Why other code may differ from production's though it matches all of a chain, or null. */
+  private static @Nullable String untried(Contents.Chain chain) {
+    return chain.operators().stream()
+        .flatMap(source ->
+            chain.operators().stream().map(it -> Contents.Chain.lacksDroppedLines(source, it)))
+        .filter(chain.limits()::contains)
+        .findFirst()
+        .map(it -> "every event matched. " + it)
+        .orElse(null);
   }
 
   /** Only a whole task has the digest of all its states. A crash has no state to compare. */

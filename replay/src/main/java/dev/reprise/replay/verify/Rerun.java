@@ -331,6 +331,15 @@ public final class Rerun implements AutoCloseable {
     return splice == null ? null : splice.strays.missed();
   }
 
+  /**
+   * Why the results so far may not be those of the whole pipeline, or null. Unless records were
+   * {@link #missed}, they are still right for the chain's own events, which is all that a kept test
+   * needs.
+   */
+  public @Nullable String doubt() {
+    return splice == null || missed() != null ? missed() : splice.strays.tooNarrow();
+  }
+
   /** Whether it has got past the events that were to go unwatched. */
   boolean isWatching() {
     return unwatched == ALL_STATES;

@@ -182,6 +182,9 @@ final class Splice {
           was,
           (lane, record) -> old.computeIfAbsent(lane, _ -> new ArrayDeque<>(1)).add(record));
     }
+    if (was != null && is != null) {
+      strays.compare(was, is);
+    }
     if (is != null) {
       is.writes()
           .consumers()

@@ -1,9 +1,9 @@
 package dev.reprise.state.collection;
 
-import java.util.function.Consumer;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.LittleEndian;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a {@link PartTree} as values in order of time, and within one time in order of adding. */
