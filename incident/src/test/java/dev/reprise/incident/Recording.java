@@ -19,6 +19,7 @@ import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
@@ -310,7 +311,7 @@ public final class Recording implements AutoCloseable {
   private Recording cut() throws Exception {
     read = events();
     long epoch = history.lastEpoch() + 1;
-    deployment.inject(new Barrier(epoch, capture));
+    deployment.inject(new Barrier(epoch, capture, false, Standing.of(history.snapshots())));
     List<TaskSnapshot> snapshots = null;
     Report.Recorded recorded = null;
     while (snapshots == null || recorded == null) {

@@ -2,14 +2,12 @@ package dev.reprise.junit;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.engine.task.ClockTimerIndex;
-import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Inbox;
-import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.KeyedDriver;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
@@ -23,19 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fires a few of the timers that are due, or else takes a batch from any channel that has one. */
 final class SteppedKeyed extends SteppedTask {
-  /** Channels are unbounded here, so nobody needs credit. */
-  private static final Peer NOBODY =
-      new Peer() {
-        @Override
-        public void deliver(int task, int channel, Batch batch) {}
-
-        @Override
-        public void grant(int task, int route, int bytes, long consumerWatermark) {}
-      };
-
   private final TreeMap<Integer, Queue<Batch>> inFlight = new TreeMap<>();
   private final Inbox inbox;
-  private final InputPacer pacer;
+  private final KeyedDriver driver;
   private KeyedState state;
   private KeyedTask task;
   private @Nullable ClockTimerIndex clockTimerIndex;
@@ -43,18 +31,27 @@ final class SteppedKeyed extends SteppedTask {
   SteppedKeyed(Stepper stepper, Plan.Task self, Plan written, List<TaskSnapshot> snapshots) {
     super(stepper, self);
     long watermark = TaskStart.watermark(self.operator(), snapshots);
-    this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, watermark);
-    this.pacer = new InputPacer(stepper.define(), stepper.plan, self.operator());
+    this.inbox = new Inbox(stepper.plan.channels(self), watermark, () -> stepper.outside.clock);
     var start = new TaskStart(stepper.store, written, snapshots, stepper.plan, self);
     open(start, start.tables(), watermark);
-    TableCopies.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
+    this.driver =
+        new KeyedDriver(stepper.define(), stepper.plan, self, inbox, task, clockTimerIndex);
     List<Plan.Channel> channels = stepper.plan.channels(self);
     for (int channel = 0; channel < channels.size(); channel++) {
       Plan.Task producer = channels.get(channel).producer();
-      if (producer.operator().name().equals(pacer.source())
-          && producer.index() >= producer.operator().partitions().size()) {
-        inbox.ignoreTimeOf(channel); // It has no partition, as production would wait to hear.
+      if (inbox.awaits(channel)) {
+        hearFirstWord(channel, producer.index() < producer.operator().partitions().size());
       }
+    }
+  }
+
+  /** In production, each task of a source says at once whether it has a partition. */
+  private void hearFirstWord(int channel, boolean hasPartition) {
+    if (hasPartition) {
+      inbox.add(channel, new Batch(new byte[0], Long.MIN_VALUE, null));
+      inbox.poll();
+    } else {
+      inbox.ignoreTimeOf(channel);
     }
   }
 
@@ -77,8 +74,8 @@ final class SteppedKeyed extends SteppedTask {
 
   @Override
   boolean hasCause() {
-    return task.timersDue()
-        || pacer.hasMore()
+    return driver.mustFire()
+        || driver.hasMore()
         || !inFlight.isEmpty()
         || (clockTimerIndex != null && clockTimerIndex.nothingBefore() <= stepper.outside.clock);
   }
@@ -93,33 +90,24 @@ final class SteppedKeyed extends SteppedTask {
         clockTimerIndex.take(stepper.outside.clock, 1 + stepper.random.nextInt(64));
     if (due != null) {
       task.apply(due);
-      indexClockTimers();
+      driver.afterCause();
     } else if (hasCause()) {
       applyOther();
     }
   }
 
   private void applyOther() {
-    if (task.timersDue()) {
-      task.fireSlice(pacer.tellsEachWatermark() ? 1 : 1 + stepper.random.nextInt(64));
-      indexClockTimers();
+    if (driver.mustFire()) {
+      task.fireSlice(1 + stepper.random.nextInt(64));
+      driver.afterCause();
       return;
     }
-    if (!pacer.hasMore()) {
+    if (!driver.hasMore()) {
       takeBatch();
     }
-    for (LogEntry.Cause next; (next = pacer.next(task, false)) != null; ) {
+    for (LogEntry.Cause next; (next = driver.next(false)) != null; ) {
       task.apply(next);
-      indexClockTimers();
-      if (pacer.tellsEachWatermark()) {
-        return;
-      }
-    }
-  }
-
-  private void indexClockTimers() {
-    if (clockTimerIndex != null) {
-      clockTimerIndex.update(task);
+      driver.afterCause();
     }
   }
 
@@ -132,9 +120,8 @@ final class SteppedKeyed extends SteppedTask {
       inFlight.remove(channel);
     }
     inbox.add(channel, batch);
-    inbox.poll();
-    var input = new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records());
-    pacer.take(noted(input), task, () -> inbox.isAlone(channel));
+    driver.poll();
+    noted(new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records()));
   }
 
   @Override
@@ -150,6 +137,7 @@ final class SteppedKeyed extends SteppedTask {
     close();
     var start = new TaskStart(stepper.store, stepper.plan, List.of(snapshot), stepper.plan, self);
     open(start, task.tables().cells(), snapshot.watermark());
+    driver.drive(task, clockTimerIndex);
   }
 
   @Override

@@ -105,6 +105,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
   final void step() {
     Outbox outbox = task().outbox();
     outbox.beginEpoch(false);
+    outbox.keepStamps();
     if (hasCause()) {
       stepper.outside.around(
           header(Long.MIN_VALUE, List.of()), outbox, stepper.loader, this::applyCause);
@@ -135,7 +136,8 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
         boolean ended = sentWatermark == Long.MAX_VALUE;
         byte[] records = outbox.takeBatch(i).toArray();
         consumer.deliver(
-            route.channel(), new Batch(records, ended ? lastWatermark : sentWatermark, null));
+            route.channel(),
+            new Batch(records, outbox.takeStamps(i), ended ? lastWatermark : sentWatermark, null));
         if (ended) {
           consumer.deliver(route.channel(), new Batch(new byte[0], sentWatermark, null));
         }

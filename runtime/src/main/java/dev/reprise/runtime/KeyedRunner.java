@@ -4,15 +4,13 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.ClockTimerIndex;
-import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
-import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Inbox;
+import dev.reprise.runtime.exchange.KeyedDriver;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateSpec;
 import dev.reprise.store.manifest.Layout;
@@ -21,35 +19,37 @@ import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds a keyed task a batch and a slice of timers in turn, so neither holds the other up. */
+/** Runs a keyed task as its {@link KeyedDriver} decides, and fires its clock timers. */
 final class KeyedRunner extends TaskRunner {
   private static final int TIMERS_A_SLICE = 512;
 
-  /** How long an ordered input waits for timers, and so may a barrier behind it. */
+  /** How long timers may hold up the records that a barrier is behind. */
   private static final long PATIENCE_NANOS = 100_000_000;
 
   private final Inbox inbox;
   private @Nullable KeyedState state;
   private @Nullable ClockTimerIndex clockTimerIndex;
 
-  /** A batch whose next piece waits for timers, and the lookups that were started for it. */
+  /** The batch that the driver is giving out. */
   private Inbox.@Nullable Arrival current;
+
+  /** Puts back the lookups that were started for that batch. It is null until they have been. */
+  private @Nullable Runnable restoreCalls;
 
   /** When a step last began, or left off firing, with no timer due. */
   private long caughtUpAt = System.nanoTime();
 
-  /** What the task's own timers owe, if that has been asked since the last cause. */
-  private @Nullable Long owedAfter;
+  /** Whether records have gone ahead of timers since then. */
+  private boolean overtaken;
 
-  private Set<Integer> waitingPorts = Set.of();
-  private boolean goesFirst;
-  private long told = Long.MIN_VALUE;
-  private Runnable restoreCalls = () -> {};
+  /** How many records and timers may have set a clock timer since those were last fired. */
+  private long eventsSinceRing;
+
+  private volatile @Nullable String holdUp;
 
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   private KeyedTask task;
@@ -58,7 +58,7 @@ final class KeyedRunner extends TaskRunner {
   private KeysAhead keysAhead;
 
   @SuppressWarnings("NullAway.Init") // Likewise.
-  private InputPacer pacer;
+  private KeyedDriver driver;
 
   KeyedRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
@@ -88,16 +88,7 @@ final class KeyedRunner extends TaskRunner {
           return scout;
         });
 
-    pacer = new InputPacer(dataflow, plan, self.operator());
-    goesFirst = WaitingConsumers.mustGoFirst(dataflow, self.operator());
-    waitingPorts = WaitingConsumers.of(dataflow, plan, self.operator());
-    String source = pacer.source();
-    if (source != null) {
-      inbox.awaitTasksOf(source);
-    }
-    TableCopies.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
-    WaitingConsumers.fixedChannels(dataflow, plan, self).forEach(inbox::noteFixed);
-    WaitingConsumers.leadingChannels(dataflow, plan, self).forEach(inbox::noteLeading);
+    driver = new KeyedDriver(dataflow, plan, self, inbox, task, clockTimerIndex);
     return task;
   }
 
@@ -119,117 +110,119 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   long step(long now) {
-    // What was due at the snapshot must find a table that an upgrade has added as of its time.
-    boolean held = task.timersDue() && inbox.awaitsTables();
-    boolean firing = task.timersDue() && !held;
+    boolean firing = driver.mustFire();
+    boolean awaitsTables = task.timersDue() && !firing;
     if (firing) {
       fireSlice();
     }
-    if (!task.timersDue()) {
+    if (!driver.mustFire()) {
       caughtUpAt = now;
+      overtaken = false;
     }
-    long sleep = clockTimerIndex == null || held ? Long.MAX_VALUE : ring(clockTimerIndex);
+    long sleep = clockTimerIndex == null || awaitsTables ? Long.MAX_VALUE : ring(clockTimerIndex);
     Inbox.Arrival arrival = current != null ? current : poll();
-    for (LogEntry.Cause next;
-        (next = pacer.next(task, now - caughtUpAt > PATIENCE_NANOS)) != null; ) {
-      restoreCalls.run();
-      apply(next);
-      afterCause();
-      sleep = 0;
-    }
+    boolean hurried = now - caughtUpAt > PATIENCE_NANOS && barrierIsComing();
+    // The sources stop before any more credit reaches them, so only what is in flight can overtake.
+    overtaken |= hurried && driver.waitsForTimers(false);
+    inbox.pauseSenders(overtaken || shipper.paused());
     if (arrival == null) {
       return firing ? 0 : Math.min(sleep, inbox.waitNanos());
     }
-    if (pacer.hasMore()) {
-      return 0;
+    if (!driver.waitsForTimers(hurried)) {
+      handle(arrival, hurried);
+    }
+    return 0;
+  }
+
+  private Inbox.@Nullable Arrival poll() {
+    current = driver.poll();
+    if (!inbox.idle()) {
+      shipper.sayAwake();
+    }
+    return current;
+  }
+
+  /** Handles a batch until timers must fire or it is done. */
+  private void handle(Inbox.Arrival arrival, boolean hurried) {
+    Batch batch = arrival.batch();
+    Runnable restore = restoreCalls;
+    if (restore == null) {
+      keysAhead.prepare(arrival);
+      taskEffects.prepare(
+          new LogEntry.Input(
+              arrival.channel(), batch.watermark(), inbox.watermark(), batch.records()),
+          inbox);
+      restoreCalls = restore = taskEffects.outside.keepCalls();
+    }
+    long before = task.outbox().events();
+    for (LogEntry.Cause next; (next = driver.next(hurried)) != null; ) {
+      restore.run();
+      apply(next);
+      driver.afterCause();
+    }
+    eventsSinceRing += task.outbox().events() - before;
+    if (driver.hasMore()) {
+      return;
     }
     current = null;
-    Batch batch = arrival.batch();
+    restoreCalls = null;
     batch.release();
     Barrier barrier = batch.barrier();
     if (barrier != null) {
       record(new LogEntry.Aligned(arrival.channel()));
       if (inbox.allAligned()) {
         endEpoch(barrier);
-        inbox.beginEpoch();
+        driver.beginEpoch(barrier.standings());
+        holdUp = driver.holdUp();
       }
     }
-    return 0;
-  }
-
-  private Inbox.@Nullable Arrival poll() {
-    Inbox.Arrival polled = inbox.poll();
-    if (!inbox.idle()) {
-      shipper.sayAwake();
-    }
-    Inbox.Arrival arrival = polled == null && idle() ? moveOn() : polled;
-    if (arrival != null) {
-      Batch batch = arrival.batch();
-      var input =
-          new LogEntry.Input(
-              arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
-      keysAhead.prepare(arrival);
-      taskEffects.prepare(input, inbox);
-      restoreCalls = taskEffects.outside.keepCalls();
-      pacer.take(input, task, () -> inbox.isAlone(arrival.channel()));
-    }
-    current = arrival;
-    return arrival;
-  }
-
-  /** Goes as far as its consumers would, if they are waiting for what it owes. */
-  private Inbox.@Nullable Arrival moveOn() {
-    long wanted = WaitingConsumers.agreed(shipper.wantedOn(waitingPorts), goesFirst);
-    return goesFirst || wanted > owedAfter() ? inbox.moveOn(wanted) : null;
   }
 
   private void fireSlice() {
-    int limit = pacer.tellsEachWatermark() ? 1 : TIMERS_A_SLICE;
-    taskEffects.prepareTimers(limit);
+    long before = task.outbox().events();
+    taskEffects.prepareTimers(TIMERS_A_SLICE);
     taskEffects.outside.enter();
-    applied(task.fireSlice(limit));
-    afterCause();
+    applied(task.fireSlice(TIMERS_A_SLICE));
+    driver.afterCause();
+    eventsSinceRing += task.outbox().events() - before;
   }
 
-  /** Visits a slice of the keys that are due, and returns the nanoseconds until more may be. */
+  /**
+   * Visits some of the keys that are due, and returns the nanoseconds until more may be. Clock
+   * timers can fall due without end, so input does not wait for all of them. But each turn takes
+   * more keys than other events can have added since the last, so they never fall behind input.
+   */
   private long ring(ClockTimerIndex index) {
     long now = System.currentTimeMillis();
-    LogEntry.DueKeys due = index.take(now, TIMERS_A_SLICE);
+    LogEntry.DueKeys due = index.take(now, Math.toIntExact(TIMERS_A_SLICE + eventsSinceRing));
+    eventsSinceRing = 0;
     if (due == null) {
       return TimeUnit.MILLISECONDS.toNanos(index.nothingBefore() - now);
     }
     taskEffects.prepare(due);
     apply(due);
-    afterCause();
+    driver.afterCause();
     return 0;
-  }
-
-  private void afterCause() {
-    owedAfter = null;
-    if (pacer.tellsEachWatermark() && task.emittedWatermark() > told) {
-      told = task.emittedWatermark();
-      shipper.flush(System.nanoTime());
-    }
-    if (clockTimerIndex != null) {
-      clockTimerIndex.update(task);
-    }
   }
 
   @Override
   boolean idle() {
-    return inbox.idle() && current == null && !task.timersDue();
+    return driver.idle() && current == null;
   }
 
-  /** A clock timer's results come just after the watermark, so then consumers must wait there. */
+  @Override
+  boolean inputIdle() {
+    return inbox.idle();
+  }
+
   @Override
   long owedAfter() {
-    if (owedAfter == null) {
-      owedAfter =
-          clockTimerIndex != null && !clockTimerIndex.isEmpty()
-              ? task.emittedWatermark()
-              : task.owedAfter();
-    }
-    return Math.min(owedAfter, inbox.owedAfter());
+    return driver.owedAfter();
+  }
+
+  @Override
+  @Nullable String held() {
+    return holdUp;
   }
 
   @Override

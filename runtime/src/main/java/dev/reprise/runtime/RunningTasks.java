@@ -117,6 +117,11 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     }
   }
 
+  /** Whether the barrier that ends an epoch has been sent. */
+  boolean isEnding(long epoch) {
+    return epoch <= injected;
+  }
+
   boolean hasCommitted(long epoch) {
     return epoch < Math.max(committedBefore, injected);
   }

@@ -12,6 +12,7 @@ import dev.reprise.connect.sink.Stager;
 import dev.reprise.connect.sink.TaskOutput;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.exchange.Barrier;
@@ -30,8 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ final class Shipper {
   private final List<Exit> exits = new ArrayList<>();
   private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
   private final Map<String, AtomicLong> watermarkOfConsumer = new HashMap<>();
+  private final Set<Integer> pausedRoutes = ConcurrentHashMap.newKeySet();
   private final long lingerNanos;
   private long flushedAt = System.nanoTime();
   private long watermarksSentAt = flushedAt;
@@ -113,6 +115,7 @@ final class Shipper {
     sinks.stream().collect(groupingBy(sink -> sink.port.target())).forEach(this::keepInOrder);
     this.lingerNanos = Math.clamp(edges.size() * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
     int edgeBytes = Math.clamp(room * allEdgesBytes() / (edges.size() + 1), 2 << 10, BATCH_BYTES);
+    outbox.keepStamps();
     outbox.whenFull(edgeBytes, BATCH_BYTES, this::empty);
     if (task instanceof SourceTask source) {
       source.compareNewPartitionsWith(
@@ -186,6 +189,7 @@ final class Shipper {
       runner.park(Long.MAX_VALUE);
     }
     Bytes records = outbox.takeBatch(edge.route);
+    Stamps stamps = outbox.takeStamps(edge.route);
     if (records.length() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
       runner.record(new LogEntry.Output(edge.route, records));
     }
@@ -193,10 +197,11 @@ final class Shipper {
     allKnowAwake &= idleness == Idleness.AWAKE;
     long watermark = edge.outlet.toSay(watermark(), idleness);
     if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(runner.lastWatermark())) {
-      edge.outlet.send(Batch.copyOf(records, runner.lastWatermark(), null));
+      edge.outlet.send(Batch.copyOf(records, stamps, runner.lastWatermark(), null));
       records = Bytes.EMPTY;
+      stamps = Stamps.NONE;
     }
-    edge.outlet.send(Batch.copyOf(records, watermark, barrier));
+    edge.outlet.send(Batch.copyOf(records, stamps, watermark, barrier));
     boolean large = records.length() > 2 * BATCH_BYTES;
     while (large && barrier == null && overdraft() > MOST_OVERDRAFT_BYTES) {
       runner.park(Long.MAX_VALUE);
@@ -353,11 +358,9 @@ final class Shipper {
     return requireNonNull(watermarkOfConsumer.get(consumer)).get();
   }
 
-  /** The watermarks that the consumers on these ports have or wait for. */
-  LongStream wantedOn(Set<Integer> ports) {
-    return edges.stream()
-        .filter(edge -> ports.contains(edge.port))
-        .mapToLong(edge -> edge.outlet.consumersTime());
+  /** Whether some task behind this one has timers to catch up with before it takes more input. */
+  boolean paused() {
+    return !pausedRoutes.isEmpty();
   }
 
   /** Has one consumer send its watermark, which wakes this task. */
@@ -369,6 +372,11 @@ final class Shipper {
 
   /** Takes a grant, on any thread, and returns whether the task should wake for it. */
   boolean granted(int route, int bytes, long consumerWatermark) {
+    if (consumerWatermark == Peer.PAUSE) {
+      return pausedRoutes.add(route);
+    } else if (consumerWatermark == Peer.RESUME) {
+      return pausedRoutes.remove(route);
+    }
     boolean rose =
         consumersWatermark.getAndAccumulate(consumerWatermark, Math::max) < consumerWatermark;
     boolean answers = rose && asked;
@@ -378,9 +386,7 @@ final class Shipper {
     var edge = (Edge) exits.get(route);
     requireNonNull(watermarkOfConsumer.get(edge.consumer))
         .accumulateAndGet(consumerWatermark, Math::max);
-    Outlet outlet = edge.outlet;
-    boolean asksToMoveOn = outlet.heard(consumerWatermark) && bytes == 0;
-    return outlet.grant(bytes) || answers || asksToMoveOn;
+    return edge.outlet.grant(bytes) || answers;
   }
 
   void discard() {

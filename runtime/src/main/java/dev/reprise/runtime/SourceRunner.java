@@ -324,6 +324,10 @@ final class SourceRunner extends TaskRunner {
       held = Objects.requireNonNull(source).holdUp().orElse(null);
       nextDiscoveryAt = now + DISCOVERY_NANOS;
     }
+    // An idle task still looks for records, or its consumers would not know that it has woken.
+    if (shipper.paused() && !idle()) {
+      return LONGEST_POLL_NANOS;
+    }
     if (behind()) {
       if (live() && now - caughtUpAt < BRIEF_BACKLOG_NANOS) {
         Background.catchingUp(now);
@@ -389,12 +393,9 @@ final class SourceRunner extends TaskRunner {
 
   private boolean read(int partition, int limit, long now) throws IOException {
     long before = task.outbox().events();
-    SourceIntake.Read read = intake.read(partition, limit, now);
+    SourceIntake.Read read = intake.read(partition, limit, now, task::passedOverAll);
     long count = task.outbox().events() - before;
     intake.counted(partition, count);
-    if (count > 0 && read.status() == Source.Status.CAUGHT_UP && task.passedOverAll()) {
-      intake.passedOver(partition);
-    }
     rate.spend(count);
     schedule.read(partition, count, read.status() != Source.Status.MORE);
     lead.read(read.bytes(), task.watermark(), now, shipper.longestLingerNanos());
@@ -426,7 +427,7 @@ final class SourceRunner extends TaskRunner {
     return !bounded || input.rate() > 0;
   }
 
-  /** As {@link OperatorGauge#held}. Any thread may ask. */
+  @Override
   @Nullable String held() {
     String own = source instanceof FolderSource folder ? folder.holdUp().orElse(null) : held;
     return own != null ? own : leak;

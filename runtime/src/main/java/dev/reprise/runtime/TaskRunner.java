@@ -120,6 +120,19 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** Whether all its input is idle, so that its consumers should not wait for its watermark. */
   abstract boolean idle();
 
+  /** The same, though it may still have timers to fire. */
+  boolean inputIdle() {
+    return idle();
+  }
+
+  /** As {@link OperatorGauge#held}. Any thread may ask. */
+  abstract @Nullable String held();
+
+  /** Whether the barrier of the task's epoch is on its way. */
+  final boolean barrierIsComing() {
+    return owner.isEnding(epoch);
+  }
+
   /** While it is idle, the time after which it may still emit though no input comes. */
   long owedAfter() {
     return Long.MAX_VALUE;
@@ -321,6 +334,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     long handled = task.outbox().events();
     long late = task.outbox().late();
     boolean done = task.emittedWatermark() == Long.MAX_VALUE;
+    Long idleUpTo = inputIdle() ? owedAfter() : null;
     String name = self.operator().name();
     CompletableFuture<List<StoredObject>> forgotten = forgottenFiles();
     var _ =
@@ -343,7 +357,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         List.of(),
                         last,
                         dropped,
-                        forgotten.join()))
+                        forgotten.join(),
+                        idleUpTo))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     epoch = ended + 1;
@@ -486,13 +501,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final OperatorGauge gauge() {
     boolean behind = this instanceof SourceRunner source && source.behind();
-    String held = this instanceof SourceRunner source ? source.held() : null;
     return meter
         .read(
             self.operator().name(),
             self.index(),
             behind,
-            held,
+            held(),
             this instanceof SourceRunner source && source.live(),
             System.nanoTime())
         .limited(this instanceof SourceRunner source && source.limited());

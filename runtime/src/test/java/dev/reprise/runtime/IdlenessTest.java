@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
+import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -142,6 +144,10 @@ class IdlenessTest {
     }
   }
 
+  private static List<String> holdUps(LocalPipeline run) {
+    return run.gauges().stream().map(OperatorGauge::held).filter(Objects::nonNull).toList();
+  }
+
   private static boolean isIdle(LocalPipeline run, String operator) {
     return run.gauges().stream()
         .filter(it -> it.operator().equals(operator))
@@ -185,13 +191,16 @@ class IdlenessTest {
     }
   }
 
-  @Test
-  void aTimerThatIsDueFiresBeforeTheRecordsOfAFileThatWakes() throws Exception {
+  private static Flow<Tick> ticks(Pipeline pipeline, String input) {
+    return pipeline.read(input, Tick.class).eventTime(Tick::ts, Duration.ZERO);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimerThatIsDueFiresBeforeTheRecordsOfAFileThatWakes(boolean behindAStep) throws Exception {
     PipelineDefinition alerts =
         pipeline ->
-            pipeline
-                .read("in", Tick.class)
-                .eventTime(Tick::ts, Duration.ZERO)
+            (behindAStep ? ticks(pipeline, "in").operator("step") : ticks(pipeline, "in"))
                 .keyBy(_ -> "key")
                 .process(
                     "watch",
@@ -385,6 +394,26 @@ class IdlenessTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  @Timeout(20)
+  void soItIsIfTheSecondReaderAlsoHasAnInputOfItsOwn(int parallelism, @TempDir Path other)
+      throws Exception {
+    PipelineDefinition code =
+        pipeline -> {
+          var rare = hundreds("rare", ticks(pipeline, "in"));
+          var first = hundreds("first", ticks(pipeline, "other").union(rare));
+          countByFifties(first.union(ticks(pipeline, "own")).union(rare));
+        };
+    try (var run = besideALiveInput(code, other)) {
+      run.otherInputs.put("own", run.otherInputs.get("other"));
+      run.start(parallelism);
+      until(run, () -> lines(run) > 1 && watermark(run.snapshots) == 499);
+      assertThat(run.committed.get("out")).containsExactly("\"50:1\"", "\"100:3\"");
+      assertThat(run.late).isZero();
+    }
+  }
+
   @Test
   @Timeout(20)
   void anIdleOperatorsClockTimerHoldsNoWindowBack(@TempDir Path other) throws Exception {
@@ -414,7 +443,11 @@ class IdlenessTest {
       throws Exception {
     var code = united(windows -> windows.writeTo("own"), IdlenessTest::countByFifties);
     try (var run = besideALiveInput(code, other).start(2)) {
-      until(run, () -> lines(run) > 0);
+      until(run, () -> lines(run) > 0 && !holdUps(run).isEmpty());
+      assertThat(holdUps(run))
+          .singleElement()
+          .asString()
+          .contains("'second' waits", "timer of 'first'");
       append(in.resolve("a"), 150);
       until(run, () -> lines(run) > 1 && watermark(run.snapshots) >= 149);
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
@@ -111,7 +112,7 @@ final class LocalPipeline implements AutoCloseable {
   }
 
   void inject() {
-    deployment.inject(new Barrier(epoch++, capture, holds));
+    deployment.inject(new Barrier(epoch++, capture, holds, Standing.of(snapshots)));
   }
 
   /** Ends an epoch, and returns whether it was the last. */

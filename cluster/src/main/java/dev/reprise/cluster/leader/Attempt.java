@@ -17,6 +17,7 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
@@ -411,7 +412,12 @@ final class Attempt {
       retiring = moving;
     }
     boolean last = drained || retiring != null;
-    barrier = new Barrier(openEpoch, last ? Set.of() : toRecord(openEpoch + 1), barrierHolds);
+    barrier =
+        new Barrier(
+            openEpoch,
+            last ? Set.of() : toRecord(openEpoch + 1),
+            barrierHolds,
+            Standing.of(history.snapshots()));
     openEpoch++;
     closedStartWall = openedAtWall;
     openedAtWall = context.env.wallMillis();

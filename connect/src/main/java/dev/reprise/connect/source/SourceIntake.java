@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,21 +46,10 @@ public final class SourceIntake {
     final Source.Reader reader;
     long lines;
     boolean idle;
+    QuietTime quiet;
 
-    /** How much longer it must stay caught up to be idle, counted from {@code quietSince}. */
-    long patience;
-
-    long quietSince = NEVER;
-
-    /** Those two as they were before the last read. */
-    long patienceBefore;
-
-    long quietSinceBefore;
-
-    /** Whether it was having its grace before the last read. */
-    boolean inGraceBefore;
-
-    Lane(int number, String name, Source.Reader reader) {
+    Lane(int number, String name, Source.Reader reader, QuietTime quiet) {
+      this.quiet = quiet;
       this.number = number;
       this.name = name;
       this.reader = reader;
@@ -79,10 +69,12 @@ public final class SourceIntake {
   private final @Nullable FolderLedger ledger;
   private final Map<String, Cursor> restoredCursors = new HashMap<>();
 
-  /** The partitions that were idle until the last read. */
-  private List<Lane> woken = List.of();
+  /** The partition that woke all the others, until any has given a record with a time. */
+  private @Nullable Lane waker;
 
-  /** Those that are not idle only because another has woken, and that have shown no news. */
+  /**
+   * The partitions that are not idle only because another has woken, and that have shown no news.
+   */
   private final Set<Lane> inGrace = new HashSet<>();
 
   private int nextNumber;
@@ -188,8 +180,7 @@ public final class SourceIntake {
     List<Plan.Partition> plan = self.operator().partitions();
     var found = number < plan.size() ? plan.get(number) : new Plan.Partition(name, Long.MAX_VALUE);
     var partition = new Source.Partition(name, cursor(found.start(), found.note()), found.length());
-    var lane = new Lane(number, name, source.open(partition, from));
-    lane.patience = idleNanos;
+    var lane = new Lane(number, name, source.open(partition, from), new QuietTime(idleNanos));
     lanes.put(number, lane);
     return lane;
   }
@@ -204,18 +195,17 @@ public final class SourceIntake {
   }
 
   private void beginGrace(Lane lane) {
-    lane.quietSince = NEVER;
-    lane.patience = idleNanos == NEVER ? NEVER : Math.min(idleNanos, GRACE_NANOS);
+    lane.quiet = new QuietTime(idleNanos == NEVER ? NEVER : Math.min(idleNanos, GRACE_NANOS));
     inGrace.add(lane);
   }
 
   /** A short {@code idle} ends a grace early only if no partition is awake, as between tasks. */
-  private boolean hasWaitedEnough(Lane lane, long now) {
-    boolean anyAwake = idleLanes + inGrace.size() < lanes.size();
-    return now - lane.quietSince
-        >= (anyAwake && inGrace.contains(lane)
-            ? Math.max(lane.patience, GRACE_NANOS)
-            : lane.patience);
+  private boolean hasWaitedEnough(Lane lane) {
+    return lane.quiet.isEnough(anyAwake() && inGrace.contains(lane) ? GRACE_NANOS : 0);
+  }
+
+  private boolean anyAwake() {
+    return idleLanes + inGrace.size() < lanes.size();
   }
 
   /** The positions that the task starts from. */
@@ -322,6 +312,12 @@ public final class SourceIntake {
 
   /** Reads on in a partition, and passes on whatever came of it. */
   public Read read(int partition, int limit, long now) throws IOException {
+    return read(partition, limit, now, () -> false);
+  }
+
+  /** Likewise. Lines that are {@code passedOver}, such as tombstones, keep no partition awake. */
+  public Read read(int partition, int limit, long now, BooleanSupplier passedOver)
+      throws IOException {
     Lane lane = lanes.get(partition);
     if (lane == null) {
       return new Read(0, Status.GONE);
@@ -329,28 +325,21 @@ public final class SourceIntake {
     long offset = lane.reader.cursor().offset();
     Status status = lane.reader.read(limit, chunk.reset(lane.lines));
     Bytes lines = chunk.lines();
-    lane.patienceBefore = lane.patience;
-    lane.quietSinceBefore = lane.quietSince;
-    lane.inGraceBefore = inGrace.contains(lane);
-    boolean quiet = status != Status.MORE && status != Status.WAITING && lines.length() == 0;
-    woken = List.of();
-    if (!quiet) {
-      if (lane.idle) {
-        woken = idleLanes == lanes.size() ? List.copyOf(lanes.values()) : List.of(lane);
-        wakeIfAllIdle();
-      }
-      inGrace.remove(lane);
-      lane.quietSince = NEVER;
-      lane.patience = lines.length() > 0 ? idleNanos : lane.patience;
-    } else if (lane.quietSince == NEVER) {
-      lane.quietSince = now;
+    boolean caughtUp = status != Status.MORE && status != Status.WAITING;
+    boolean quiet = caughtUp && lines.length() == 0;
+    if (!quiet && lane.idle) {
+      wake(lane, status);
     }
+    if (!caughtUp) {
+      inGrace.remove(lane);
+    }
+    lane.quiet.observe(status, now);
     Then then = Then.MORE;
     if (bounded && (status == Status.ENDED || status == Status.GONE)) {
       then = Then.ENDED;
     } else if (status == Status.GONE) {
       then = Then.GONE;
-    } else if (quiet && (status == Status.ENDED || hasWaitedEnough(lane, now))) {
+    } else if (quiet && (status == Status.ENDED || lane.idle)) {
       then = Then.IDLE;
     }
     if (lines.length() > 0 || then != (lane.idle ? Then.IDLE : Then.MORE)) {
@@ -363,25 +352,44 @@ public final class SourceIntake {
         throw e;
       }
     }
+    if (lines.length() > 0 && !passedOver.getAsBoolean()) {
+      lane.quiet = new QuietTime(idleNanos);
+      inGrace.remove(lane);
+      waker = null;
+    } else if (caughtUp && !bounded && then != Then.GONE) {
+      rest(lane);
+    }
     return new Read(lines.length(), status);
   }
 
-  /** Says that the last read caught up and gave no record, only such things as tombstones. */
-  public void passedOver(int partition) {
-    Lane lane = lanes.get(partition);
-    if (lane != null) {
-      lane.patience = lane.patienceBefore;
-      lane.quietSince = lane.quietSinceBefore;
-      if (lane.inGraceBefore) {
-        inGrace.add(lane);
+  /** Records may be on their way after an outage, so its partition must be quiet all over again. */
+  private void wake(Lane lane, Status status) {
+    if (status == Status.WAITING) {
+      lane.quiet.restart();
+    }
+    if (idleLanes == lanes.size()) {
+      wakeIfAllIdle();
+      waker = status == Status.WAITING ? null : lane;
+    }
+  }
+
+  /** Follows a read that caught up and gave no record with a time. */
+  private void rest(Lane lane) {
+    if (lane.equals(waker)) {
+      waker = null;
+      if (!lane.idle) {
+        note(lane, Then.IDLE);
       }
+      // What it woke is idle again, so that the next record starts a whole grace.
+      if (!anyAwake()) {
+        lanes.values().stream()
+            .filter(inGrace::contains)
+            .toList()
+            .forEach(it -> note(it, Then.IDLE));
+      }
+    } else if (!lane.idle && hasWaitedEnough(lane)) {
+      note(lane, Then.IDLE);
     }
-    // What it woke is idle again, so that the next record starts a whole grace.
-    for (Lane each : woken) {
-      each.patience = 0;
-      note(each, Then.IDLE);
-    }
-    woken = List.of();
   }
 
   /** Counts the records that the last read gave. */

@@ -817,8 +817,7 @@ class FollowedFolderTest {
     }
     assertThat(task.intake.idle()).isTrue();
     Files.writeString(a, "\n");
-    task.read(0, 10, 11 * second);
-    task.intake.passedOver(0);
+    task.read(0, 10, 11 * second, true);
     task.read(0, 10, 11 * second);
 
     Files.write(b, lines(0, 1));

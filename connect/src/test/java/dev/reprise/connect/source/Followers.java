@@ -124,6 +124,7 @@ final class Followers implements AutoCloseable {
                     null,
                     null,
                     0,
+                    null,
                     null))
             .toList();
     return this;
@@ -226,8 +227,12 @@ final class Followers implements AutoCloseable {
     }
 
     Source.Status read(int partition, int limit, long now) throws IOException {
+      return read(partition, limit, now, false);
+    }
+
+    Source.Status read(int partition, int limit, long now, boolean passedOver) throws IOException {
       int before = output.size();
-      Source.Status status = intake.read(partition, limit, now).status();
+      Source.Status status = intake.read(partition, limit, now, () -> passedOver).status();
       intake.counted(partition, output.size() - before);
       seen.await();
       return status;
@@ -254,7 +259,8 @@ final class Followers implements AutoCloseable {
                 null,
                 null,
                 0,
-                source.forgotten().save().join());
+                source.forgotten().save().join(),
+                null);
         closed = output;
         output = new ArrayList<>();
       }

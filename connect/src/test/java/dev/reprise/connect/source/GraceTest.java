@@ -76,8 +76,7 @@ class GraceTest {
   void aBlankLineTakesNoneOfThemAway() throws IOException {
     keepABusy(10_000, 11_000);
     Files.writeString(in.resolve("b"), "\n");
-    task.read(1, 10, 11_000_000_000L);
-    task.intake.passedOver(1);
+    task.read(1, 10, 11_000_000_000L, true);
     keepABusy(11_000, 15_000);
 
     assertThat(task.intake.idlePartitions()).isEmpty();

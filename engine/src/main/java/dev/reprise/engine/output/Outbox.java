@@ -12,6 +12,7 @@ import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public final class Outbox {
   private final @Nullable Edge[] edges;
   private final long[] outputs;
   private final TraceWriter trace;
+  private final Stamps.@Nullable Writer[] stamps;
+  private LongSupplier stamp = () -> Stamps.UNSTAMPED;
   private int fullBytes = Integer.MAX_VALUE;
   private int fullLineBytes = Integer.MAX_VALUE;
   private IntConsumer onFull = route -> {};
@@ -45,6 +48,7 @@ public final class Outbox {
     this.trace = new TraceWriter(routes.size(), start);
     this.routes = routes;
     this.edges = new Edge[routes.size()];
+    this.stamps = new Stamps.Writer[routes.size()];
     this.onLine = new Runnable[routes.size()];
     this.outputs = new long[routes.size()];
     this.buffers = routes.stream().map(route -> new ByteWriter()).toArray(ByteWriter[]::new);
@@ -78,6 +82,28 @@ public final class Outbox {
     Bytes records = Bytes.of(buffer(route));
     buffers[route].release(2L * fullBytes);
     return records;
+  }
+
+  /** Gives the stamp of a record that is being written, or {@link Stamps#UNSTAMPED}. */
+  public void stampWith(LongSupplier watermark) {
+    stamp = watermark;
+  }
+
+  /**
+   * Keeps records' stamps from now on. Whoever asks for that must {@link #takeStamps take} them.
+   */
+  public void keepStamps() {
+    for (int route = 0; route < stamps.length; route++) {
+      if (edges[route] != null && stamps[route] == null) {
+        stamps[route] = new Stamps.Writer();
+      }
+    }
+  }
+
+  /** The stamps of the records that were written to a route since this was last called. */
+  public Stamps takeStamps(int route) {
+    Stamps.Writer kept = stamps[route];
+    return kept == null ? Stamps.NONE : kept.take();
   }
 
   /** The rows of one port's routes, for an edge to write. */
@@ -193,6 +219,10 @@ public final class Outbox {
   /** Adds the row that an edge has filled in. Rows take about twice their canonical bytes. */
   public void endRow(int route, RowWriter rows) {
     boolean full = rows.end(2L * fullBytes);
+    Stamps.Writer kept = stamps[route];
+    if (kept != null && !kept.isIncomplete()) {
+      kept.add(time, stamp.getAsLong());
+    }
     if (trace.on()) {
       trace.output(route);
     }

@@ -35,6 +35,7 @@ import dev.reprise.engine.operator.WindowEdges;
 import dev.reprise.engine.operator.WindowLogic;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import org.apache.avro.Schema;
@@ -64,6 +65,7 @@ public final class KeyedTask implements Task {
   private final boolean timersEmit;
   private long emittedWatermark;
   private boolean timersDue = true;
+  private boolean stamping;
 
   /** The time of the timer that is firing, so that a route that fills up says how far it is. */
   private long firing = Long.MIN_VALUE + 1;
@@ -105,6 +107,7 @@ public final class KeyedTask implements Task {
     this.tables =
         new TableCopies(plan, plan.tasks(start.operator()).get(start.task()), chain.stage, outbox);
     this.emittedWatermark = start.emittedWatermark();
+    outbox.stampWith(() -> stamping ? emittedWatermark() : Stamps.UNSTAMPED);
   }
 
   /** Some operators' timers only remove state. */
@@ -193,6 +196,11 @@ public final class KeyedTask implements Task {
     if (trace.on()) {
       trace.keys(hashes, count);
     }
+  }
+
+  /** Says whether the results from now on carry the watermark that the task has emitted. */
+  public void stampResults(boolean stamped) {
+    stamping = stamped;
   }
 
   /** Whether {@link #fireSlice} may have a timer to fire. */

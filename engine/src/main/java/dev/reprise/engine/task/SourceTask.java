@@ -17,6 +17,7 @@ import dev.reprise.engine.graph.InputUses;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.SetAside;
 import dev.reprise.formats.decoding.RecordLines;
@@ -75,6 +76,9 @@ public final class SourceTask implements Task {
   /** Whether lines are being handled whose times alone decide the watermark. */
   private boolean readingAlone;
 
+  /** The watermark of the partition that is being read, before the current line. */
+  private long partitionWatermark;
+
   private boolean sawATime;
 
   public SourceTask(Dataflow dataflow, Plan plan, LogHeader start) {
@@ -117,6 +121,7 @@ public final class SourceTask implements Task {
             ? null
             : new DeadLetters(operator.name(), rule, handler, chain.link(rule.steps()));
     this.watermark = start.watermark();
+    outbox.stampWith(this::stamp);
     start.positions().forEach(this::moveTo);
     raiseWatermark();
   }
@@ -214,6 +219,7 @@ public final class SourceTask implements Task {
             : Math.max(EndOfInput.last(watermark), inForce.getAsLong());
     for (long line = chunk.firstLine(); in.remaining() > 0; line++) {
       int start = in.position();
+      partitionWatermark = reached;
       long allowed;
       try {
         allowed = deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
@@ -398,5 +404,12 @@ public final class SourceTask implements Task {
   @Override
   public long emittedWatermark() {
     return readingAlone ? Math.max(watermark, outbox.time() - watermarkDelay) : watermark;
+  }
+
+  /** A record has a stamp if it is in order, and no other partition holds the watermark back. */
+  private long stamp() {
+    return readingAlone && outbox.time() - watermarkDelay >= partitionWatermark
+        ? emittedWatermark()
+        : Stamps.UNSTAMPED;
   }
 }

@@ -101,17 +101,21 @@ public final class TableCopies {
    * lowest until its input ends, which only an operator that works in time order wants to wait for.
    */
   public static IntStream timeless(Dataflow dataflow, Plan plan, Plan.Task task) {
-    if (dataflow.stage(task.operator().name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
-        && it.outOfOrder() != null) {
-      return IntStream.empty();
-    }
-    List<Plan.Operator> untimed =
-        plan.tablesReadBy(task.operator().name()).stream()
-            .filter(table -> dataflow.isUntimed(plan, table.name()))
-            .toList();
+    List<Plan.Operator> untimed = timeless(dataflow, plan, task.operator());
     List<Plan.Channel> channels = untimed.isEmpty() ? List.of() : plan.channels(task);
     return IntStream.range(0, channels.size())
         .filter(channel -> untimed.contains(channels.get(channel).producer().operator()));
+  }
+
+  /** The tables that do not hold a reader's watermark back. */
+  public static List<Plan.Operator> timeless(Dataflow dataflow, Plan plan, Plan.Operator reader) {
+    if (dataflow.stage(reader.name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
+        && it.outOfOrder() != null) {
+      return List.of();
+    }
+    return plan.tablesReadBy(reader.name()).stream()
+        .filter(table -> dataflow.isUntimed(plan, table.name()))
+        .toList();
   }
 
   /** The keys that stand for the tables that an operator reads. */

@@ -276,7 +276,8 @@ final class SourceRun extends TaskRun {
             was.readAgain(),
             this.last == Long.MIN_VALUE ? null : this.last,
             0,
-            was.forgotten()));
+            was.forgotten(),
+            null));
   }
 
   @Override

@@ -10,12 +10,15 @@ package dev.reprise.protocol.net;
  * HELLO    | 1 | id | host | port | cores |              the caller's first frame
  * MESSAGE  | 2 | payload length |                        for the control plane
  * ATTEMPT  | 3 | name |                                  owns the frames after it in this packet
- * BATCH    | 4 | task | channel | watermark | payload length |
- * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names | 1 if it holds |
+ * BATCH    | 4 | task | channel | watermark | payload length | count | that many stamps |
+ * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names | 1 if it holds | standings |
  * GRANT    | 6 | task | route | watermark | bytes |
  * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
  * PIECE    | 8 | payload length |                        goes in front of the next batch's payload
  * </pre>
+ *
+ * <p>Standings are a count, and for each operator its name, state, watermark and the time after
+ * which it owes results.
  *
  * <p>Numbers are varints, and text is its length and its UTF-8. A watermark is the zigzag of its
  * difference from the one before it in the packet. An empty packet shows that the sender is alive.

@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.Standing;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -151,8 +155,9 @@ final class PacketReader extends ByteToMessageDecoder {
       return;
     }
     int length = bounded(pieceBytes + readPayloadLength(), PacketFormat.MAX_PAYLOAD_BYTES);
+    Stamps stamps = Stamps.readFrom(headers);
     Barrier barrier = type == PacketFormat.BARRIER ? readBarrier() : null;
-    Batch batch = Batch.blank(length, watermark, barrier);
+    Batch batch = Batch.blank(length, stamps, watermark, barrier);
     var rest =
         new Unfinished(batch.array(), length, _ -> tasks.deliver(task, channelOrRoute, batch));
     for (byte[] piece : pieces) {
@@ -170,7 +175,18 @@ final class PacketReader extends ByteToMessageDecoder {
     for (int left = readInt(); left > 0; left--) {
       captureNext.add(readText());
     }
-    return new Barrier(epoch, captureNext, headers.readVarint() != 0);
+    boolean holds = headers.readVarint() != 0;
+    Map<String, Standing> standings = new HashMap<>();
+    for (int left = readInt(); left > 0; left--) {
+      standings.put(readText(), readStanding());
+    }
+    return new Barrier(epoch, captureNext, holds, standings);
+  }
+
+  private Standing readStanding() {
+    Standing.State[] states = Standing.State.values();
+    Standing.State state = states[bounded(headers.readVarint(), states.length - 1)];
+    return new Standing(state, headers.readZigzag(), headers.readZigzag());
   }
 
   private String readText() {

@@ -8,6 +8,7 @@ import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.Standing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -77,12 +78,15 @@ final class PacketWriter implements Peer {
         channel,
         batch.watermark());
     writePayload(sent == 0 ? batch.records() : slice(batch, sent, batch.length() - sent));
+    batch.stamps().writeTo(headers);
     batches.add(batch);
     if (barrier != null) {
       headers.writeVarint(barrier.epoch());
       headers.writeVarint(barrier.captureNext().size());
       barrier.captureNext().forEach(this::writeText);
       headers.writeVarint(barrier.holds() ? 1 : 0);
+      headers.writeVarint(barrier.standings().size());
+      barrier.standings().forEach(this::writeStanding);
     }
   }
 
@@ -122,6 +126,13 @@ final class PacketWriter implements Peer {
     headers.writeVarint(channelOrRoute);
     headers.writeZigzag(newWatermark - watermark);
     watermark = newWatermark;
+  }
+
+  private void writeStanding(String operator, Standing standing) {
+    writeText(operator);
+    headers.writeVarint(standing.state().ordinal());
+    headers.writeZigzag(standing.watermark());
+    headers.writeZigzag(standing.owedAfter());
   }
 
   private void writePayload(Bytes payload) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.fixtures.Fuzz;
 import dev.reprise.protocol.Checkup;
 import dev.reprise.protocol.ControlMessage;
@@ -15,6 +16,7 @@ import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.Fence;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -33,14 +35,17 @@ import org.junit.jupiter.api.Test;
 
 class PacketTest {
   private static final String SAMPLE =
-      "00000024" // length of the headers
+      "0000002d" // length of the headers
           + "01016101680502" // HELLO from a, at h:5, with 2 cores
           + "0202" // MESSAGE of 2 bytes
           + "0303702f31" // ATTEMPT p/1
           + "040102d00f03" // BATCH for task 1, channel 2, at 1000, of 3 bytes
-          + "0501020200070101" // BARRIER at 1001, of no bytes, ending epoch 7, naming one operator
+          + "0102" // whose stamps are all 1 ms before their records
+          + "050102020000070101" // BARRIER at 1001, of no bytes, ending epoch 7, naming one
+          // operator
           + "73" // s
           + "01" // and holding the next epoch back
+          + "010173010408" // with one standing: s is idle at 2, and owes results after 4
           + "060304038004" // GRANT for task 3, route 4, at 999, of 512 bytes
           + "0809"
           + "010203";
@@ -54,8 +59,12 @@ class PacketTest {
             .hello(new Member("a", "h", 5, 2))
             .message(new byte[] {8, 9})
             .attempt("p/1");
-    packet.deliver(1, 2, new Batch(new byte[] {1, 2, 3}, 1000, null));
-    packet.deliver(1, 2, new Batch(new byte[0], 1001, new Barrier(7, Set.of("s"), true)));
+    var stamps = new Stamps.Writer();
+    stamps.add(1001, 1000);
+    var standings = Map.of("s", new Standing(Standing.State.IDLE, 2, 4));
+    packet.deliver(1, 2, new Batch(new byte[] {1, 2, 3}, stamps.take(), 1000, null));
+    packet.deliver(
+        1, 2, new Batch(new byte[0], 1001, new Barrier(7, Set.of("s"), true, standings)));
     packet.grant(3, 4, 512, 999);
 
     assertThat(ByteBufUtil.hexDump(packet.finish(UnpooledByteBufAllocator.DEFAULT)))
@@ -75,7 +84,8 @@ class PacketTest {
             "message [8, 9]",
             "attempt p/1",
             "batch 1 2 [1, 2, 3] 1000 null",
-            "batch 1 2 [] 1001 Barrier[epoch=7, captureNext=[s], holds=true]",
+            "batch 1 2 [] 1001 Barrier[epoch=7, captureNext=[s], holds=true,"
+                + " standings={s=Standing[state=IDLE, watermark=2, owedAfter=4]}]",
             "grant 3 4 512 999");
   }
 

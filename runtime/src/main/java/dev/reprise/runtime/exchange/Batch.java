@@ -1,34 +1,46 @@
 package dev.reprise.runtime.exchange;
 
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.output.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a channel carries: records, then the producer's watermark, then perhaps a barrier.
  *
  * @param array starts with {@code length} bytes of whole records, which may be packed
+ * @param stamps those of a keyed operator's task speak for all of that operator's tasks
  * @param barrier ends the producer's epoch, or null
  * @param borrowed whether the array is used again after {@link #release}
  */
 @SuppressWarnings("ArrayRecordComponent") // Batches are passed on, never compared.
 public record Batch(
-    byte[] array, int length, long watermark, @Nullable Barrier barrier, boolean borrowed) {
+    byte[] array,
+    int length,
+    Stamps stamps,
+    long watermark,
+    @Nullable Barrier barrier,
+    boolean borrowed) {
   /** In place of a watermark: the producer has no input for now. See {@link Idleness}. */
   public static final long IDLE = Long.MAX_VALUE - 1;
 
   public Batch(byte[] records, long watermark, @Nullable Barrier barrier) {
-    this(records, records.length, watermark, barrier, false);
+    this(records, Stamps.NONE, watermark, barrier);
+  }
+
+  public Batch(byte[] records, Stamps stamps, long watermark, @Nullable Barrier barrier) {
+    this(records, records.length, stamps, watermark, barrier, false);
   }
 
   /** A batch whose records the caller has yet to fill in. */
-  public static Batch blank(int length, long watermark, @Nullable Barrier barrier) {
+  public static Batch blank(int length, Stamps stamps, long watermark, @Nullable Barrier barrier) {
     return SpareArrays.holds(length)
-        ? new Batch(SpareArrays.take(length), length, watermark, barrier, true)
-        : new Batch(new byte[length], watermark, barrier);
+        ? new Batch(SpareArrays.take(length), length, stamps, watermark, barrier, true)
+        : new Batch(new byte[length], stamps, watermark, barrier);
   }
 
-  public static Batch copyOf(Bytes records, long watermark, @Nullable Barrier barrier) {
-    Batch batch = blank(records.length(), watermark, barrier);
+  public static Batch copyOf(
+      Bytes records, Stamps stamps, long watermark, @Nullable Barrier barrier) {
+    Batch batch = blank(records.length(), stamps, watermark, barrier);
     System.arraycopy(records.array(), records.from(), batch.array, 0, batch.length);
     return batch;
   }

@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.data.batch.Rows;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
@@ -10,9 +11,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +27,11 @@ public final class Inbox {
 
   private final Queue<Arrival> arrived = new ConcurrentLinkedQueue<>();
   private final List<Plan.Channel> channels;
-  private final IntFunction<Peer> peers;
-  private final LongSupplier clock;
+  private final @Nullable IntFunction<Peer> peers;
+  final DriverClock clock;
   private final Grants grants;
   private final Watermarks watermarks;
-  private final IntConsumer askToMoveOn;
+  private final Rows rows = new Rows();
   private final boolean[] aligned;
 
   /** Arrivals of the next epoch, from channels that are aligned. */
@@ -39,6 +39,7 @@ public final class Inbox {
 
   private final ArrayDeque<Arrival> released = new ArrayDeque<>();
   private int alignedCount;
+  private boolean paused;
 
   /** The channels whose records are paced if they come from the only partition. */
   private final BitSet paced = new BitSet();
@@ -56,17 +57,25 @@ public final class Inbox {
 
   /** The merged watermark starts at {@code watermark}, and never falls. */
   public Inbox(List<Plan.Channel> channels, IntFunction<Peer> peers, long watermark) {
-    this(channels, peers, watermark, System::nanoTime);
+    this(channels, peers, watermark, DriverClock.SYSTEM);
   }
 
-  Inbox(List<Plan.Channel> channels, IntFunction<Peer> peers, long watermark, LongSupplier nanos) {
-    this.clock = nanos;
+  /** One whose senders need no credit. */
+  public Inbox(List<Plan.Channel> channels, long watermark, DriverClock clock) {
+    this(channels, null, watermark, clock);
+  }
+
+  Inbox(
+      List<Plan.Channel> channels,
+      @Nullable IntFunction<Peer> peers,
+      long watermark,
+      DriverClock clock) {
+    this.clock = clock;
     this.channels = channels;
     this.peers = peers;
     this.grants = new Grants(channels.size());
     this.aligned = new boolean[channels.size()];
-    this.watermarks = new Watermarks(groups(channels), watermark);
-    this.askToMoveOn = channel -> grant(channel, 0, watermarks.wanted());
+    this.watermarks = new Watermarks(groups(channels), watermark, clock);
     this.start = EndOfInput.plain(watermark);
     for (int channel = 0; channel < channels.size(); channel++) {
       if (channels.get(channel).producer().operator().kind() == Plan.Kind.BROADCAST) {
@@ -91,16 +100,17 @@ public final class Inbox {
   public void ignoreTimeOf(int channel) {
     watermarks.take(channel, Long.MAX_VALUE, 0);
     tablesBehind.clear(channel);
+    unheard.clear(channel);
+  }
+
+  IntStream channelsOf(String sender) {
+    return IntStream.range(0, channels.size())
+        .filter(channel -> channels.get(channel).producer().operator().name().equals(sender));
   }
 
   /** Notes that a channel is never to be passed, so its producer must be moved on first. */
-  public void noteLeading(int channel) {
+  void noteLeading(int channel) {
     watermarks.noteLeading(channel);
-  }
-
-  /** Notes that a channel's producer can't be moved on, so no other is asked to go beyond it. */
-  public void noteFixed(int channel) {
-    watermarks.noteFixed(channel);
   }
 
   /**
@@ -108,25 +118,48 @@ public final class Inbox {
    * still hold the watermark back. That ends once each has spoken, which it does before it reads or
    * as soon as it finds nothing to read, and otherwise with the grace of those that are idle.
    */
-  public void awaitTasksOf(String source) {
-    for (int channel = 0; channel < channels.size(); channel++) {
-      paced.set(channel, channels.get(channel).producer().operator().name().equals(source));
-    }
+  void awaitTasksOf(String source) {
+    channelsOf(source).forEach(paced::set);
     unheard.or(paced);
   }
 
+  /** Whether records may have to wait until this channel has said if it has a partition. */
+  public boolean awaits(int channel) {
+    return unheard.get(channel);
+  }
+
   /** Whether a table that holds the watermark back has yet to reach the one that was restored. */
-  public boolean awaitsTables() {
+  boolean awaitsTables() {
     return !tablesBehind.isEmpty();
   }
 
-  /** Whether no other channel holds the watermark back. */
-  public boolean isAlone(int channel) {
+  /** Whether no other source task or keyed operator holds the watermark back. */
+  boolean isAlone(int channel) {
     return watermarks.isAlone(channel);
   }
 
+  /**
+   * Whether no other has had input in this epoch, so that none has records on their way anywhere.
+   */
+  boolean wasAloneAllEpoch(int channel) {
+    return watermarks.wasAloneAllEpoch(channel);
+  }
+
   public void add(int channel, Batch batch) {
-    arrived.add(new Arrival(channel, batch, clock.getAsLong()));
+    add(new Arrival(channel, batch, clock.nanos()));
+  }
+
+  /** Adds a batch that arrived at some earlier time. */
+  public void add(Arrival arrival) {
+    arrived.add(arrival);
+  }
+
+  /** Tells the senders whether the sources before this task must stop reading, if that is news. */
+  public void pauseSenders(boolean pause) {
+    for (int channel = 0; pause != paused && channel < channels.size(); channel++) {
+      grant(channel, 0, pause ? Peer.PAUSE : Peer.RESUME);
+    }
+    paused = pause;
   }
 
   /** The next batch of this epoch, or null if none is here. */
@@ -136,7 +169,7 @@ public final class Inbox {
         early.reversed().forEach(released::addFirst);
         early.clear();
       }
-      long now = early.isEmpty() ? 0 : clock.getAsLong();
+      long now = early.isEmpty() ? 0 : clock.nanos();
       Arrival next = released.isEmpty() ? arrived.poll() : released.poll();
       if (next == null) {
         if (early.isEmpty() || watermarks.graceLeft(now) > 0) {
@@ -171,7 +204,7 @@ public final class Inbox {
 
   /** How long until {@link #poll} may have a batch though no more has arrived. */
   public long waitNanos() {
-    return early.isEmpty() ? Long.MAX_VALUE : Math.max(0, watermarks.graceLeft(clock.getAsLong()));
+    return early.isEmpty() ? Long.MAX_VALUE : Math.max(0, watermarks.graceLeft(clock.nanos()));
   }
 
   /** The batches that are here, in about the order that they will be polled. */
@@ -183,6 +216,11 @@ public final class Inbox {
 
   private void take(int channel, Batch batch, long arrivedAt) {
     long before = watermarks.of(channel);
+    if (!batch.stamps().isEmpty() && watermarks.hasSiblings(channel)) {
+      rows.load(batch.records());
+      rows.moveTo(rows.count() - 1);
+      watermarks.takeStamp(channel, batch.stamps().of(rows.count() - 1, rows.time()));
+    }
     watermarks.take(channel, batch.watermark(), arrivedAt);
     if (batch.watermark() >= start || Idleness.is(batch.watermark())) {
       tablesBehind.clear(channel);
@@ -192,15 +230,16 @@ public final class Inbox {
       alignedCount++;
     }
     if (grants.taken(channel, Credit.cost(batch)) || Credit.asksForWatermark(batch, before)) {
-      grant(channel, grants.settle(channel, clock.getAsLong() - arrivedAt), watermarks.merged());
+      grant(channel, grants.settle(channel, clock.nanos() - arrivedAt), watermarks.merged());
     }
-    watermarks.forEachHolder(askToMoveOn);
   }
 
   private void grant(int channel, int bytes, long watermark) {
     Plan.Channel from = channels.get(channel);
     int producer = from.producer().id();
-    peers.apply(producer).grant(producer, from.route(), bytes, watermark);
+    if (peers != null) {
+      peers.apply(producer).grant(producer, from.route(), bytes, watermark);
+    }
   }
 
   /**
@@ -208,14 +247,13 @@ public final class Inbox {
    *
    * @return an empty batch that brings the new watermark, or null if that has not risen
    */
-  public @Nullable Arrival moveOn(long time) {
+  @Nullable Arrival moveOn(long time) {
     long before = watermarks.merged();
     watermarks.moveOn(time);
-    watermarks.forEachHolder(askToMoveOn);
     for (int channel = 0; watermarks.merged() > before && channel < aligned.length; channel++) {
       if (!aligned[channel] && watermarks.countsAsIdle(channel)) {
         var again = new Batch(new byte[0], Idleness.upTo(watermarks.owedOn(channel)), null);
-        return new Arrival(channel, again, clock.getAsLong());
+        return new Arrival(channel, again, clock.nanos());
       }
     }
     return null;
@@ -246,7 +284,8 @@ public final class Inbox {
   }
 
   /** Opens every channel again. What was held arrived before anything not yet looked at. */
-  public void beginEpoch() {
+  void beginEpoch() {
+    watermarks.beginEpoch();
     Arrays.fill(aligned, false);
     alignedCount = 0;
     held.reversed().forEach(released::addFirst);

@@ -2,7 +2,6 @@ package dev.reprise.runtime.exchange;
 
 import dev.reprise.store.manifest.Plan;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The producer's end of one channel. */
 public final class Outlet {
@@ -12,7 +11,6 @@ public final class Outlet {
   private final AtomicInteger credit;
   private final int window;
   private final EarnedCredit earned;
-  private final AtomicLong consumersTime = new AtomicLong(Long.MIN_VALUE);
   private long sentBytes;
   private long sentWatermark = Long.MIN_VALUE;
   private long sentIdleness = Idleness.AWAKE;
@@ -76,16 +74,6 @@ public final class Outlet {
   /** What to send with no records. A producer is idle only once its watermark has gone. */
   public long toSay(long watermark, long idleness) {
     return idleness != Idleness.AWAKE && sentWatermark >= watermark ? idleness : watermark;
-  }
-
-  /** Notes the watermark on a grant, from any thread, and returns whether it has risen. */
-  public boolean heard(long watermark) {
-    return consumersTime.getAndAccumulate(watermark, Math::max) < watermark;
-  }
-
-  /** The watermark that the consumer has, or waits to have. */
-  public long consumersTime() {
-    return consumersTime.get();
   }
 
   /** Takes credit back, from any thread, and returns whether there was none before. */

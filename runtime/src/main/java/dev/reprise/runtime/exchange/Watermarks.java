@@ -4,13 +4,11 @@ import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntConsumer;
 
 /**
  * Combines the watermarks of a task's channels into one that never falls: the lowest of those that
  * are not idle. With all idle or ended it is the highest, so the order in which they fell quiet is
- * of no account. It never passes the results that an idle channel still owes, but it can say how
- * far it {@link #wanted wants} to go, so that their producer gives them.
+ * of no account. It never passes the results that an idle channel still owes.
  *
  * <p>Times in nanoseconds are those at which batches arrived, so a slow task ends no grace early.
  */
@@ -30,9 +28,10 @@ final class Watermarks {
 
   private final BitSet tables = new BitSet();
 
-  /** The channels whose producers can't be moved on. */
-  private final BitSet fixed = new BitSet();
+  /** The groups that have been awake at any moment of this epoch. */
+  private final BitSet awakeInEpoch = new BitSet();
 
+  private final DriverClock clock;
   private long merged;
   private long highest;
 
@@ -45,21 +44,19 @@ final class Watermarks {
   private long limit = Long.MAX_VALUE;
   private long leastOwed = Long.MAX_VALUE;
 
-  /** Where the watermark would be but for the limits of producers that can be moved on. */
-  private long wanted = Long.MIN_VALUE;
-
-  /** How far the task's own consumers have asked it to go while it is idle. */
+  /** How far the task has been moved on for its readers while it was idle. */
   private long asked = Long.MIN_VALUE;
-
-  /** The channels that have said how far they let it go, and have not been asked for more. */
-  private final BitSet unasked = new BitSet();
 
   private boolean idle;
   private boolean inGrace;
   private long wokeAt;
 
-  /** Channels that have the same number in {@code groups} count as idle only when all are. */
-  Watermarks(int[] groups, long start) {
+  /**
+   * {@code groups} has the first channel of each channel's group. A group's channels are
+   * neighbours, and count as idle only when all are.
+   */
+  Watermarks(int[] groups, long start, DriverClock clock) {
+    this.clock = clock;
     this.groups = groups;
     this.byChannel = new long[groups.length];
     this.owed = new long[groups.length];
@@ -79,12 +76,11 @@ final class Watermarks {
     leading.set(channel);
   }
 
-  void noteFixed(int channel) {
-    fixed.set(channel);
-  }
-
   /** Notes that a batch has arrived, which may have to wait before it is taken. */
   void arrived(int channel, long said, long nanos) {
+    if (said <= Logic.MAX_TIME && byChannel[channel] != Long.MAX_VALUE) {
+      awakeInEpoch.set(groups[channel]);
+    }
     if (idleChannels.get(channel) && !Idleness.is(said)) {
       idleChannels.clear(channel);
       if (idle) {
@@ -121,15 +117,30 @@ final class Watermarks {
     } else if (Idleness.is(said)) {
       idleChannels.set(channel);
       owed[channel] = Idleness.limit(said);
-      unasked.set(channel, limitOf(channel) != Long.MAX_VALUE);
     } else {
       byChannel[channel] = Math.max(before, said);
       highest = Math.max(highest, EndOfInput.last(said));
-      if (said == Long.MAX_VALUE && !tables.get(channel) && before <= System.currentTimeMillis()) {
+      if (said == Long.MAX_VALUE && !tables.get(channel) && before <= clock.millis()) {
         highestEnded = Math.max(highestEnded, before);
       }
       if (said <= before || (before > merged && said != Long.MAX_VALUE)) {
         return;
+      }
+    }
+    merge();
+  }
+
+  /** Whether the channel's group has others. */
+  boolean hasSiblings(int channel) {
+    int second = groups[channel] + 1;
+    return second < groups.length && groups[second] == groups[channel];
+  }
+
+  /** Takes a stamp, which speaks for every channel of its sender's group. */
+  void takeStamp(int channel, long stamp) {
+    for (int other = 0; other < groups.length; other++) {
+      if (groups[other] == groups[channel]) {
+        byChannel[other] = Math.max(byChannel[other], stamp);
       }
     }
     merge();
@@ -145,23 +156,27 @@ final class Watermarks {
     long lowest = Long.MAX_VALUE;
     long lowestIdle = Long.MAX_VALUE;
     long highestIdle = highestEnded;
-    long fixedLimit = Long.MAX_VALUE;
+    long lowestInGroup = Long.MAX_VALUE;
     limit = Long.MAX_VALUE;
     leastOwed = Long.MAX_VALUE;
     for (int channel = 0; channel < byChannel.length; channel++) {
       if (countsAsIdle(channel)) {
         lowestIdle = Math.min(lowestIdle, byChannel[channel]);
-        highestIdle = Math.max(highestIdle, byChannel[channel]);
+        // A task that is behind the others of its operator has yet to say that it has woken.
+        lowestInGroup = Math.min(lowestInGroup, byChannel[channel]);
+        if (channel + 1 == groups.length || groups[channel + 1] != groups[channel]) {
+          highestIdle = Math.max(highestIdle, lowestInGroup);
+          lowestInGroup = Long.MAX_VALUE;
+        }
         limit = Math.min(limit, limitOf(channel));
         leastOwed = Math.min(leastOwed, owed[channel]);
-        fixedLimit = fixed.get(channel) ? Math.min(fixedLimit, owed[channel]) : fixedLimit;
       } else {
         lowest = Math.min(lowest, byChannel[channel]);
       }
     }
     idle = lowest == Long.MAX_VALUE && !idleChannels.isEmpty();
-    wanted = idle ? Math.max(highestIdle, asked) : inGrace ? Math.min(lowest, lowestIdle) : lowest;
-    wanted = Math.min(wanted, fixedLimit);
+    long wanted =
+        idle ? Math.max(highestIdle, asked) : inGrace ? Math.min(lowest, lowestIdle) : lowest;
     merged = Math.max(merged, Math.min(wanted, limit));
   }
 
@@ -173,22 +188,6 @@ final class Watermarks {
     }
   }
 
-  /** Gives each idle channel that holds the watermark back, once for each limit that it names. */
-  void forEachHolder(IntConsumer ask) {
-    for (int channel = limit < wanted ? unasked.nextSetBit(0) : -1;
-        channel >= 0;
-        channel = unasked.nextSetBit(channel + 1)) {
-      if (countsAsIdle(channel) && limitOf(channel) < wanted) {
-        unasked.clear(channel);
-        ask.accept(channel);
-      }
-    }
-  }
-
-  long wanted() {
-    return wanted;
-  }
-
   boolean countsAsIdle(int channel) {
     return idleChannels.get(channel) && !awakeGroups.get(groups[channel]);
   }
@@ -197,14 +196,28 @@ final class Watermarks {
     return byChannel[channel] != Long.MAX_VALUE && !idleChannels.get(channel);
   }
 
-  /** Whether every other channel is idle or has ended. */
+  /** Whether every channel outside this one's group is idle or has ended. */
   boolean isAlone(int channel) {
     for (int other = 0; other < byChannel.length; other++) {
-      if (other != channel && isAwake(other)) {
+      if (groups[other] != groups[channel] && isAwake(other)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Whether that has been so since the epoch began. */
+  boolean wasAloneAllEpoch(int channel) {
+    return awakeInEpoch.cardinality() == (awakeInEpoch.get(groups[channel]) ? 1 : 0);
+  }
+
+  void beginEpoch() {
+    awakeInEpoch.clear();
+    for (int channel = 0; channel < groups.length; channel++) {
+      if (isAwake(channel)) {
+        awakeInEpoch.set(groups[channel]);
+      }
+    }
   }
 
   /**

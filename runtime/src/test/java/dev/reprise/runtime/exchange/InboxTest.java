@@ -34,7 +34,7 @@ class InboxTest {
               .toList(),
           _ -> producers,
           10,
-          () -> nanos);
+          () -> nanos / 1_000_000);
 
   private void add(int channel, int record, long watermark, boolean barrier) {
     var end = barrier ? new Barrier(1, Set.of()) : null;

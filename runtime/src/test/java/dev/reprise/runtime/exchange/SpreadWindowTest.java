@@ -6,11 +6,8 @@ import dev.reprise.api.Aggregate;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.store.manifest.Plan;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -27,27 +24,14 @@ class SpreadWindowTest {
               .aggregate("minutes", Long.class, Aggregate.count(), (_, _, n) -> n)
               .writeTo("out");
 
-  private final List<Long> asked = new ArrayList<>();
-  private final Peer producers =
-      new Peer() {
-        @Override
-        public void deliver(int task, int channel, Batch batch) {
-          throw new AssertionError();
-        }
-
-        @Override
-        public void grant(int task, int route, int bytes, long watermark) {
-          asked.add(watermark);
-        }
-      };
-
   @Test
-  void aWindowThatKeepsItsOwnTimeAsksItsIdleAdderToGoFirst() {
+  void aWindowThatKeepsItsOwnTimeWaitsForItsIdleAdder() {
     Dataflow dataflow = Dataflow.of(PUBLISHED, Map.of());
     Plan plan = dataflow.plan(1, Map.of());
     Plan.Task window = plan.tasks("minutes").getFirst();
-    var inbox = new Inbox(plan.channels(window), _ -> producers, 100);
-    WaitingConsumers.leadingChannels(dataflow, plan, window).forEach(inbox::noteLeading);
+    var inbox = new Inbox(plan.channels(window), 100, DriverClock.SYSTEM);
+    assertThat(IdleTargets.mustGoFirst(dataflow, plan.operator("minutes-hot"))).isTrue();
+    inbox.channelsOf("minutes-hot").forEach(inbox::noteLeading);
     assertThat(plan.channels(window))
         .extracting(it -> it.producer().operator().name())
         .containsExactly("in", "minutes-hot");
@@ -56,7 +40,6 @@ class SpreadWindowTest {
     hear(inbox, 0, 900);
     hear(inbox, 0, Batch.IDLE);
     assertThat(inbox.watermark()).isEqualTo(100);
-    assertThat(asked).contains(900L);
 
     hear(inbox, 1, 900);
     hear(inbox, 1, Batch.IDLE);

@@ -10,7 +10,9 @@ class WatermarksTest {
   private long nanos;
 
   private Watermarks at(long... watermarks) {
-    var all = new Watermarks(IntStream.range(0, watermarks.length).toArray(), Long.MIN_VALUE);
+    var all =
+        new Watermarks(
+            IntStream.range(0, watermarks.length).toArray(), Long.MIN_VALUE, DriverClock.SYSTEM);
     for (int channel = 0; channel < watermarks.length; channel++) {
       all.take(channel, watermarks[channel], nanos);
     }
@@ -67,7 +69,7 @@ class WatermarksTest {
 
   @Test
   void anOperatorsTasksAreIdleOnlyTogether() {
-    var all = new Watermarks(new int[] {0, 0}, 10);
+    var all = new Watermarks(new int[] {0, 0}, 10, DriverClock.SYSTEM);
     all.take(0, Batch.IDLE, nanos);
     all.take(1, Batch.IDLE, nanos);
     all.take(0, 20, nanos);
@@ -91,6 +93,16 @@ class WatermarksTest {
     all.noteTable(1);
     all.take(1, Long.MAX_VALUE, nanos);
     all.take(0, Batch.IDLE, nanos);
+    assertThat(all.merged()).isEqualTo(10);
+  }
+
+  @Test
+  void aTaskThatIsIdleAgainDoesNotPassOneOfItsOperatorThatHasYetToWake() {
+    var all = new Watermarks(new int[] {0, 0}, 10, DriverClock.SYSTEM);
+    all.take(0, Batch.IDLE, nanos);
+    all.take(1, Batch.IDLE, nanos);
+    all.take(1, 90, nanos);
+    all.take(1, Batch.IDLE, nanos);
     assertThat(all.merged()).isEqualTo(10);
   }
 }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param droppedTimers the clock timers that the end of input has left unfired. The first task
  *     counts those of its operator's earlier attempts too
  * @param forgotten the digests of the followed files that are no longer among {@code deleted}
+ * @param idleUpTo null unless its input is idle, and then the time after which it still owes
+ *     results
  */
 public record TaskSnapshot(
     String operator,
@@ -41,7 +43,8 @@ public record TaskSnapshot(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> readAgain,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lastWatermark,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedTimers,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<StoredObject> forgotten) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<StoredObject> forgotten,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long idleUpTo) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
@@ -61,7 +64,7 @@ public record TaskSnapshot(
       boolean drained) {
     this(
         operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
-        null, 0, null);
+        null, 0, null, null);
   }
 
   @Override
@@ -94,7 +97,8 @@ public record TaskSnapshot(
         nowReadAgain,
         lastWatermark,
         droppedTimers,
-        forgotten);
+        forgotten,
+        idleUpTo);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -114,7 +118,8 @@ public record TaskSnapshot(
         readAgain,
         lastWatermark,
         droppedTimers,
-        forgotten);
+        forgotten,
+        idleUpTo);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
@@ -132,7 +137,8 @@ public record TaskSnapshot(
         readAgain,
         lastWatermark,
         droppedTimers,
-        forgotten);
+        forgotten,
+        idleUpTo);
   }
 
   /** The same state in copies of its objects, as of an epoch in which the task did nothing. */
@@ -151,7 +157,8 @@ public record TaskSnapshot(
         readAgain,
         lastWatermark,
         0,
-        forgotten().stream().map(copy).toList());
+        forgotten().stream().map(copy).toList(),
+        null);
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */

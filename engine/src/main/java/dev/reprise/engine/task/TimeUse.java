@@ -1,0 +1,69 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.FusedStep;
+import dev.reprise.engine.graph.Joined;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+
+/**
+ * How an operator's results can show the watermark at which a punctual record reached it. Windows,
+ * sessions, joins and {@code inTimeOrder} ask only whether a record is late.
+ *
+ * @param hasTimers whether a record can see that its key's timer has fired
+ * @param lifetimeMillis after which a record can see that state has expired, or 0
+ * @param readsWatermark whether the code may ask for the watermark
+ * @param chained whether the next operator can see the stamps of its results, or their order among
+ *     those of timers
+ */
+public record TimeUse(
+    boolean hasTimers, long lifetimeMillis, boolean readsWatermark, boolean chained) {
+  private static final TimeUse NONE = new TimeUse(false, 0, false, false);
+
+  public static TimeUse of(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    return switch (dataflow.stage(operator.name()).logic()) {
+      case Logic.Processed<?, ?, ?, ?> it when it.outOfOrder() == null ->
+          new TimeUse(
+              it.hasTimerFunction(),
+              it.lifetimeMillis(),
+              !isForwardedTo(dataflow, plan, operator)
+                  && WatermarkUse.possibleIn(dataflow.definedBy()),
+              isChained(dataflow, plan, operator, it.hasTimerFunction()));
+      case Joined<?, ?, ?, ?> it ->
+          new TimeUse(false, 0, false, isChained(dataflow, plan, operator, it.outer()));
+      default -> NONE;
+    };
+  }
+
+  /** Whether even punctual records must come at their stamps. */
+  public boolean needsStamps() {
+    return hasTimers || lifetimeMillis > 0 || readsWatermark || chained;
+  }
+
+  private static boolean isChained(
+      Dataflow dataflow, Plan plan, Plan.Operator operator, boolean timersEmit) {
+    return (operator.parallelism() == 1 || isForwardedTo(dataflow, plan, operator))
+        && operator.ports().stream()
+            .filter(port -> !port.sink())
+            .anyMatch(port ->
+                timersEmit || of(dataflow, plan, plan.operator(port.target())).needsStamps());
+  }
+
+  /** Whether the operator is a step whose tasks each take the records of just one task. */
+  public static boolean isForwardedTo(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    List<Plan.Operator> feeders = plan.feeding(operator.name());
+    return feeders.size() == 1
+        && FusedStep.leaves(dataflow.stage(feeders.getFirst().name()).steps()).stream()
+            .anyMatch(leaf ->
+                leaf instanceof FusedStep.Forwarded<?> it
+                    && feeders.getFirst().ports().get(it.port()).target().equals(operator.name()));
+  }
+
+  /** Whether its results come of timers, and so are in order however its input was merged. */
+  public static boolean sortsByTime(Dataflow dataflow, Plan.Operator operator) {
+    return dataflow.stage(operator.name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
+        ? it.outOfOrder() != null
+        : operator.kind() == Plan.Kind.WINDOW || operator.kind() == Plan.Kind.SESSION;
+  }
+}

@@ -1,0 +1,194 @@
+package dev.reprise.runtime.exchange;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.output.Stamps;
+import dev.reprise.engine.task.ClockTimerIndex;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Pacer;
+import dev.reprise.engine.task.TableCopies;
+import dev.reprise.engine.task.TimeUse;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides all that a keyed task sees of event time: its watermarks, where its timers fire among its
+ * records, and when it is idle. It is a state machine over what its {@link Inbox} is given, with no
+ * thread or clock of its own, so production, trials and the test kit all run it.
+ *
+ * <p>Its caller fires timers while {@link #mustFire} says so, applies each cause that {@link #next}
+ * gives, and calls {@link #poll} once the last batch {@link #hasMore has no more}.
+ */
+public final class KeyedDriver {
+  private final Dataflow dataflow;
+  private final Plan plan;
+  private final Plan.Task self;
+  private final Inbox inbox;
+  private final Pacer pacer;
+  private final boolean goesFirst;
+  private final boolean forwardedTo;
+  private final boolean sortsByTime;
+  private KeyedTask task;
+  private @Nullable ClockTimerIndex clockTimers;
+
+  /** Whether the task stamps its results. */
+  private boolean stamping;
+
+  /** How far it may go while it is idle. */
+  private long target = Long.MIN_VALUE;
+
+  private @Nullable String holdUp;
+
+  /** What the task's own timers owe, if that has been asked since the last cause. */
+  private @Nullable Long owedAfter;
+
+  /** The inbox may have been given batches, but must not have been polled. */
+  public KeyedDriver(
+      Dataflow dataflow,
+      Plan plan,
+      Plan.Task self,
+      Inbox inbox,
+      KeyedTask task,
+      @Nullable ClockTimerIndex clockTimers) {
+    Plan.Operator operator = self.operator();
+    TimeUse use = TimeUse.of(dataflow, plan, operator);
+    this.dataflow = dataflow;
+    this.plan = plan;
+    this.self = self;
+    this.inbox = inbox;
+    this.pacer = new Pacer(use);
+    this.goesFirst = IdleTargets.mustGoFirst(dataflow, operator);
+    this.forwardedTo = TimeUse.isForwardedTo(dataflow, plan, operator);
+    this.sortsByTime = TimeUse.sortsByTime(dataflow, operator);
+    this.stamping = operator.parallelism() == 1;
+    this.task = task;
+    this.clockTimers = clockTimers;
+    task.stampResults(stamping);
+
+    List<Plan.Operator> senders =
+        plan.feeding(operator.name()).stream()
+            .filter(it -> it.kind() != Plan.Kind.BROADCAST)
+            .toList();
+    if (use.needsStamps()
+        && senders.size() == 1
+        && senders.getFirst().kind() == Plan.Kind.SOURCE
+        && !dataflow.isUntimed(plan, operator.name())) {
+      inbox.awaitTasksOf(senders.getFirst().name());
+    }
+    for (Plan.Operator table : TableCopies.timeless(dataflow, plan, operator)) {
+      inbox.channelsOf(table.name()).forEach(inbox::ignoreTimeOf);
+    }
+    for (Plan.Operator sender : senders) {
+      if (IdleTargets.mustGoFirst(dataflow, sender)) {
+        inbox.channelsOf(sender.name()).forEach(inbox::noteLeading);
+      }
+    }
+  }
+
+  /** Goes on with a task that was restored from the last one's snapshot. */
+  public void drive(KeyedTask restored, @Nullable ClockTimerIndex itsClockTimers) {
+    task = restored;
+    clockTimers = itsClockTimers;
+    task.stampResults(stamping);
+  }
+
+  /** Whether the task has timers to fire. They must find a newly added table as of their time. */
+  public boolean mustFire() {
+    return task.timersDue() && !inbox.awaitsTables();
+  }
+
+  /** Takes the next batch, which {@link #next} then gives out, or returns null if there is none. */
+  public Inbox.@Nullable Arrival poll() {
+    Inbox.Arrival arrival = inbox.poll();
+    if (arrival == null && idle() && target > (goesFirst ? task.watermark() : owedAfter())) {
+      arrival = inbox.moveOn(target);
+    }
+    if (arrival != null) {
+      take(arrival.channel(), arrival.batch());
+    }
+    return arrival;
+  }
+
+  private void take(int channel, Batch batch) {
+    Stamps stamps = Stamps.NONE;
+    if (batch.length() > 0 && !task.tables().isFedBy(channel)) {
+      boolean ordered = !batch.stamps().isEmpty() && inbox.isAlone(channel);
+      stamps = ordered ? batch.stamps() : Stamps.NONE;
+      // A keyed task's stamp speaks for its whole operator, so no other task may have records.
+      stamping =
+          self.operator().parallelism() == 1
+              ? ordered || sortsByTime
+              : ordered && forwardedTo && inbox.wasAloneAllEpoch(channel);
+      task.stampResults(stamping);
+    }
+    pacer.take(
+        new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records()),
+        stamps,
+        task);
+  }
+
+  /** Whether some of the last batch has yet to be given out. */
+  public boolean hasMore() {
+    return pacer.hasMore();
+  }
+
+  /** Whether records are waiting for timers. {@code hurried} is as for {@link #next}. */
+  public boolean waitsForTimers(boolean hurried) {
+    return mustFire() && pacer.followsTimers(hurried);
+  }
+
+  /**
+   * The next cause, or null if timers must fire or the batch has been given out.
+   *
+   * @param hurried whether timers are holding a barrier up, so that the records before it should go
+   *     ahead of other keys' timers wherever that changes no key's results
+   */
+  public LogEntry.@Nullable Cause next(boolean hurried) {
+    return waitsForTimers(hurried) ? null : pacer.next(task, mustFire());
+  }
+
+  /** Must follow every cause that the task handles, whoever chose it. */
+  public void afterCause() {
+    owedAfter = null;
+    if (clockTimers != null) {
+      clockTimers.update(task);
+    }
+  }
+
+  /** Takes the standings that came with the barrier which has just ended an epoch. */
+  public void beginEpoch(Map<String, Standing> standings) {
+    inbox.beginEpoch();
+    IdleTargets targets =
+        standings.isEmpty()
+            ? null
+            : new IdleTargets(dataflow, plan, standings, inbox.clock.millis());
+    target = targets == null ? Long.MIN_VALUE : targets.of(self.operator());
+    holdUp = targets == null ? null : targets.holdUp(self.operator());
+  }
+
+  /** Whether all its input is idle, and it has nothing left to do. */
+  public boolean idle() {
+    return inbox.idle() && !pacer.hasMore() && !task.timersDue();
+  }
+
+  /**
+   * While it is idle, the time after which it may still emit though no input comes. A clock timer's
+   * results come just after the watermark.
+   */
+  public long owedAfter() {
+    if (owedAfter == null) {
+      owedAfter =
+          clockTimers != null && !clockTimers.isEmpty()
+              ? task.emittedWatermark()
+              : task.owedAfter();
+    }
+    return Math.min(owedAfter, inbox.owedAfter());
+  }
+
+  /** As {@link IdleTargets#holdUp}, by the last barrier. */
+  public @Nullable String holdUp() {
+    return holdUp;
+  }
+}
