@@ -106,7 +106,7 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
 
   @Override
   public @Nullable A get(Q question) {
-    return decode(outside().answer(this, encode(question)));
+    return decode(outside().ask(this, encode(question)));
   }
 
   @Override
@@ -116,7 +116,7 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
     outside.expect(this, encoded);
     List<@Nullable A> results = new ArrayList<>();
     for (Question question : encoded) {
-      results.add(decode(outside.answer(this, question)));
+      results.add(decode(outside.ask(this, question)));
     }
     return results;
   }

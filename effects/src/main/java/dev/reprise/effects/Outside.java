@@ -54,6 +54,8 @@ public abstract class Outside {
 
   private long initializersSince;
 
+  final CallTape tape = new CallTape();
+
   public Outside() {}
 
   static @Nullable Outside current() {
@@ -119,7 +121,10 @@ public abstract class Outside {
   }
 
   final long now() {
-    return initializing() ? peek() + (System.currentTimeMillis() - initializersSince) : millis();
+    if (initializing()) {
+      return peek() + (System.currentTimeMillis() - initializersSince);
+    }
+    return tape.isRunning() ? tape.read("clock", this::millis) : millis();
   }
 
   final void initializerBegan() {
@@ -169,6 +174,10 @@ public abstract class Outside {
 
   protected abstract Answer answer(DeclaredLookup<?, ?> lookup, Question question);
 
+  final Answer ask(DeclaredLookup<?, ?> lookup, Question question) {
+    return tape.read(question, () -> answer(lookup, question));
+  }
+
   /** Whether the log is of release 0.1.0, which ran classes as they were. */
   @SuppressWarnings("ReferenceEquality")
   final boolean predatesRedirects() {
@@ -197,7 +206,7 @@ public abstract class Outside {
   public static void beginRecord(byte[] seed) {
     Outside outside = CURRENT.get();
     if (outside != null) {
-      outside.recordSeed = seed.length == 0 ? null : new RecordSeed(seed);
+      outside.recordSeed = seed.length == 0 ? null : outside.tape.seedOfNextRecord(seed);
     }
   }
 
@@ -210,11 +219,15 @@ public abstract class Outside {
   }
 
   final long nextLong() {
+    return tape.isRunning() ? tape.read("random", this::drawLong) : drawLong();
+  }
+
+  private long drawLong() {
     return recordSeed != null ? recordSeed.nextLong() : draws().nextLong(event());
   }
 
   final UUID nextUuid() {
-    return recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event());
+    return tape.read("uuid", () -> recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event()));
   }
 
   private RandomDraws draws() {

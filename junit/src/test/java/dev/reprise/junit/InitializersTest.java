@@ -13,10 +13,8 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.effects.code.RedirectingLoader;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.decoding.Decoder;
-import dev.reprise.types.DeepCopy;
 import dev.reprise.types.RulesInForce;
 import dev.reprise.types.StandIn;
-import dev.reprise.types.forks.HeldByCode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectInputStream;
@@ -293,11 +291,7 @@ class InitializersTest {
 
   @Test
   void anEntryOfAHashTableKeepsItsKeyOnceItIsRemoved() {
-    for (Due due :
-        List.of(
-            decodedDue(),
-            DeepCopy.of(decodedDue()),
-            StandIn.copier(Due.class).apply(decodedDue()))) {
+    for (Due due : List.of(decodedDue(), StandIn.copier(Due.class).apply(decodedDue()))) {
       var entries = new ArrayList<>(due.parcels.entrySet());
       due.parcels.remove(2L);
       entries.getLast().setValue(31L);
@@ -310,16 +304,6 @@ class InitializersTest {
       due.parcels.put(1L, 0L);
       assertThat(entries.getFirst().getValue()).isEqualTo(11L);
     }
-  }
-
-  @Test
-  void theEntriesOfADecodedTableAreCopiedAsAnyOthers() {
-    Due due = decodedDue();
-    DeepCopy.apartFrom(Due.class, () -> null, HeldByCode.NOTHING, due.parcels.entrySet())
-        .iterator()
-        .next()
-        .setValue(0L);
-    assertThat(due.parcels).containsEntry(1L, 10L);
   }
 
   @Test

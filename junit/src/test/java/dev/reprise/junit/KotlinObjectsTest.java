@@ -10,7 +10,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.formats.Formats;
-import dev.reprise.types.DeepCopy;
+import dev.reprise.types.Mutability;
 import dev.reprise.types.RulesInForce;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +69,7 @@ class KotlinObjectsTest {
   void anObjectThatInheritsPropertiesStaysTheOnlyInstance() {
     assertThat(stored(Open.INSTANCE)).isSameAs(Open.INSTANCE);
     assertThat(stored(Unknown)).isSameAs(Unknown);
-    assertThat(DeepCopy.of(Open.INSTANCE)).isSameAs(Open.INSTANCE);
+    assertThat(Mutability.mayChangeAsMade(Open.class)).isFalse();
   }
 
   @Test

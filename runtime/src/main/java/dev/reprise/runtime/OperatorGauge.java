@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param idle whether the input of all is idle. Otherwise, the watermark leaves out those whose is
  * @param held what in a source's input keeps the records after it from being read
  * @param live whether it is a source whose input arrives as time passes
+ * @param remakes how often in this attempt they have started a call again, to make a record that a
+ *     step may have changed
  * @param limited whether it is a source whose {@code rate} keeps records of an unbounded input
  *     waiting. Unlike one that is {@code behind}, it has time to spare
  */
@@ -38,6 +40,7 @@ public record OperatorGauge(
     boolean idle,
     @Nullable String held,
     boolean live,
+    long remakes,
     boolean limited) {
 
   /** One that no rate limits. */
@@ -73,6 +76,7 @@ public record OperatorGauge(
         idle,
         held,
         live,
+        0,
         false);
   }
 
@@ -93,6 +97,7 @@ public record OperatorGauge(
         idle,
         held,
         live,
+        remakes,
         byRate);
   }
 
@@ -127,6 +132,7 @@ public record OperatorGauge(
         idle && other.idle,
         held != null ? held : other.held,
         live || other.live,
+        remakes + other.remakes,
         limited || other.limited);
   }
 }

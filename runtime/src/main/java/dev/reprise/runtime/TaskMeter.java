@@ -19,6 +19,7 @@ final class TaskMeter {
   private Activity activity = Activity.IDLE;
   private long since;
   private long events;
+  private long remakes;
   private long watermark = Long.MIN_VALUE;
   private boolean idle;
   private Totals older;
@@ -37,9 +38,11 @@ final class TaskMeter {
   }
 
   /** Notes that a piece of work has ended. */
-  synchronized void stepped(long allEvents, long emittedWatermark, boolean isIdle, long now) {
+  synchronized void stepped(
+      long allEvents, long allRemakes, long emittedWatermark, boolean isIdle, long now) {
     begin(Activity.BUSY, now);
     events = allEvents;
+    remakes = allRemakes;
     watermark = emittedWatermark;
     idle = isIdle;
   }
@@ -69,7 +72,9 @@ final class TaskMeter {
         behind,
         idle,
         held,
-        live);
+        live,
+        remakes,
+        false);
   }
 
   @SuppressWarnings("EnumOrdinal")

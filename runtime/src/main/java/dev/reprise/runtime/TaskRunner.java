@@ -196,7 +196,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       }
       long sleep = step(now);
       now = System.nanoTime();
-      meter.stepped(events, task.emittedWatermark(), idle(), now);
+      meter.stepped(events, task.outbox().remakes(), task.emittedWatermark(), idle(), now);
       if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
         drained = true;
         shipper.flush(now);

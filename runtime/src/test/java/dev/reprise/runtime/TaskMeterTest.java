@@ -13,7 +13,7 @@ class TaskMeterTest {
   void sharesCoverTheLastWindowsAlone() {
     var meter = new TaskMeter(0);
     meter.begin(Activity.BUSY, 0);
-    meter.stepped(500, 7, false, SECOND);
+    meter.stepped(500, 0, 7, false, SECOND);
     meter.begin(Activity.BACK_PRESSURED, SECOND);
     assertThat(meter.read("a", 3, false, null, false, 2 * SECOND))
         .isEqualTo(
@@ -27,7 +27,7 @@ class TaskMeterTest {
   @Test
   void aStepThatNeverEndsShowsAsStuck() {
     var meter = new TaskMeter(0);
-    meter.stepped(1, 0, false, SECOND);
+    meter.stepped(1, 0, 0, false, SECOND);
     assertThat(meter.read("a", 0, false, null, false, 9 * SECOND).stuckMillis()).isEqualTo(8000);
   }
 

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * A map that may have been sorted or hashed. It has an entry object for each mapping, as a hash
  * table does: a {@link TreeMap}'s own entry can turn into its neighbour when it is removed.
  */
-final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable Object>
+public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable Object>
     implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final TreeMap<@Nullable Object, Map.Entry<@Nullable Object, @Nullable Object>> entries =
       new TreeMap<>(KeyOrder.NATURAL);
 
-  /** A class of its own, so that a copy knows that it belongs to a map. */
+  /** Its name is in the bytes of any such map that a pipeline has serialized. */
   private static final class Mapping extends SimpleEntry<@Nullable Object, @Nullable Object> {
     private static final long serialVersionUID = 1;
 

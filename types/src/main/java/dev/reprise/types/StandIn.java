@@ -132,7 +132,10 @@ public final class StandIn {
     return standIn != null && standIn.mutable;
   }
 
-  /** Makes deep copies of a type's values, or passes them on if nothing in them can change. */
+  /**
+   * Copies a type's values as its codec would give them back. It passes on a value in which nothing
+   * can change, and one with a collection that would come back as another kind.
+   */
   @SuppressWarnings("unchecked")
   public static <T> UnaryOperator<T> copier(Class<T> type) {
     StandIn standIn = of(type);
@@ -143,7 +146,7 @@ public final class StandIn {
     try {
       return asCopy.of(to(value));
     } catch (Holders.WouldChange _) {
-      return DeepCopy.of(value);
+      return value;
     }
   }
 

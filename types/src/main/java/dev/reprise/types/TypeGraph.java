@@ -14,7 +14,6 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -300,23 +298,6 @@ public final class TypeGraph {
 
   private long countReplaced() {
     return all.stream().filter(it -> it.replaced).count();
-  }
-
-  /** The declared classes of all its parts. */
-  Set<Class<?>> classes() {
-    Set<Class<?>> classes = new HashSet<>();
-    Predicate<TypeNode> add =
-        node -> {
-          classes.add(node.type().raw());
-          return false;
-        };
-    root.has(add);
-    for (NamedType named : all) {
-      classes.add(named.type());
-      named.fields.forEach(it -> it.has(add));
-    }
-    classes.remove(Optional.class);
-    return classes;
   }
 
   boolean isMutable() {

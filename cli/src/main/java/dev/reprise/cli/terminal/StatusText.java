@@ -53,6 +53,16 @@ final class StatusText {
               + (status.pending() > 0 ? ", waiting for their logs: " + status.pending() : ""));
     }
     status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
+    for (OperatorGauge gauge : status.operators()) {
+      if (gauge.remakes() > 0) {
+        lines.add(
+            "remade    %s: %s in %s, as a step may change a record that is still needed"
+                .formatted(
+                    gauge.operator(),
+                    Plurals.of(gauge.remakes(), "extra run"),
+                    Plurals.of(gauge.events(), "event")));
+      }
+    }
     if (status.lateRecords() > 0) {
       lines.add(
           String.format(

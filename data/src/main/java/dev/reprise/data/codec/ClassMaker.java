@@ -152,7 +152,8 @@ public final class ClassMaker {
     }
   }
 
-  private void invoke(CodeBuilder code, MethodHandle handle, Runnable arguments) {
+  /** Calls a handle that the JIT treats as a constant, with what {@code arguments} pushes. */
+  public void invoke(CodeBuilder code, MethodHandle handle, Runnable arguments) {
     push(code, handle, MethodHandle.class);
     arguments.run();
     code.invokevirtual(

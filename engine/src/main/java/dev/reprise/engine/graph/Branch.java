@@ -7,7 +7,6 @@ import dev.reprise.api.Format;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.types.DeepCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -19,19 +18,9 @@ import java.util.stream.Stream;
 record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) implements Flow<T> {
   /** A place in a stage's tree of steps. */
   record Point(Stage stage, Class<?> type, List<FusedStep> steps) {
-    /** Adds a step, which sees nothing that the functions of earlier ones do to a record. */
     void add(FusedStep step) {
-      if (!DeepCopy.mayChangeAsMade(type)
-          || steps.stream().allMatch(FusedStep.ToSink.class::isInstance)) {
-        steps.add(step);
-        return;
-      }
-      List<FusedStep> fork =
-          List.of(
-              new FusedStep.Mapped<>(OwnCopy.ORIGINAL, List.copyOf(steps)),
-              new FusedStep.Mapped<>(OwnCopy.AS_IT_CAME, List.of(step)));
-      steps.clear();
-      steps.add(new FusedStep.Mapped<>(OwnCopy.kept(stage), fork));
+      stage.declare(steps, type);
+      steps.add(step);
     }
   }
 
@@ -56,9 +45,10 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
 
   @Override
   public <S extends T> Flow<S> only(Class<S> subtype) {
-    // Unless the JIT knows the class, comparing it is far quicker than asking it.
-    Predicate<T> keep = subtype.isRecord() ? it -> it.getClass() == subtype : subtype::isInstance;
-    return then(subtype, next -> new FusedStep.Filtered<T>(keep, next));
+    return then(
+        subtype,
+        next ->
+            new FusedStep.Filtered<T>(new FusedStep.OfClass<>(subtype, subtype.isRecord()), next));
   }
 
   @Override

@@ -2,8 +2,6 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
-import dev.reprise.types.DeepCopy;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,12 +59,7 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
    * Lets {@code attach} add to {@code steps}, which get these records that an operator found late.
    */
   void late(Branch<?> results, List<FusedStep> steps, Consumer<Flow<T>> attach) {
-    List<FusedStep> attached = steps;
-    if (DeepCopy.mayChange(recordClass())) {
-      attached = new ArrayList<>(); // The operator may go on to use the record.
-      steps.add(new FusedStep.Mapped<>(OwnCopy.OF_RECORD, attached));
-    }
-    attach.accept(results.beside(recordClass(), attached));
+    attach.accept(results.beside(recordClass(), steps));
   }
 
   @SuppressWarnings("unchecked") // Steps can take an Either apart; only writing one is refused.

@@ -30,6 +30,20 @@ public sealed interface FusedStep {
     return leaves(steps).stream().map(leaf -> ((Leaf) leaf).port()).collect(Collectors.toSet());
   }
 
+  /** The steps that take this one's results. */
+  default List<FusedStep> next() {
+    return List.of();
+  }
+
+  /** Keeps the records of a class, which if it is {@code exact} has no subclasses. */
+  record OfClass<T>(Class<?> type, boolean exact) implements Predicate<T> {
+    @Override
+    public boolean test(T record) {
+      // Unless the JIT knows the class, comparing it is far quicker than asking it.
+      return exact ? record.getClass() == type : type.isInstance(record);
+    }
+  }
+
   /** The end of a tree. */
   interface Leaf {
     int port();

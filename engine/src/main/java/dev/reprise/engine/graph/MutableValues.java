@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives some functions a stored type's values as its codec would, under every version of the rules.
- * {@link OwnCopy} and {@link GuardedLogic} keep all functions from sharing an object.
+ * Their changes to such a copy never make the engine run a call again.
  */
 final class MutableValues {
   /** The types that the pipeline reads, writes, keys or stores. Any other may have no codec. */

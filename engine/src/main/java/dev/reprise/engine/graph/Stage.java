@@ -5,11 +5,14 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.types.DeepCopy;
+import dev.reprise.types.Mutability;
+import dev.reprise.types.StandIn;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** An operator as the pipeline's code defined it: its logic, and the steps fused behind it. */
 public final class Stage {
@@ -18,7 +21,8 @@ public final class Stage {
   private final List<FusedStep> steps = new ArrayList<>();
   private final List<Plan.Port> ports = new ArrayList<>();
   private final List<TableHandle<?, ?>> tables = new ArrayList<>();
-  private Predicate<Class<?>> mayChange = DeepCopy::mayChange;
+  private final IdentityHashMap<List<FusedStep>, Class<?>> types = new IdentityHashMap<>();
+  private Predicate<Class<?>> mayChange = Mutability::mayChangeAsDecoded;
 
   Stage(String name, Logic logic) {
     this.name = name;
@@ -27,18 +31,36 @@ public final class Stage {
 
   /** The stage as one task runs it. */
   public Stage runBy(LogHeader start) {
-    var guarded = new GuardedLogic(start);
-    var own = new Stage(name, guarded.of(logic));
+    var own = new Stage(name, new SavedState(start).in(logic));
     own.steps.addAll(steps);
     own.ports.addAll(ports);
     own.tables.addAll(tables);
-    own.mayChange = guarded::mayChange;
+    own.types.putAll(types);
+    if (types.containsKey(steps)) {
+      own.types.put(own.steps, types.get(steps));
+    }
+    own.mayChange = start.follows(Rule.COPIES) ? mayChange : StandIn::isMutable;
     return own;
   }
 
   /** Whether its functions must not share values of this type. */
   public boolean mayChange(Class<?> type) {
     return mayChange.test(type);
+  }
+
+  /** Whether its functions must not share a record of its input. */
+  public boolean inputMayChange() {
+    return logic.input().classes().stream().anyMatch(mayChange);
+  }
+
+  /** Notes the declared type of the records that some of its steps take. */
+  void declare(List<FusedStep> takers, Class<?> type) {
+    types.put(takers, type);
+  }
+
+  /** Returns null for steps that the engine added, which leave their records alone. */
+  @Nullable Class<?> typeOf(List<FusedStep> takers) {
+    return types.get(takers);
   }
 
   public String name() {

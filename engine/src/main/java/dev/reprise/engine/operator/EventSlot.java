@@ -272,11 +272,19 @@ public final class EventSlot {
     written.release();
   }
 
-  /** The key's state before this event. */
-  public Cell before() {
+  /** Forgets what this event has done to the key's value and parts. */
+  void dropChanges() {
+    changed = false;
+    present = wasPresent;
     if (parts != null) {
+      parts.nextId = 0;
       parts.discard();
     }
+  }
+
+  /** The key's state before this event. */
+  public Cell before() {
+    dropChanges();
     select();
     return state.cell(CRASH_PART_BYTES);
   }

@@ -270,6 +270,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   private void load(boolean due) {
+    timerChain.end(); // A run of this event may have been abandoned in a timer.
     ByteReader in = slot.hadValue() ? slot.stored() : null;
     parts.nextId = in == null ? 0 : in.readZigzag();
     wake = in != null && in.readZigzag() == PRESENT ? in.readZigzag() : NO_WAKE;

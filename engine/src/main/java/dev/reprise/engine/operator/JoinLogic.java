@@ -38,6 +38,7 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
   private final @Nullable UnaryOperator<byte[]> upgrade;
   private final Codec<A> leftCodec;
   private final Codec<B> rightCodec;
+  private final boolean decodesForEachPair;
   private final SlotParts parts;
   private final Outbox outbox;
   private final Emitter<Object> out;
@@ -72,6 +73,7 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
         schema.equals(setting.inputSchema) ? null : Codecs.upgrade(setting.inputSchema, schema);
     this.leftCodec = join.input().left().codec();
     this.rightCodec = join.input().right().codec();
+    this.decodesForEachPair = setting.chain.keepsInputApart();
     this.slot = setting.slot;
     this.parts = slot.parts();
     this.outbox = setting.chain.outbox;
@@ -163,14 +165,14 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
   }
 
   private A left() {
-    if (left == null) {
+    if (left == null || decodesForEachPair) {
       left = peek(leftCodec);
     }
     return left;
   }
 
   private B right() {
-    if (right == null) {
+    if (right == null || decodesForEachPair) {
       right = peek(rightCodec);
     }
     return right;

@@ -98,6 +98,13 @@ final class OpenSessions {
     }
   }
 
+  /** Stops using a session's totals, so that the pipeline's functions may change them. */
+  void letGoOfTotals(Session session) {
+    if (newest != null && newest.end == session.end) {
+      newest = new Session(newest.start, newest.end, totals.stored(newest.totals));
+    }
+  }
+
   void removeEndingBy(long end) {
     if (older != null) {
       older.expire(end);

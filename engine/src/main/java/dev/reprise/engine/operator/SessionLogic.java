@@ -11,6 +11,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Varints;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.operator.OpenSessions.Session;
 import dev.reprise.engine.output.Outbox;
@@ -33,6 +34,7 @@ public final class SessionLogic<K, T, R> implements InPlaceLogic {
   private final TotalsInPlace<T> inPlace;
   private final Totals<T> totals;
   private final OpenSessions open;
+  private final boolean totalsMayChange;
   private final Codec<K> keyCodec;
   private final RowCodec<T> inputCodec;
   private final EventSlot slot;
@@ -59,6 +61,7 @@ public final class SessionLogic<K, T, R> implements InPlaceLogic {
     this.totalBytes = totalBytes;
     this.inPlace = inPlace;
     this.totals = new Totals<>(logic.aggregates());
+    this.totalsMayChange = slot.follows(Rule.COPIES) && totals.mayChange();
     this.open = new OpenSessions(totals, slot);
     this.keyCodec = Codecs.of(logic.keyType());
     this.inputCodec = inputCodec;
@@ -211,6 +214,9 @@ public final class SessionLogic<K, T, R> implements InPlaceLogic {
   }
 
   private void emit(Session session) {
+    if (totalsMayChange) {
+      open.letGoOfTotals(session);
+    }
     outbox.time(session.end() - 1);
     var window = new Window(session.start(), session.end());
     K key = keyCodec.read(slot.key());

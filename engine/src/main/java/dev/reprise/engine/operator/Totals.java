@@ -5,6 +5,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.types.Mutability;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,18 @@ final class Totals<T> {
       totals[i] = codecs.get(i).read(in);
     }
     return totals;
+  }
+
+  /** Whether a function could change any of the totals. */
+  boolean mayChange() {
+    return aggregates.stream().anyMatch(it -> Mutability.mayChangeAsMade(it.type()));
+  }
+
+  /** The totals as they would come back from state. */
+  Object[] stored(Object[] totals) {
+    var bytes = new ByteWriter();
+    write(totals, bytes);
+    return read(new ByteReader().reset(bytes.array(), 0, bytes.size()));
   }
 
   void write(Object[] totals, ByteWriter to) {

@@ -10,8 +10,10 @@ import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.FusedStep;
-import dev.reprise.engine.graph.OwnCopy;
+import dev.reprise.engine.graph.Sharing;
 import dev.reprise.engine.graph.Stage;
+import dev.reprise.engine.values.Guard;
+import dev.reprise.engine.values.Remaking;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
@@ -24,13 +26,19 @@ public final class EmitterChain {
   public final Stage stage;
   public final Outbox outbox;
   public final Specialized specialized;
+
+  /**
+   * Must run each of the task's calls. It is null if no step could change a record that is needed.
+   */
+  public final @Nullable Remaking remaking;
+
   private final int keyGroups;
   private final LogHeader start;
   private final int taskIndex;
   private final List<Plan.Port> ports;
   private final boolean oneRoute;
   private final boolean oldRules;
-  private final boolean copies;
+  private final Sharing sharing;
   private final boolean checksNumbers;
   private final @Nullable String recordedState;
 
@@ -45,7 +53,11 @@ public final class EmitterChain {
     this.ports = plan.operator(stage.name()).ports();
     this.oneRoute = start.follows(Rule.ONE_ROUTE);
     this.oldRules = start.hasOldRules();
-    this.copies = start.follows(Rule.COPIES);
+    this.sharing = new Sharing(stage);
+    this.remaking =
+        start.follows(Rule.COPIES) && sharing.mayRemake()
+            ? new Remaking(outbox::countRemake)
+            : null;
     // A pipeline from an earlier release goes on as it was until it is upgraded.
     this.checksNumbers =
         Rule.ENCODING.isIn(recorded.operator(start.operator()).rules())
@@ -58,27 +70,81 @@ public final class EmitterChain {
     return recordedState;
   }
 
-  /** An emitter that passes each record to all of the steps, in order. */
-  public Emitter<Object> link(List<FusedStep> steps) {
-    if (steps.isEmpty()) {
-      return record -> {};
-    }
-    Emitter<Object> first = link(steps.getFirst());
-    return steps.size() == 1
-        ? first
-        : specialized.create(ForkStep.class, first, link(steps.subList(1, steps.size())));
+  /** Whether each function that is given a record of the input must have its own. */
+  public boolean keepsInputApart() {
+    return start.follows(Rule.COPIES) && stage.inputMayChange();
   }
 
-  private Emitter<Object> link(FusedStep step) {
+  /** An emitter for the operator's results. */
+  public Emitter<Object> linkResults() {
+    List<FusedStep> steps = stage.steps();
+    return guarded(sharing.endangersState(), steps, null, guard -> link(steps, 0, guard));
+  }
+
+  /** An emitter that passes each record to all of the steps, in order. */
+  public Emitter<Object> link(List<FusedStep> steps) {
+    return guarded(false, steps, null, guard -> link(steps, 0, guard));
+  }
+
+  /** An emitter for one step that only writes, and that is called outside {@link #remaking}. */
+  public Emitter<Object> linkWriter(FusedStep step) {
+    return link(step, null);
+  }
+
+  /** Links the branches from the one at {@code index} on. */
+  private Emitter<Object> link(List<FusedStep> steps, int index, @Nullable Guard above) {
+    if (steps.size() <= 1) {
+      return steps.isEmpty() ? record -> {} : link(steps.getFirst(), above);
+    }
+    FusedStep step = steps.get(index);
+    Emitter<Object> branch =
+        sharing.endangersABranch(steps)
+            ? guarded(
+                sharing.endangersLaterBranches(steps, index),
+                step.next(),
+                above,
+                guard -> link(step, guard))
+            : link(step, above);
+    return index == steps.size() - 1
+        ? branch
+        : specialized.create(BranchStep.class, branch, link(steps, index + 1, above));
+  }
+
+  /**
+   * Puts a guard before some steps, if the task has any.
+   *
+   * @param needed whether they could change a record that is needed afterwards
+   * @param behind the steps among which the call may be abandoned while the record is theirs
+   */
+  private Emitter<Object> guarded(
+      boolean needed,
+      List<FusedStep> behind,
+      @Nullable Guard above,
+      Function<@Nullable Guard, Emitter<Object>> steps) {
+    if (remaking == null) {
+      return steps.apply(null);
+    }
+    Guard.Check least = sharing.endangersABranch(behind) ? Guard.Check.REPEATS : Guard.Check.NONE;
+    Guard guard = remaking.guard(needed ? Guard.Check.UNCHANGED : least, above);
+    return specialized.create(GuardedStep.class, remaking, guard, steps.apply(guard));
+  }
+
+  /** A function must not see what steps did to its results, if a later run may skip those steps. */
+  private Emitter<Object> linkEmitted(List<FusedStep> steps, @Nullable Guard above) {
+    return sharing.endangersABranch(steps)
+        ? guarded(sharing.mayChange(steps), steps, above, guard -> link(steps, 0, guard))
+        : link(steps, 0, above);
+  }
+
+  private Emitter<Object> link(FusedStep step, @Nullable Guard above) {
     return switch (step) {
-      case FusedStep.Mapped<?, ?> map when !copies && map.function() instanceof OwnCopy ->
-          link(map.next());
       case FusedStep.Mapped<?, ?> map ->
-          specialized.create(MapStep.class, map.function(), link(map.next()));
+          specialized.create(MapStep.class, map.function(), link(map.next(), 0, above));
       case FusedStep.Filtered<?> filter ->
-          specialized.create(FilterStep.class, filter.keep(), link(filter.next()));
+          specialized.create(FilterStep.class, filter.keep(), link(filter.next(), 0, above));
       case FusedStep.FlatMapped<?, ?> flatMap ->
-          specialized.create(FlatMapStep.class, flatMap.function(), link(flatMap.next()));
+          specialized.create(
+              FlatMapStep.class, flatMap.function(), linkEmitted(flatMap.next(), above));
       case FusedStep.ToEdge edge ->
           specialized.create(
               EdgeWriter.class,
@@ -88,9 +154,9 @@ public final class EmitterChain {
               consumers(edge.port()),
               keyGroups);
       case FusedStep.Forwarded<?> forward ->
-          link(new FusedStep.ToEdge(forward.port(), ownKey(forward)));
+          link(new FusedStep.ToEdge(forward.port(), ownKey(forward)), above);
       case FusedStep.Nearby nearby ->
-          link(new FusedStep.ToEdge(nearby.port(), ownKeys(nearby.port(), nearby.keying())));
+          link(new FusedStep.ToEdge(nearby.port(), ownKeys(nearby.port(), nearby.keying())), above);
       case FusedStep.ToSink<?> sink -> link(sink);
     };
   }

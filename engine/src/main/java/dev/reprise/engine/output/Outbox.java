@@ -43,6 +43,7 @@ public final class Outbox {
   private long events;
   private long late;
   private long droppedTimers;
+  private long remakes;
 
   Outbox(List<Plan.Route> routes, LogHeader start) {
     this.trace = new TraceWriter(routes.size(), start);
@@ -156,6 +157,11 @@ public final class Outbox {
     return droppedTimers;
   }
 
+  /** How often a call has started again to make a record anew, in all epochs. */
+  public long remakes() {
+    return remakes;
+  }
+
   /** The records written to a route in this epoch. */
   public long outputs(int route) {
     return outputs[route];
@@ -206,6 +212,16 @@ public final class Outbox {
 
   public void countDroppedTimers(long count) {
     droppedTimers += count;
+  }
+
+  void countRemake() {
+    remakes++;
+  }
+
+  /** Takes back what an event has counted, since it is to be handled again. */
+  public void resetCounts(long lateBefore, long droppedTimersBefore) {
+    late = lateBefore;
+    droppedTimers = droppedTimersBefore;
   }
 
   /** Notes one more record in an edge's buffer. */

@@ -8,6 +8,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.engine.operator.EventSlot;
 import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.engine.operator.InPlaceLogic.Outcome;
+import dev.reprise.engine.operator.KeyedLogic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.memory.OpenValue;
 import dev.reprise.state.memory.Prefetched;
@@ -19,12 +20,19 @@ import dev.reprise.state.memory.Prefetched;
  */
 final class InPlaceLoop implements KeyedTask.RowHandler {
   private final InPlaceLogic logic;
+  private final KeyedLogic general;
   private final Prefetched prefetched;
   private final EventSlot slot;
   private final Outbox outbox;
 
-  InPlaceLoop(InPlaceLogic logic, Prefetched prefetched, EventSlot slot, Outbox outbox) {
+  InPlaceLoop(
+      InPlaceLogic logic,
+      KeyedLogic general,
+      Prefetched prefetched,
+      EventSlot slot,
+      Outbox outbox) {
     this.logic = logic;
+    this.general = general;
     this.prefetched = prefetched;
     this.slot = slot;
     this.outbox = outbox;
@@ -83,7 +91,7 @@ final class InPlaceLoop implements KeyedTask.RowHandler {
       if (outcome == Outcome.RESIZES) {
         logic.resize();
       } else {
-        logic.onRecord(rows);
+        general.onRecord(rows);
       }
       slot.checkSize();
     } catch (Throwable e) {

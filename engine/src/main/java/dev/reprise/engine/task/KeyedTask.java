@@ -26,7 +26,9 @@ import dev.reprise.engine.operator.FieldsLogic;
 import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.engine.operator.JoinLogic;
 import dev.reprise.engine.operator.KeyedLogic;
+import dev.reprise.engine.operator.OwnRecords;
 import dev.reprise.engine.operator.ProcessLogic;
+import dev.reprise.engine.operator.RemakingLogic;
 import dev.reprise.engine.operator.SessionLogic;
 import dev.reprise.engine.operator.TableLogic;
 import dev.reprise.engine.operator.TotalBytes;
@@ -97,10 +99,13 @@ public final class KeyedTask implements Task {
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
     this.keySchema = Codecs.of(keyed.keyType()).schema();
     this.inputCodec = keyed.input().rows(keyed.keyType(), inputSchema);
-    this.logic = link(chain, keyed, inputCodec);
+    KeyedLogic once = link(chain, keyed, inputCodec);
+    this.logic =
+        chain.remaking == null ? once : new RemakingLogic(once, chain.remaking, slot, outbox);
     this.loop =
-        logic instanceof InPlaceLogic it && it.worksInPlace() && !start.hasOldRules()
-            ? chain.specialized.create(InPlaceLoop.class, it, state.prefetched(), slot, outbox)
+        once instanceof InPlaceLogic it && it.worksInPlace() && !start.hasOldRules()
+            ? chain.specialized.create(
+                InPlaceLoop.class, it, logic, state.prefetched(), slot, outbox)
             : chain.specialized.create(RowLoop.class, logic, slot, outbox);
     ClockTimers clockTimers = logic.clockTimers();
     this.movedClockTimers = clockTimers == null ? new ByteWriter() : clockTimers.moved;
@@ -120,8 +125,9 @@ public final class KeyedTask implements Task {
   }
 
   private KeyedLogic link(EmitterChain chain, Logic.Keyed keyed, RowCodec<?> input) {
-    var out = chain.link(chain.stage.steps());
-    return switch (keyed) {
+    var out = chain.linkResults();
+    OwnRecords own = chain.keepsInputApart() ? new OwnRecords(() -> input.read(rows)) : null;
+    return switch (own == null ? keyed : own.givenTo(keyed)) {
       case Logic.Processed<?, ?, ?, ?> process when !process.isPlain() ->
           FieldsLogic.of(process, input, slot, chain, out);
       case Logic.Processed<?, ?, ?, ?> process ->
@@ -137,7 +143,9 @@ public final class KeyedTask implements Task {
               slot,
               outbox,
               out,
-              chain.link(windowed.lateSteps()));
+              own == null
+                  ? chain.link(windowed.lateSteps())
+                  : own.givenTo(chain.link(windowed.lateSteps())));
       case Sessions<?, ?, ?> sessions ->
           chain.specialized.create(
               SessionLogic.class,

@@ -106,7 +106,7 @@ public final class SourceTask implements Task {
                 it.logic() instanceof Logic.Source<?> other
                     && other.eventTime() != null
                     && other.eventTime().allowsFutureTimes());
-    this.handler =
+    LineHandler once =
         chain.specialized.create(
             LineLogic.class,
             decoder.plain(),
@@ -114,12 +114,14 @@ public final class SourceTask implements Task {
             eventTime,
             watermarkDelay,
             outbox,
-            chain.link(chain.stage.steps()));
+            chain.linkResults());
+    this.handler = chain.remaking == null ? once : new RemakingLines(once, chain.remaking);
     Logic.DeadLetters rule = source.deadLetters();
     this.deadLetters =
         rule == null
             ? null
-            : new DeadLetters(operator.name(), rule, handler, chain.link(rule.steps()));
+            : new DeadLetters(
+                operator.name(), rule, handler, chain.linkWriter(rule.steps().getFirst()));
     this.watermark = start.watermark();
     outbox.stampWith(this::stamp);
     start.positions().forEach(this::moveTo);

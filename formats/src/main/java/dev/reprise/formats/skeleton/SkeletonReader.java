@@ -33,6 +33,9 @@ public final class SkeletonReader<T> implements LineReader<T> {
   private int count;
   private int missed;
 
+  /** Where the last line of the array started. One that is read again must not be packed twice. */
+  private int lastStart;
+
   public SkeletonReader(LineReader<T> general, SkeletonLearner learner, LinePacker packer) {
     this.general = general;
     this.learner = learner;
@@ -43,6 +46,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
   /** Precedes the lines of each read, and follows {@link LinePacker#begin}. */
   public void begin(Bytes lines) {
     array = lines.array();
+    lastStart = -1;
     padded =
         SourceLines.endOfWhole(
             array, lines.from(), Math.min(lines.to(), array.length - LineCursor.PADDING));
@@ -71,8 +75,14 @@ public final class SkeletonReader<T> implements LineReader<T> {
 
   /** The line is one of those given to {@link #begin}, or a message's value. */
   @Override
-  @SuppressWarnings("unchecked")
+  @SuppressWarnings({"unchecked", "ReferenceEquality"})
   public @Nullable T read(ByteReader in) {
+    if (in.array() == array) {
+      if (in.position() == lastStart) {
+        return general.read(in);
+      }
+      lastStart = in.position();
+    }
     Object made = parse(in);
     if (made == null || !makesRecords) {
       return general.read(in);

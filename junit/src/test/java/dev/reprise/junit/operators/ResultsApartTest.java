@@ -74,7 +74,7 @@ class ResultsApartTest {
 
   @Test
   @SuppressWarnings("UnnecessaryStringBuilder")
-  void aBuilderInACharSequenceIsCopiedAtAFork() {
+  void aBuilderInACharSequenceIsEachBranchsOwn() {
     record Note(CharSequence text) {}
     Function<Note, Seen> step = it -> new Seen(((StringBuilder) it.text).append('!').length());
     assertThat(

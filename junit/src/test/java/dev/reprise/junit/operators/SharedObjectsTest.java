@@ -650,16 +650,16 @@ class SharedObjectsTest {
   @Test
   void aCopyOfAViewFindsWhatTheViewFinds() {
     record Call(Map<String, List<Long>> headers) {}
-    Map<String, List<Long>> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    headers.put("A", new ArrayList<>(List.of(7L)));
-    assertThat(
-            behindAList(
-                Call.class,
-                () -> new Call(Collections.unmodifiableMap(headers)),
-                it -> it.headers.getOrDefault("a", new ArrayList<>(List.of(0L))).removeFirst(),
-                1,
-                2))
-        .containsExactly(7L, 7L);
+    Supplier<Call> call =
+        () -> {
+          Map<String, List<Long>> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+          headers.put("A", new ArrayList<>(List.of(7L)));
+          return new Call(Collections.unmodifiableMap(headers));
+        };
+    ToLongFunction<Call> take =
+        it -> it.headers.getOrDefault("a", new ArrayList<>(List.of(0L))).removeFirst();
+    assertThat(behindAList(Call.class, call, take, 1, 2)).containsExactly(7L, 7L);
+    assertThat(twice(Call.class, call, take)).containsExactly(7L, 7L);
   }
 
   private static final List<String> DEPOTS = new ArrayList<>(List.of("LDS"));
@@ -792,14 +792,23 @@ class SharedObjectsTest {
 
   @Test
   @SuppressWarnings("JdkObsolete")
-  void copyingAReversedViewLeavesItsListAlone() {
+  void changingAReversedViewLeavesItsListAlone() {
     record Latest(List<Long> stops) {}
-    var stops = new LinkedList<>(List.of(1L, 2L));
-    assertThat(
-            behindAList(
-                Latest.class, () -> new Latest(stops.reversed()), it -> it.stops.removeFirst(), 1))
-        .containsExactly(2L);
-    assertThat(stops).containsExactly(1L, 2L);
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .process(
+                    "op",
+                    Listing.class,
+                    Latest.class,
+                    (_, _, out) -> {
+                      var stops = new LinkedList<>(List.of(1L, 2L));
+                      out.emit(new Latest(stops.reversed()));
+                      assertThat(stops).containsExactly(1L, 2L);
+                    })
+                .map(Seen.class, it -> new Seen(it.stops.removeFirst()));
+    assertThat(run(steps, 1)).containsExactly(2L);
   }
 
   /** What each of two branches makes of one record. */

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
-/** Reference data for {@link ForkedPartsTest}, outside the class of any record. */
+/** Reference data for {@link BranchedPartsTest}, outside the class of any record. */
 final class StaticTables {
   static final Map<Integer, long[]> FLAT = table(2000);
   static final Map<String, Map<Integer, long[]>> BY_COUNTRY = Map.of("de", table(2000));
-  static final ForkedPartsTest.Memo MEMO = new ForkedPartsTest.Memo();
+  static final BranchedPartsTest.Memo MEMO = new BranchedPartsTest.Memo();
   static final AtomicBoolean UNUSED_WAS_INITIALIZED = new AtomicBoolean();
 
   static final List<Object> RECENT = new ArrayList<>();

@@ -140,8 +140,11 @@ public final class TimerSet<I> implements TimerState<I> {
     }
     tree.remove(byId);
     firing = codec.read(new ByteReader().reset(byId, 1, byId.length));
-    handler.run();
-    firing = null;
+    try {
+      handler.run();
+    } finally {
+      firing = null;
+    }
   }
 
   @Override

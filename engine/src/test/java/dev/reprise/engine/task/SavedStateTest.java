@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class GuardedLogicTest {
+class SavedStateTest {
   /** An idle task holds its consumers back only for timers that can emit. */
   @Test
   void anOperatorWhoseStateCanChangeGainsNoTimerFunction() {

@@ -36,8 +36,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The branches of a fork each have a record's own parts, and share its reference data. */
-class ForkedPartsTest {
+/** Branches each have a record's own parts, and share whatever the code keeps between calls. */
+class BranchedPartsTest {
   record Count(long n) {}
 
   record Box(Object held) {}
@@ -392,10 +392,10 @@ class ForkedPartsTest {
 
   @Test
   void aTableInAStaticFieldOfAnotherClassIsShared() {
-    assertThat(isShared(_ -> StaticTables.FLAT, ForkedPartsTest::firstCell)).isTrue();
-    assertThat(isShared(_ -> StaticTables.BY_COUNTRY.get("de"), ForkedPartsTest::firstCell))
+    assertThat(isShared(_ -> StaticTables.FLAT, BranchedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> StaticTables.BY_COUNTRY.get("de"), BranchedPartsTest::firstCell))
         .isTrue();
-    assertThat(isShared(_ -> StaticTables.table(2000), ForkedPartsTest::firstCell)).isFalse();
+    assertThat(isShared(_ -> StaticTables.table(2000), BranchedPartsTest::firstCell)).isFalse();
   }
 
   @Test
@@ -406,13 +406,13 @@ class ForkedPartsTest {
           StaticTables.RECENT.add(StaticTables.sample);
           return StaticTables.sample;
         };
-    assertThat(isShared(kept, ForkedPartsTest::firstCell)).isFalse();
+    assertThat(isShared(kept, BranchedPartsTest::firstCell)).isFalse();
   }
 
   @Test
-  void norIsABlankImageATable() {
+  void aCapturedImageIsSharedEvenIfItIsBlank() {
     long[][][] image = new long[64][64][3];
-    assertThat(isShared(_ -> image, it -> ((long[][][]) it)[0][0])).isFalse();
+    assertThat(isShared(_ -> image, it -> ((long[][][]) it)[0][0])).isTrue();
   }
 
   @Test
@@ -420,7 +420,7 @@ class ForkedPartsTest {
     assertThat(
             isShared(
                 n -> n < 0 ? StaticTables.Unused.TABLE : StaticTables.table(2000),
-                ForkedPartsTest::firstCell))
+                BranchedPartsTest::firstCell))
         .isFalse();
     assertThat(StaticTables.UNUSED_WAS_INITIALIZED).isFalse();
   }
@@ -431,9 +431,9 @@ class ForkedPartsTest {
     Map<Integer, Object> nested = new HashMap<>();
     IntStream.range(0, 100).forEach(n -> nested.put(n, StaticTables.table(100)));
     var held = new AtomicReference<>(StaticTables.table(2000));
-    assertThat(isShared(_ -> numbers, ForkedPartsTest::firstCell)).isTrue();
-    assertThat(isShared(_ -> nested, ForkedPartsTest::firstCell)).isTrue();
-    assertThat(isShared(_ -> held.get(), ForkedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> numbers, BranchedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> nested, BranchedPartsTest::firstCell)).isTrue();
+    assertThat(isShared(_ -> held.get(), BranchedPartsTest::firstCell)).isTrue();
   }
 
   @Test
@@ -470,9 +470,15 @@ class ForkedPartsTest {
   }
 
   @Test
-  void aBlankBufferIsNoTable() {
+  void aCapturedBufferIsSharedUnlessItIsClearedForEachRecord() {
     long[] buffer = new long[100_000];
-    assertThat(isShared(_ -> buffer, ForkedPartsTest::firstCell)).isFalse();
+    assertThat(isShared(_ -> buffer, BranchedPartsTest::firstCell)).isTrue();
+    IntFunction<Object> cleared =
+        _ -> {
+          Arrays.fill(buffer, 0);
+          return buffer;
+        };
+    assertThat(isShared(cleared, BranchedPartsTest::firstCell)).isFalse();
   }
 
   @Test

@@ -2,11 +2,11 @@ package dev.reprise.engine.output;
 
 import dev.reprise.api.Emitter;
 
-final class ForkStep<T> implements Emitter<T> {
+final class BranchStep<T> implements Emitter<T> {
   private final Emitter<T> first;
   private final Emitter<T> second;
 
-  ForkStep(Emitter<T> first, Emitter<T> second) {
+  BranchStep(Emitter<T> first, Emitter<T> second) {
     this.first = first;
     this.second = second;
   }

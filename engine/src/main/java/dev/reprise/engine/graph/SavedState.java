@@ -1,0 +1,77 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.KeyState;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.record.Rule;
+import dev.reprise.types.Mutability;
+import dev.reprise.types.StandIn;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wraps a process operator's functions, by the rules of one task, so that a key's value is stored
+ * even if they only changed it where it lay.
+ */
+record SavedState(LogHeader start) {
+  Logic in(Logic logic) {
+    return logic instanceof Logic.Processed<?, ?, ?, ?> it && mayChange(it.stateType())
+        ? saving(it)
+        : logic;
+  }
+
+  private boolean mayChange(Class<?> type) {
+    return start.follows(Rule.COPIES) ? Mutability.hasMutableParts(type) : StandIn.isMutable(type);
+  }
+
+  private <K, T, S, R> Logic saving(Logic.Processed<K, T, S, R> it) {
+    BiConsumer<KeyState<S>, Runnable> call =
+        it.lifetimeMillis() > 0 && start.follows(Rule.STATE_RENEWAL)
+            ? savingChanges(Codecs.of(it.stateType()))
+            : SavedState::savingAlways;
+    return new Logic.Processed<K, T, S, R>(
+        it.keyType(),
+        it.input(),
+        it.stateType(),
+        it.fields(),
+        it.lifetimeMillis(),
+        it.outOfOrder(),
+        (record, state, out) -> call.accept(state, () -> it.onRecord().handle(record, state, out)),
+        it.hasTimerFunction()
+            ? (key, state, out) -> call.accept(state, () -> it.onTimer().handle(key, state, out))
+            : it.onTimer(),
+        it.onEnd());
+  }
+
+  private static <S> void savingAlways(KeyState<S> state, Runnable function) {
+    function.run();
+    S value = state.get();
+    if (value != null) {
+      state.set(value);
+    }
+  }
+
+  /** Setting a value prolongs its life, so one that was only read is left alone. */
+  private static <S> BiConsumer<KeyState<S>, Runnable> savingChanges(Codec<S> codec) {
+    return (state, function) -> {
+      byte[] before = bytes(codec, state.get());
+      function.run();
+      S value = state.get();
+      if (before != null && value != null && !Arrays.equals(before, bytes(codec, value))) {
+        state.set(value);
+      }
+    };
+  }
+
+  private static <S> byte @Nullable [] bytes(Codec<S> codec, @Nullable S value) {
+    if (value == null) {
+      return null;
+    }
+    var out = new ByteWriter();
+    codec.write(value, out);
+    return out.toArray();
+  }
+}

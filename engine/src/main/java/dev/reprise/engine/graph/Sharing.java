@@ -1,0 +1,116 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.Format;
+import dev.reprise.types.Mutability;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Finds from a stage's declared types where a step could change a record that is still needed, by a
+ * later branch or by the function that emitted it. Nothing is checked anywhere else.
+ */
+public final class Sharing {
+  private final Stage stage;
+
+  /** The lists of steps whose records could be changed. */
+  private final Set<List<FusedStep>> exposed = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  public Sharing(Stage stage) {
+    this.stage = stage;
+    if (givesFrozenInput()) {
+      exposeBehindFunctions(stage.steps());
+    } else {
+      expose(stage.steps());
+    }
+    lateSteps().forEach(stage.inputMayChange() ? this::expose : this::exposeBehindFunctions);
+  }
+
+  private boolean givesFrozenInput() {
+    boolean givesInput =
+        switch (stage.logic()) {
+          case Logic.Source<?> it -> !runsCode(it.format());
+          case Logic.Processed<?, ?, ?, ?> it -> it.onlyPasses();
+          default -> false;
+        };
+    return givesInput && !stage.inputMayChange();
+  }
+
+  private List<List<FusedStep>> lateSteps() {
+    return switch (stage.logic()) {
+      case Logic.Processed<?, ?, ?, ?> it ->
+          it.outOfOrder() == null ? List.of() : List.of(it.outOfOrder());
+      case Logic.Windowed<?, ?, ?> it -> List.of(it.lateSteps());
+      case Sessions<?, ?, ?> it -> List.of(it.lateSteps());
+      case Joined<?, ?, ?, ?> it -> List.of(it.lateLeft(), it.lateRight());
+      case Logic.Source<?> _, BroadcastTable<?, ?, ?> _ -> List.of();
+    };
+  }
+
+  private void expose(List<FusedStep> steps) {
+    Class<?> type = stage.typeOf(steps);
+    if (type != null && Mutability.mayChangeAsMade(type)) {
+      exposed.add(steps);
+    }
+    steps.forEach(step -> expose(step.next()));
+  }
+
+  /** Takes steps whose records are frozen, as they still are behind a filter. */
+  private void exposeBehindFunctions(List<FusedStep> steps) {
+    for (FusedStep step : steps) {
+      if (step instanceof FusedStep.Filtered) {
+        exposeBehindFunctions(step.next());
+      } else {
+        expose(step.next());
+      }
+    }
+  }
+
+  /** Whether any record of the stage may have to be made again. */
+  public boolean mayRemake() {
+    return endangersState()
+        || endangersABranch(stage.steps())
+        || lateSteps().stream().anyMatch(this::endangersABranch);
+  }
+
+  /** Whether the steps could change a result that the operator's function goes on to use. */
+  public boolean endangersState() {
+    return stage.logic() instanceof Logic.Processed<?, ?, ?, ?> it
+        && !it.onlyPasses()
+        && mayChange(stage.steps());
+  }
+
+  /** Whether one branch could change another's record, among these steps or behind them. */
+  public boolean endangersABranch(List<FusedStep> steps) {
+    return IntStream.range(0, steps.size())
+        .anyMatch(i -> endangersLaterBranches(steps, i) || endangersABranch(steps.get(i).next()));
+  }
+
+  public boolean endangersLaterBranches(List<FusedStep> steps, int index) {
+    return index < steps.size() - 1 && exposed.contains(steps) && runsCode(steps.get(index));
+  }
+
+  /** Whether any of these steps could change the record that it is given. */
+  public boolean mayChange(List<FusedStep> steps) {
+    return exposed.contains(steps) && steps.stream().anyMatch(this::runsCode);
+  }
+
+  /** Whether a step shows its record to the pipeline's own code. */
+  private boolean runsCode(FusedStep step) {
+    return switch (step) {
+      case FusedStep.ToSink<?> it -> runsCode(it.format());
+      case FusedStep.Forwarded<?> _ -> false;
+      case FusedStep.Filtered<?> it when it.keep() instanceof FusedStep.OfClass ->
+          mayChange(it.next());
+      default -> true;
+    };
+  }
+
+  private static boolean runsCode(Format<?> format) {
+    return format instanceof Format.Custom
+        || format instanceof Format.Messages
+        || format instanceof Format.Enveloped;
+  }
+}

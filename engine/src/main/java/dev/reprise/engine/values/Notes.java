@@ -1,0 +1,234 @@
+package dev.reprise.engine.values;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reading of all that could change in a value: the numbers and references in each of its parts,
+ * breadth first. Generated {@link PartReader}s call its methods by name.
+ */
+@SuppressWarnings("ReferenceEquality")
+final class Notes {
+  /** Ends a reading that can't be finished. */
+  static final class Incomplete extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** Whether it used up its budget, as it would by going round a cycle. */
+    final boolean spent;
+
+    Incomplete(boolean spent) {
+      super(null, null, false, false);
+      this.spent = spent;
+    }
+  }
+
+  /** What was noted of one object. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
+  record OfPart(long[] numbers, @Nullable Object[] references) {}
+
+  /** Stands among the references for a copy of some text, or of an array of numbers. */
+  record Contents(Object copy) {
+    boolean matches(@Nullable Object other) {
+      return other instanceof Contents it && Objects.deepEquals(copy, it.copy);
+    }
+  }
+
+  /** An object to read, with where its notes begin. */
+  private static final class Part {
+    final Object object;
+    final PartReader reader;
+    @Nullable Part next;
+    int firstNumber;
+    int firstReference;
+
+    Part(Object object, PartReader reader) {
+      this.object = object;
+      this.reader = reader;
+    }
+  }
+
+  /** So many numbers are copied in the time that it takes to follow one reference. */
+  private static final int NUMBERS_A_STEP = 16;
+
+  private static final int MOST_NESTED_CALLS = 32;
+  private static final long[] NO_NUMBERS = {};
+  private static final @Nullable Object[] NO_REFERENCES = {};
+
+  private final boolean follows;
+  private final @Nullable Set<Object> seen;
+  private long stepsLeft;
+  private int depth;
+  private @Nullable Part first;
+  private @Nullable Part last;
+  private long[] numbers = NO_NUMBERS;
+  private int numberCount;
+  private @Nullable Object[] references = NO_REFERENCES;
+  private int referenceCount;
+  private List<Iterator<?>> iterators = List.of();
+
+  private Notes(long budget, boolean follows, boolean eachOnce) {
+    this.stepsLeft = budget;
+    this.follows = follows;
+    this.seen = eachOnce ? Collections.newSetFromMap(new IdentityHashMap<>()) : null;
+  }
+
+  /**
+   * Reads a whole value, or throws {@link Incomplete}.
+   *
+   * @param budget how many references it may follow
+   * @param eachOnce whether to remember the objects, which is slow but copes with cycles
+   */
+  static Notes of(@Nullable Object value, long budget, boolean eachOnce) {
+    var notes = new Notes(budget, true, eachOnce);
+    notes.follow(value);
+    for (Part part = notes.first; part != null; part = part.next) {
+      part.firstNumber = notes.numberCount;
+      part.firstReference = notes.referenceCount;
+      part.reader.readVariables(part.object, notes);
+    }
+    return notes;
+  }
+
+  /** Reads one object of any size, and nothing that it refers to. */
+  static OfPart ofPart(Object part, BiConsumer<Object, Notes> read) {
+    var notes = new Notes(Long.MAX_VALUE, false, false);
+    read.accept(part, notes);
+    return notes.between(null, null);
+  }
+
+  /** The notes of each object that has variables. */
+  IdentityHashMap<Object, OfPart> byPart() {
+    var all = new IdentityHashMap<Object, OfPart>();
+    for (Part part = first; part != null; part = part.next) {
+      all.put(part.object, between(part, part.next));
+    }
+    return all;
+  }
+
+  private OfPart between(@Nullable Part from, @Nullable Part to) {
+    return new OfPart(
+        Arrays.copyOfRange(
+            numbers,
+            from == null ? 0 : from.firstNumber,
+            to == null ? numberCount : to.firstNumber),
+        Arrays.copyOfRange(
+            references,
+            from == null ? 0 : from.firstReference,
+            to == null ? referenceCount : to.firstReference));
+  }
+
+  /** Whether the value has nothing that could change. */
+  boolean isEmpty() {
+    return numberCount == 0 && referenceCount == 0;
+  }
+
+  boolean matches(Notes later) {
+    if (referenceCount != later.referenceCount
+        || !Arrays.equals(numbers, 0, numberCount, later.numbers, 0, later.numberCount)) {
+      return false;
+    }
+    for (int i = 0; i < referenceCount; i++) {
+      if (references[i] != later.references[i]
+          && !(references[i] instanceof Contents it && it.matches(later.references[i]))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Throws if a collection has gained or lost an element since, even for a moment. */
+  void checkStructures() {
+    for (Iterator<?> iterator : iterators) {
+      try {
+        iterator.next();
+      } catch (NoSuchElementException _) {
+        // An empty hash table says this only once it has looked for changes.
+      }
+    }
+  }
+
+  void number(long number) {
+    if (numberCount == numbers.length) {
+      numbers = Arrays.copyOf(numbers, 2 * numberCount + 8);
+    }
+    numbers[numberCount++] = number;
+  }
+
+  void fraction(double number) {
+    number(Double.doubleToRawLongBits(number));
+  }
+
+  void reference(@Nullable Object held) {
+    if (referenceCount == references.length) {
+      references = Arrays.copyOf(references, 2 * referenceCount + 12);
+    }
+    references[referenceCount++] = held;
+  }
+
+  void element(@Nullable Object held) {
+    reference(held);
+    follow(held);
+  }
+
+  void contents(int length, Supplier<Object> copy) {
+    expect(length / NUMBERS_A_STEP);
+    stepsLeft -= length / NUMBERS_A_STEP;
+    reference(new Contents(copy.get()));
+  }
+
+  void structure(Collection<?> collection) {
+    iterators = iterators.isEmpty() ? new ArrayList<>() : iterators;
+    iterators.add(collection.iterator());
+  }
+
+  /** Has an object read, unless nothing in it can change. */
+  void follow(@Nullable Object held) {
+    if (--stepsLeft < 0) {
+      throw new Incomplete(true);
+    }
+    if (held == null || !follows) {
+      return;
+    }
+    PartReader reader = PartReaders.of(held);
+    if (reader == PartReaders.FIXED
+        || (first != null && first.object == held)
+        || (seen != null && !seen.add(held))) {
+      return;
+    }
+    if (reader instanceof PartReader.Frozen && depth < MOST_NESTED_CALLS) {
+      depth++;
+      reader.readVariables(held, this);
+      depth--;
+    } else if (last == null) {
+      first = last = new Part(held, reader);
+    } else {
+      last.next = new Part(held, reader);
+      last = last.next;
+    }
+  }
+
+  /** Follows an object whose declared type shows that its elements can't change. */
+  void followHolderOfFixed(@Nullable Object held) {
+    if (held != null && PartReaders.of(held) != StockReaders.FROZEN_HOLDER) {
+      follow(held);
+    }
+  }
+
+  /** Gives up at once if the budget has no room for so many steps. */
+  void expect(long steps) {
+    if (steps > stepsLeft) {
+      throw new Incomplete(steps <= referenceCount);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.reprise.engine.values;
+
+import static dev.reprise.data.codec.ClassMaker.call;
+import static java.lang.invoke.MethodType.methodType;
+
+import dev.reprise.data.codec.ClassMaker;
+import dev.reprise.types.Mutability;
+import dev.reprise.types.compiled.CompiledClasses;
+import java.lang.classfile.CodeBuilder;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Finds the reader for a class. One is generated for each class of a pipeline or its libraries. */
+final class PartReaders {
+  /** Reads a value that nothing can change, and whose {@code equals} compares it. */
+  static final PartReader FIXED = (_, _) -> {};
+
+  /** Reads an object whose changes can't be seen. */
+  static final PartReader OPAQUE = (_, _) -> { throw new Notes.Incomplete(false); };
+
+  private static final int PART = 1;
+  private static final int NOTES = 2;
+
+  private static final ClassValue<PartReader> ALL =
+      new ClassValue<>() {
+        @Override
+        protected PartReader computeValue(Class<?> type) {
+          PartReader stock = StockReaders.of(type);
+          if (stock != null) {
+            return stock;
+          }
+          try {
+            return Mutability.mayChangeAsMade(type) ? generate(type) : FIXED;
+          } catch (RuntimeException | LinkageError _) {
+            return OPAQUE; // A library's class may have fields whose classes are not in the jar.
+          }
+        }
+      };
+
+  private PartReaders() {}
+
+  static PartReader of(Object part) {
+    return part instanceof String || part instanceof Long ? FIXED : ALL.get(part.getClass());
+  }
+
+  private static PartReader generate(Class<?> type) {
+    List<Field> fields =
+        Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+            .flatMap(it -> Stream.of(it.getDeclaredFields()))
+            .filter(it -> !Modifier.isStatic(it.getModifiers()))
+            .toList();
+    if (CompiledClasses.isJdks(type)
+        || fields.stream().anyMatch(it -> CompiledClasses.isJdks(it.getDeclaringClass()))) {
+      return OPAQUE;
+    }
+    // A lambda's name can't be part of another class's.
+    var maker = new ClassMaker(MethodHandles.lookup(), type.isHidden() ? Object.class : type);
+    maker.implement(
+        PartReader.class,
+        "readVariables",
+        code -> {
+          for (Field field : fields) {
+            if (!isFinal(field)) {
+              pass(maker, code, field, noteOf(field));
+            }
+            if (!isFixed(field.getType())) {
+              pass(maker, code, field, holdsFixed(field) ? "followHolderOfFixed" : "follow");
+            }
+          }
+          code.return_();
+        });
+    maker.implement(
+        PartReader.class,
+        "readConstants",
+        code -> {
+          fields.stream()
+              .filter(PartReaders::isFinal)
+              .forEach(field -> pass(maker, code, field, noteOf(field)));
+          code.return_();
+        });
+    return (PartReader) maker.make(type.isRecord() ? PartReader.Frozen.class : PartReader.class);
+  }
+
+  /** Generates a call of a method of {@link Notes} with a field's value. */
+  private static void pass(ClassMaker maker, CodeBuilder code, Field field, String method) {
+    field.setAccessible(true);
+    MethodHandle getter;
+    try {
+      getter = MethodHandles.lookup().unreflectGetter(field);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+    maker.invoke(
+        code.aload(NOTES),
+        MethodHandles.explicitCastArguments(getter, methodType(carrier(field), Object.class)),
+        () -> code.aload(PART));
+    call(code, Notes.class, method);
+  }
+
+  private static Class<?> carrier(Field field) {
+    Class<?> type = field.getType();
+    if (type == double.class || type == float.class) {
+      return double.class;
+    }
+    return type.isPrimitive() ? long.class : Object.class;
+  }
+
+  private static String noteOf(Field field) {
+    Class<?> carrier = carrier(field);
+    return carrier == Object.class ? "reference" : carrier == long.class ? "number" : "fraction";
+  }
+
+  private static boolean isFinal(Field field) {
+    return Modifier.isFinal(field.getModifiers());
+  }
+
+  /** Whether a field is declared as a collection of fixed values, such as a list of strings. */
+  private static boolean holdsFixed(Field field) {
+    return field.getGenericType() instanceof ParameterizedType it
+        && Stream.of(it.getActualTypeArguments()).allMatch(PartReaders::isFixed);
+  }
+
+  private static boolean isFixed(Type declared) {
+    return declared instanceof Class<?> it && (it.isPrimitive() || !Mutability.mayChangeAsMade(it));
+  }
+}
