@@ -33,14 +33,14 @@ public final class CallTape {
     running = false;
     refusal = null;
     readings.clear();
- seeds.clear();
- rewind();
+    seeds.clear();
+    rewind();
   }
 
   public void rewind() {
- position = 0;
- nextSeed = 0;
- }
+    position = 0;
+    nextSeed = 0;
+  }
 
   public int position() {
     return position;

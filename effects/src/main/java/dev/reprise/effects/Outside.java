@@ -227,7 +227,8 @@ public abstract class Outside {
   }
 
   final UUID nextUuid() {
-    return tape.read("uuid", () -> recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event()));
+    return tape.read(
+        "uuid", () -> recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event()));
   }
 
   private RandomDraws draws() {

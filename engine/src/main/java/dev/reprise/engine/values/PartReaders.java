@@ -23,7 +23,10 @@ final class PartReaders {
   static final PartReader FIXED = (_, _) -> {};
 
   /** Reads an object whose changes can't be seen. */
-  static final PartReader OPAQUE = (_, _) -> { throw new Notes.Incomplete(false); };
+  static final PartReader OPAQUE =
+      (_, _) -> {
+        throw new Notes.Incomplete(false);
+      };
 
   private static final int PART = 1;
   private static final int NOTES = 2;

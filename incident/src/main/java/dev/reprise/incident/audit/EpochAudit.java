@@ -20,6 +20,7 @@ import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.replay.verify.EarlierCopies;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.StateDiff;
 import dev.reprise.replay.verify.Verdict;
@@ -210,6 +211,7 @@ record EpochAudit(
         verdict =
             StateDiff.explain(
                 Replay.run(bundle, code, scratch, null), bundle, code, bundle, scratch);
+        verdict = EarlierCopies.allowFor(verdict, bundle, code);
       }
       Files.delete(file);
       if (verdict.verdict() == Verdict.Outcome.IDENTICAL) {

@@ -1,6 +1,5 @@
 package dev.reprise.junit.operators;
 
-import dev.reprise.api.PipelineDefinition;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
@@ -318,11 +318,26 @@ class RemakingTest {
 
   @Test
   void aRecordThatWaitedForItsTimeDrawsNoValueTwice() {
-    PipelineDefinition code = pipeline -> pipeline.read("in", Long.class).eventTime(n -> n, ZERO).keyBy(_ -> "k").inTimeOrder(_ -> {})
-        .process("op", Long.class, Basket.class, (_, _, out) -> LongStream.range(0, 3).forEach(_ -> out.emit(new Basket(pipeline.random().nextLong()))))
-        .map(Long.class, Basket::empty).writeTo("out");
+    PipelineDefinition code =
+        pipeline ->
+            pipeline
+                .read("in", Long.class)
+                .eventTime(n -> n, ZERO)
+                .keyBy(_ -> "k")
+                .inTimeOrder(_ -> {})
+                .process(
+                    "op",
+                    Long.class,
+                    Basket.class,
+                    (_, _, out) ->
+                        LongStream.range(0, 3)
+                            .forEach(_ -> out.emit(new Basket(pipeline.random().nextLong()))))
+                .map(Long.class, Basket::empty)
+                .writeTo("out");
     try (var test = TestPipeline.of(() -> code).parallelism(1)) {
-      assertThat(test.send("in", 5L, 5L).finish().output("out", Long.class)).hasSize(6).doesNotHaveDuplicates();
+      assertThat(test.send("in", 5L, 5L).finish().output("out", Long.class))
+          .hasSize(6)
+          .doesNotHaveDuplicates();
     }
   }
 

@@ -47,18 +47,21 @@ public final class Replay {
   public static Verdict run(
       Path file, @Nullable Path jar, Answers answers, @Nullable OutputStream print) {
     String scope = file.toString();
+    boolean unchanged = jar == null && answers.parameters().isEmpty();
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch()) {
       scope = bundle.contents().scope();
       try (Code loaded = Code.of(jar, bundle, scratch);
           Code production =
-              jar == null && answers.parameters().isEmpty() && checksAllStates(bundle.contents())
+              unchanged && checksAllStates(bundle.contents())
                   ? null
                   : Code.ifAny(bundle, scratch)) {
         Supplier<PipelineDefinition> code = answers.givenTo(loaded);
         if (bundle.contents().chain() == null) {
-          return StateDiff.explain(
-              run(bundle, code, production, scratch, print), bundle, code, bundle, scratch);
+          Verdict found =
+              StateDiff.explain(
+                  run(bundle, code, production, scratch, print), bundle, code, bundle, scratch);
+          return unchanged ? EarlierCopies.allowFor(found, bundle, code) : found;
         }
         Verdict verdict = chain(bundle, code, production, scratch, print);
         String missed =

@@ -1,0 +1,35 @@
+package dev.reprise.incident;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.incident.audit.Auditor;
+import dev.reprise.replay.sample.Meddled;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A call that starts again reads the same of the outside, and leaves a log that replays. */
+class RemadeRecordsTest {
+  private static final int PAYMENTS = 3000;
+
+  @Test
+  void bothBranchesWriteTheSameAndEveryTaskReplays(@TempDir Path dir) throws Exception {
+    Set<String> operators = Set.of("in", "ledger");
+    try (var recording = new Recording(dir, 1, Meddled.class).start(1, operators)) {
+      recording.feed(PAYMENTS, 500).awaitLines(PAYMENTS).commit();
+      recording.feed(PAYMENTS, 500).awaitLines(2 * PAYMENTS).commit().stop();
+
+      for (String operator : operators) {
+        List<String> lines = recording.output(2, operator, 0).lines().toList();
+        assertThat(lines.stream().collect(groupingBy(it -> it, counting())).values())
+            .hasSize(PAYMENTS)
+            .containsOnly(2L);
+      }
+      assertThat(Auditor.audit(recording.store, Recording.NAME, _ -> {}).identical()).isEqualTo(4);
+    }
+  }
+}
