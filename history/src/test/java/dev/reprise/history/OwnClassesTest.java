@@ -56,6 +56,35 @@ class OwnClassesTest {
     }
   }
 
+  /** Makes a constant of the default zone, which a lookup's client may have set by then. */
+  public static final class Constant extends Bank {
+    static final class Days {
+      static final ZoneId ZONE = ZoneId.systemDefault();
+
+      private Days() {}
+    }
+
+    @Override
+    public void define(Pipeline pipeline) {
+      var client =
+          pipeline
+              .lookup("zones", String.class, String.class)
+              .calling(zone -> {
+                TimeZone.setDefault(TimeZone.getTimeZone(zone));
+                return zone;
+              });
+      var zones =
+          pipeline
+              .read("in", Payment.class)
+              .untimed()
+              .map(
+                  String.class,
+                  it -> (it.branch().isEmpty() ? "" : client.get(it.branch())) + Days.ZONE);
+      zones.writeTo("large");
+      List.of("posted", "running", "turnover").forEach(zones.filter(_ -> false)::writeTo);
+    }
+  }
+
   private static final String CHATHAM = "Pacific/Chatham";
 
   @TempDir Path dir;
@@ -100,6 +129,15 @@ class OwnClassesTest {
     attempt("", CHATHAM);
     attempt("", "");
     assertThat(trial(null, new Answers())).startsWith("identical");
+  }
+
+  @Test
+  void anAuditMakesEachAttemptsConstantsAgain() throws Exception {
+    run.use(Constant.class, Map.of());
+    attempt("", "");
+    attempt("", CHATHAM);
+    assertThat(run.output(2, "in", 0)).contains(CHATHAM + CHATHAM);
+    assertThat(Auditor.audit(run.store, Recording.NAME, _ -> {}).exitCode()).isZero();
   }
 
   private void attempt(String zone, String branch) throws Exception {

@@ -14,8 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ public final class Incident {
 
   /** Has the values of parameters that are newer than a bundle. */
   private static final String DEFAULTS = "incidents/parameters.properties";
+
+  private static final int MOST_CAUSES = 16;
 
   private final Path bundle;
   private final Path resources;
@@ -102,11 +106,12 @@ public final class Incident {
 
   /**
    * Runs the bundle's events through the definition's operator, on this thread. The definition is
-   * made as a node makes it, and gets production's clock, zone, locale and random values. A bundle
-   * that is missing or damaged, or that the code can't read, fails the test.
+   * made as a node makes it, from classes of its own, and gets production's clock, zone, locale and
+   * random values. A bundle that is missing or damaged, or that the code can't read, fails the
+   * test.
    */
   public Replayed replay(Class<? extends PipelineDefinition> definition) {
-    return run(Reloaded.of(definition));
+    return run(definition, null);
   }
 
   /**
@@ -116,13 +121,14 @@ public final class Incident {
   public Replayed replay(PipelineDefinition definition) {
     return Reloaded.isAsConstructed(definition)
         ? replay(definition.getClass())
-        : run(Reloaded.of(() -> definition));
+        : run(definition.getClass(), definition);
   }
 
-  private Replayed run(Supplier<PipelineDefinition> code) {
+  private Replayed run(
+      Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp) {
     try {
       readDefaults();
-      return new Replayed(Transcript.of(bundle, answers.givenTo(code), watched), resources);
+      return new Replayed(transcript(type, setUp), resources);
     } catch (CannotVerify e) {
       String why =
           String.valueOf(e.getMessage())
@@ -135,6 +141,39 @@ public final class Incident {
                       + ": ");
       throw new AssertionError("cannot verify " + bundle + ": " + why, e);
     }
+  }
+
+  /** Code whose native library an earlier test has loaded can run only on that test's classes. */
+  private Transcript transcript(
+      Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp)
+      throws CannotVerify {
+    Supplier<PipelineDefinition> earlier = Reloaded.withNativeCode(type, setUp);
+    Supplier<PipelineDefinition> fresh =
+        setUp == null ? Reloaded.afresh(type) : Reloaded.afresh(setUp);
+    if (earlier == null) {
+      return transcript(fresh);
+    }
+    try {
+      Transcript transcript = transcript(fresh);
+      if (!isUnlinked(transcript.thrown())) {
+        return transcript;
+      }
+    } catch (CannotVerify e) {
+      if (!isUnlinked(e)) {
+        throw e;
+      }
+    }
+    return transcript(earlier);
+  }
+
+  private Transcript transcript(Supplier<PipelineDefinition> code) throws CannotVerify {
+    return Transcript.of(bundle, answers.givenTo(code), watched);
+  }
+
+  private static boolean isUnlinked(@Nullable Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .limit(MOST_CAUSES)
+        .anyMatch(it -> it.toString().contains(UnsatisfiedLinkError.class.getName()));
   }
 
   private void readDefaults() {

@@ -355,6 +355,88 @@ class IncidentTest {
     }
   }
 
+  /** Keeps what its parameter says in a static field, and as the default zone. */
+  static final class Zoned implements PipelineDefinition {
+    private static final List<String> SEEN = new ArrayList<>();
+
+    @Override
+    public void define(Pipeline pipeline) {
+      String zone = pipeline.parameter("zone", "");
+      if (!zone.isEmpty()) {
+        SEEN.add(zone);
+        TimeZone.setDefault(TimeZone.getTimeZone(zone));
+      }
+      pipeline
+          .read("legs", Leg.class)
+          .untimed()
+          .keyBy(Leg::depot)
+          .process(
+              "estimate",
+              Speed.class,
+              String.class,
+              (_, _, out) -> out.emit(ZoneId.systemDefault() + " " + SEEN))
+          .writeTo("estimates");
+    }
+  }
+
+  @Test
+  void aTestDoesNotGetWhatAnEarlierOneSet() {
+    assertThat(
+            Incident.resource(BUNDLE)
+                .set("zone", "Asia/Tokyo")
+                .replay(Zoned.class)
+                .outputs("estimates", String.class))
+        .isNotEmpty()
+        .allMatch(it -> it.startsWith("Asia/Tokyo"));
+    assertThat(Incident.resource(BUNDLE).replay(Zoned.class).outputs("estimates", String.class))
+        .isNotEmpty()
+        .noneMatch(it -> it.contains("Tokyo"));
+  }
+
+  /** Its library fails in a second class loader, as the JVM makes a real one do. */
+  static final class Linked implements PipelineDefinition {
+    static final class Library {
+      static {
+        if (Thread.currentThread().getName().endsWith(" linked")) {
+          throw new UnsatisfiedLinkError("already loaded in another classloader");
+        }
+        Thread.currentThread().setName(Thread.currentThread().getName() + " linked");
+      }
+
+      private Library() {}
+
+      static native long checksum();
+
+      static String name() {
+        return "library";
+      }
+    }
+
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline
+          .read("legs", Leg.class)
+          .untimed()
+          .keyBy(Leg::depot)
+          .process("estimate", Speed.class, String.class, (_, _, out) -> out.emit(Library.name()))
+          .writeTo("estimates");
+    }
+  }
+
+  @Test
+  void aNativeLibraryServesSeveralTests() {
+    String name = Thread.currentThread().getName();
+    try {
+      for (int test = 0; test < 2; test++) {
+        assertThat(
+                Incident.resource(BUNDLE).replay(Linked.class).outputs("estimates", String.class))
+            .containsOnly("library");
+      }
+    } finally {
+      Thread.currentThread().setName(name);
+    }
+  }
+
   @Test
   void whatATestHasSetUpStays() {
     var definition = new Labelled();

@@ -17,24 +17,31 @@ public final class JvmSettings {
   private JvmSettings() {}
 
   static Map<String, String> of(Assignment assignment) {
-    return withFolders(current(), assignment.submission());
+    Map<String, String> environment = withFolders(current(), assignment.submission());
+    environment.put(
+        LogHeader.CLASSES, "" + assignment.tasks().stream().min(Integer::compare).orElse(0));
+    return environment;
   }
 
   /**
    * A log's environment, which also says which outputs can't take a line feed in a record of text.
-   * It names those of every format, since a fix may change that.
+   * It names those of every format, since a fix may change that. It names the inputs that are files
+   * too.
    */
   public static Map<String, String> withFolders(
       Map<String, String> settings, Submission submission) {
     Map<String, String> environment = new TreeMap<>(settings);
-    environment.put(
-        LogHeader.FOLDERS,
-        submission.outputs().entrySet().stream()
-            .filter(it -> Connectors.isFolder(it.getValue()))
-            .map(Map.Entry::getKey)
-            .sorted()
-            .collect(Collectors.joining(",")));
+    environment.put(LogHeader.FOLDERS, folders(submission.outputs()));
+    environment.put(LogHeader.INPUT_FOLDERS, folders(submission.inputs()));
     return environment;
+  }
+
+  private static String folders(Map<String, String> urls) {
+    return urls.entrySet().stream()
+        .filter(it -> Connectors.isFolder(it.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .collect(Collectors.joining(","));
   }
 
   public static Map<String, String> current() {

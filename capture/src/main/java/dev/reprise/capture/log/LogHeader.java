@@ -42,6 +42,15 @@ public record LogHeader(
   /** In the environment, the outputs that go to folders, between commas. */
   public static final String FOLDERS = "folders";
 
+  /** The same for the inputs. A log up to release 0.4.0 lacks it. */
+  public static final String INPUT_FOLDERS = "input-folders";
+
+  /**
+   * In the environment, the lowest id among the tasks that shared this one's node, and so its
+   * classes. A log up to release 0.4.0 lacks it.
+   */
+  public static final String CLASSES = "classes";
+
   /** Whether an output of text goes to a folder, where a record can't have a line feed. */
   public boolean writesFiles(String output) {
     return List.of(environment.getOrDefault(FOLDERS, "").split(",", -1)).contains(output);

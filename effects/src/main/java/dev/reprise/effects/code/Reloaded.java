@@ -7,6 +7,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -19,6 +20,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,14 @@ public final class Reloaded {
         @Override
         protected Optional<Constructor<?>> computeValue(Class<?> type) {
           return !type.isHidden() && reachesRedirect(type) ? reload(type) : Optional.empty();
+        }
+      };
+
+  private static final ClassValue<AtomicReference<@Nullable ClassLoader>> WITH_NATIVE_CODE =
+      new ClassValue<>() {
+        @Override
+        protected AtomicReference<@Nullable ClassLoader> computeValue(Class<?> type) {
+          return new AtomicReference<>();
         }
       };
 
@@ -49,9 +60,15 @@ public final class Reloaded {
    * class without a plain constructor, or an object that holds more than simple values.
    */
   public static Supplier<PipelineDefinition> of(Supplier<PipelineDefinition> code) {
+    return of(code, CONSTRUCTORS::get);
+  }
+
+  private static Supplier<PipelineDefinition> of(
+      Supplier<PipelineDefinition> code,
+      Function<Class<?>, Optional<Constructor<?>>> constructors) {
     return () -> {
       PipelineDefinition original = code.get();
-      Constructor<?> constructor = CONSTRUCTORS.get(original.getClass()).orElse(null);
+      Constructor<?> constructor = constructors.apply(original.getClass()).orElse(null);
       if (constructor == null || original instanceof Record) {
         return original;
       }
@@ -65,9 +82,15 @@ public final class Reloaded {
 
   /** Makes redirected definitions with a class's plain constructor, as a node does. */
   public static Supplier<PipelineDefinition> of(Class<? extends PipelineDefinition> type) {
+    return of(type, CONSTRUCTORS::get);
+  }
+
+  private static Supplier<PipelineDefinition> of(
+      Class<? extends PipelineDefinition> type,
+      Function<Class<?>, Optional<Constructor<?>>> constructors) {
     return () -> {
       try {
-        Constructor<?> constructor = CONSTRUCTORS.get(type).orElse(type.getDeclaredConstructor());
+        Constructor<?> constructor = constructors.apply(type).orElse(type.getDeclaredConstructor());
         constructor.setAccessible(true);
         try (var _ = new ContextLoader(constructor.getDeclaringClass().getClassLoader())) {
           return (PipelineDefinition) constructor.newInstance();
@@ -79,6 +102,34 @@ public final class Reloaded {
             e);
       }
     };
+  }
+
+  /** As {@link #of(Class)}, but with static fields and defaults that nothing else has seen. */
+  public static Supplier<PipelineDefinition> afresh(Class<? extends PipelineDefinition> type) {
+    Optional<Constructor<?>> own = type.isHidden() ? Optional.empty() : reload(type);
+    return of(type, _ -> own);
+  }
+
+  /** The same for a definition that {@link #of(Supplier)} would copy. */
+  public static Supplier<PipelineDefinition> afresh(PipelineDefinition definition) {
+    Class<?> type = definition.getClass();
+    Optional<Constructor<?>> own = type.isHidden() ? Optional.empty() : reload(type);
+    return of(() -> definition, _ -> own);
+  }
+
+  /**
+   * Makes definitions with the first copy of their classes that had native code, or is null if
+   * there is none. The JVM lets only one class loader have a library's file.
+   */
+  public static @Nullable Supplier<PipelineDefinition> withNativeCode(
+      Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp) {
+    ClassLoader first = WITH_NATIVE_CODE.get(type).get();
+    if (first == null) {
+      return null;
+    }
+    return setUp == null
+        ? of(type, it -> constructorIn(first, it))
+        : of(() -> setUp, it -> constructorIn(first, it));
   }
 
   /**
@@ -200,8 +251,19 @@ public final class Reloaded {
 
   private static Optional<Constructor<?>> reload(Class<?> type) {
     ClassLoader original = type.getClassLoader();
+
     var loader =
         new RedirectingLoader(false) {
+          @Override
+          protected Class<?> findClass(String name) throws ClassNotFoundException {
+            ClassModel model = new ClassFiles(original).find(name.replace('.', '/'));
+            if (model != null
+                && model.methods().stream().anyMatch(it -> it.flags().has(AccessFlag.NATIVE))) {
+              WITH_NATIVE_CODE.get(type).compareAndSet(null, this);
+            }
+            return super.findClass(name);
+          }
+
           @Override
           public @Nullable URL findResource(String name) {
             return original.getResource(name);
@@ -212,6 +274,10 @@ public final class Reloaded {
             return original.getResources(name);
           }
         };
+    return constructorIn(loader, type);
+  }
+
+  private static Optional<Constructor<?>> constructorIn(ClassLoader loader, Class<?> type) {
     try {
       Constructor<?> constructor = loader.loadClass(type.getName()).getDeclaredConstructor();
       constructor.setAccessible(true);

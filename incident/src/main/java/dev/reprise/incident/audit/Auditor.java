@@ -103,10 +103,12 @@ public final class Auditor {
     List<Epoch> all = archive.history().epochs();
     List<Epoch> listed = all.stream().filter(epoch -> !epoch.operators().isEmpty()).toList();
     Queue<BackgroundRead<List<Verdict>>> running = new ArrayDeque<>();
-    for (Epoch epoch : listed) {
+    for (int i = 0; i < listed.size(); i++) {
+      Epoch epoch = listed.get(i);
       running.add(BackgroundRead.of(() -> audit(epoch)));
       if (running.size() == EPOCHS_AT_ONCE) {
         count(running.remove().get(), each);
+        jars.closeBefore(listed.get(i + 1 - running.size()).attempt());
       }
     }
     while (!running.isEmpty()) {
@@ -145,7 +147,7 @@ public final class Auditor {
     Exception failure;
     try {
       Capture capture = Capture.read(archive, epoch);
-      return new EpochAudit(archive, capture, jars.of(capture), scratch, cores).run();
+      return new EpochAudit(archive, capture, jars, scratch, cores).run();
     } catch (NoSuchFileException e) {
       failure = archive.explain(e, epoch.number(), epoch.operators().getFirst());
     } catch (IOException | RuntimeException e) {

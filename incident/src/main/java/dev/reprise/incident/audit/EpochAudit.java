@@ -8,6 +8,7 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Jars;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
@@ -37,6 +38,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -52,8 +54,7 @@ import org.slf4j.LoggerFactory;
  * route and what its log has on each channel, and the two ends of every edge are compared
  * afterwards. A task that fails in any way is fetched and replayed exactly, for its verdict.
  */
-record EpochAudit(
-    Archive archive, Capture capture, PipelineCode code, Scratch scratch, Executor cores) {
+record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, Executor cores) {
   private static final Logger LOG = LoggerFactory.getLogger(EpochAudit.class);
 
   /** State of up to so many times its log's size is read whole, and larger state key by key. */
@@ -158,18 +159,23 @@ record EpochAudit(
       runs = Parallel.map(Runnable::run, runs, scratch::download);
     }
     var copied = new StartingState(start.keyGroups(), runs, start.upgrade());
-    try (var verifier = Verifier.ofStored(capture, task, copied, code, scratch)) {
-      return replay(task, verifier);
+    try {
+      var tape = new StoredTape(capture, task, false);
+      var opening = (Frame.Opening) Objects.requireNonNull(tape.next());
+      PipelineCode code = jars.of(capture, opening.header());
+      try (var verifier = Verifier.ofStored(capture, task, copied, code, scratch)) {
+        verifier.accept(opening);
+        return replay(task, tape, verifier);
+      }
     } finally {
       scratch.release(runs);
     }
   }
 
-  private @Nullable Pass replay(Plan.Task task, Verifier verifier)
+  private @Nullable Pass replay(Plan.Task task, StoredTape tape, Verifier verifier)
       throws IOException, CannotVerify {
     List<HashStream64> channels = hashes(capture.plan().channels(task).size());
     List<HashStream64> routes = hashes(capture.plan().routes(task).size());
-    var tape = new StoredTape(capture, task, false);
     verifier.trusting(outputs -> {
       List<LogEntry.Output> toConsumers =
           outputs.stream().filter(it -> !tape.reads(it.route())).toList();
@@ -208,6 +214,7 @@ record EpochAudit(
       BundleFetcher.fetch(archive.store(), archive.pipeline(), selection, file, Progress.NONE);
       Verdict verdict;
       try (Bundle bundle = Bundle.open(file)) {
+        PipelineCode code = jars.of(capture, new StepReader(capture, task).opening().header());
         verdict =
             StateDiff.explain(
                 Replay.run(bundle, code, scratch, null), bundle, code, bundle, scratch);
