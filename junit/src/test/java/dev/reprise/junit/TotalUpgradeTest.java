@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
+import dev.reprise.effects.Redirected;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -18,8 +20,8 @@ class TotalUpgradeTest {
 
   private static final Aggregate<Long, Long> SUM = Aggregate.sum(it -> it);
 
-  private static <T> Supplier<PipelineDefinition> adding(
-      Function<Scan, T> item, Aggregate<T, Long> aggregate) {
+  private static <T, A> Supplier<PipelineDefinition> adding(
+      Function<Scan, T> item, Aggregate<T, A> aggregate) {
     return () ->
         pipeline -> {
           var total = StateField.total("weight", aggregate);
@@ -32,7 +34,7 @@ class TotalUpgradeTest {
                   "weigh",
                   Long.class,
                   Long.class,
-                  (scan, state, out) -> out.emit(state.get(total).add(item.apply(scan))))
+                  (scan, state, _) -> state.get(total).add(item.apply(scan)))
               .writeTo("out");
         };
   }
@@ -72,6 +74,60 @@ class TotalUpgradeTest {
   void theSameTotalMayBeMadeOfAnotherTypeOfItem() {
     assertThatCode(
             () -> upgrade(adding(Scan::grams, SUM), adding(it -> it, Aggregate.sum(Scan::grams))))
+        .doesNotThrowAnyException();
+  }
+
+  record Narrow(float kilos) {}
+
+  record Wide(double kilos) {}
+
+  @Test
+  void aTotalMayWiden() {
+    var narrow =
+        new Aggregate<Long, Narrow>(Narrow.class, it -> new Narrow(it / 1000f), (_, b) -> b);
+    var wide = new Aggregate<Long, Wide>(Wide.class, it -> new Wide(it / 1000f), (_, b) -> b);
+    assertThatCode(() -> upgrade(adding(Scan::grams, narrow), adding(Scan::grams, wide)))
+        .doesNotThrowAnyException();
+  }
+
+  record Gross(long gross) {}
+
+  record Net(long net) {}
+
+  @Test
+  void itemsWithOtherFieldsAreNotTheSameItems() {
+    assertThatCode(() ->
+            upgrade(
+                adding(it -> new Gross(it.grams), Aggregate.sum(Gross::gross)),
+                adding(it -> new Net(it.grams - 20), Aggregate.sum(Net::net))))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void otherItemsDoNotHideAnotherAggregate() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> upgrade(adding(Scan::grams, SUM), adding(it -> it.grams + 1, Aggregate.count())))
+        .withMessageContaining("total weight");
+  }
+
+  @Test
+  void workMayMoveFromTheFunctionToTheAggregate() {
+    assertThatCode(() ->
+            upgrade(
+                adding(it -> it.grams * 2, SUM), adding(Scan::grams, Aggregate.sum(it -> it * 2))))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void theFunctionsDrawsDoNotShiftTheAggregates() {
+    var ids = new Aggregate<Long, UUID>(UUID.class, _ -> Redirected.randomUUID(), (a, _) -> a);
+    Function<Scan, Long> drawing =
+        it -> {
+          var _ = Redirected.randomUUID();
+          return it.grams;
+        };
+    assertThatCode(() -> upgrade(adding(Scan::grams, ids), adding(drawing, ids)))
         .doesNotThrowAnyException();
   }
 

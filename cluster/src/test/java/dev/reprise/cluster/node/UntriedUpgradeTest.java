@@ -144,6 +144,12 @@ class UntriedUpgradeTest {
   }
 
   @Test
+  void oneOperatorsIoDoesNotCountAgainstAnother() throws Exception {
+    run(cluster.jar(Measuring.Auditing.class), Job.EVERY_OPERATOR);
+    upgrade(cluster.jar(Measuring.AuditingRewritten.class));
+  }
+
+  @Test
   void codeThatCatchesItsRefusalIsUntried() throws Exception {
     run(Job.EVERY_OPERATOR);
     assertThatIllegalArgumentException()

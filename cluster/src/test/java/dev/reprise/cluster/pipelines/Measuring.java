@@ -1,8 +1,10 @@
 package dev.reprise.cluster.pipelines;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Flow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
 import dev.reprise.cluster.pipelines.Counting.Word;
 import java.io.File;
@@ -14,6 +16,27 @@ import java.time.Duration;
 public class Measuring implements PipelineDefinition {
   /** Other code with the same meaning. */
   public static final class Rewritten extends Measuring {}
+
+  /** Its first operator keeps a total, and would change a file. */
+  public static class Auditing extends Measuring {
+    @Override
+    void begin(Flow<Word> words) {
+      var total = StateField.total("total", Aggregate.<Word>count());
+      words
+          .keyBy(Word::word)
+          .keeping(total)
+          .process(
+              "audited",
+              Long.class,
+              Long.class,
+              (word, state, _) -> {
+                state.get(total).add(word);
+                var _ = new File("no-such-file").setReadOnly();
+              });
+    }
+  }
+
+  public static final class AuditingRewritten extends Auditing {}
 
   public static final class Capitalized extends Measuring {
     @Override
@@ -100,9 +123,12 @@ public class Measuring implements PipelineDefinition {
     return word.word();
   }
 
+  void begin(Flow<Word> words) {}
+
   @Override
   public void define(Pipeline pipeline) {
     var words = pipeline.read("words", Word.class).eventTime(_ -> 0, Duration.ZERO);
+    begin(words);
     var second = Windows.tumbling(Duration.ofSeconds(1));
     words
         .keyBy(this::key)

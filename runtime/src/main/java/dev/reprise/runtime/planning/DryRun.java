@@ -81,7 +81,7 @@ public final class DryRun {
   /** For each aggregate, by name, the total that it gave for each pair of records. */
   final Map<String, List<TrialTotal>> totals = new LinkedHashMap<>();
 
-  final FieldTotals fieldTotals = new FieldTotals();
+  final FieldTotals fieldTotals;
 
   private final Dataflow dataflow;
 
@@ -101,14 +101,21 @@ public final class DryRun {
    * Tries the code, which messages call {@code version}.
    *
    * @param withKeys whether to look for keys and fields' totals, which takes a task
+   * @param older the run of the old version, if this is the new one, whose totals then get its
+   *     items
    */
   static DryRun of(
-      String version, StateMeaningCheck.Code code, List<Sample> samples, boolean withKeys)
+      String version,
+      StateMeaningCheck.Code code,
+      List<Sample> samples,
+      boolean withKeys,
+      @Nullable DryRun older)
       throws InterruptedIOException, Untried {
     LogHeader header = samples.getFirst().header;
     String operator = header.operator();
     var run =
-        new FutureTask<>(() -> new DryRun(code.confined(), code.parameters(), samples, withKeys));
+        new FutureTask<>(
+            () -> new DryRun(code.confined(), code.parameters(), samples, withKeys, older));
     // This thread takes the turn, since the other may never end. The test kit's logs have no zone.
     try (var _ = header.environment().isEmpty() ? null : new RecordedDefaults(header).enter()) {
       Thread.ofPlatform().daemon().name("dry run").start(run);
@@ -138,15 +145,17 @@ public final class DryRun {
       Supplier<PipelineDefinition> code,
       Map<String, String> parameters,
       List<Sample> samples,
-      boolean withKeys) {
+      boolean withKeys,
+      @Nullable DryRun older) {
     var outside = new RecordedOutside(samples.getFirst().header);
+    this.fieldTotals = new FieldTotals(outside, older == null ? null : older.fieldTotals);
     outside.enter();
     try (var states = new StateEngine(new MemoryStore(), null, 1L << 30, 0)) {
       this.dataflow = Dataflow.of(code.get(), parameters);
       Thread.currentThread().setContextClassLoader(dataflow.definedBy().getClassLoader());
       for (Sample sample : samples) {
         outside.supply(sample.answers::get);
-        addUp(sample);
+        addUp(sample, outside);
         if (withKeys) {
           ScopedValue.where(Views.ADDED, fieldTotals::add).run(() -> run(sample, states, outside));
         }
@@ -278,7 +287,7 @@ public final class DryRun {
     }
   }
 
-  private void addUp(Sample sample) {
+  private void addUp(Sample sample, RecordedOutside outside) {
     Plan.Operator operator = sample.plan.operator(sample.header.operator());
     Logic logic = dataflow.stage(operator.name()).logic();
     List<? extends Aggregate<?, ?>> aggregates = aggregatesOf(logic);
@@ -311,9 +320,17 @@ public final class DryRun {
     for (int place = 0; place < aggregates.size(); place++) {
       var own = totals.computeIfAbsent("aggregate " + (place + 1), _ -> new ArrayList<>());
       for (int i = 0; i < records.size(); i++) {
+        seed(outside, own.size());
         own.add(total(aggregates.get(place), records.get(i / 2), records.get(i)));
       }
     }
+  }
+
+  /**
+   * Gives the next total random values that depend on its place alone, and not on earlier draws.
+   */
+  static void seed(RecordedOutside outside, int place) {
+    outside.play(Bytes.EMPTY, () -> Long.MIN_VALUE | place);
   }
 
   /** Those whose totals are told apart by their places alone. */

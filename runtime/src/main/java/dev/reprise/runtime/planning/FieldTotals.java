@@ -1,10 +1,12 @@
 package dev.reprise.runtime.planning;
 
 import dev.reprise.api.StateField;
+import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.effects.RecordedOutside;
 import dev.reprise.engine.graph.Logic;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the totals that a {@code process} keeps made of their items in a {@link DryRun}. Its
- * functions choose the items, and may change freely, so only totals of the same items are compared.
+ * functions choose the items, and may change freely, so a new aggregate whose total differs is
+ * given the old version's items. Items that don't convert to the new type are not compared.
  */
 final class FieldTotals {
   private record Added(StateField.OfTotal<?, ?> field, Object item) {}
@@ -33,6 +36,13 @@ final class FieldTotals {
   private final Map<String, Object> lastItems = new HashMap<>();
   private final Set<Class<?>> unwritable = new HashSet<>();
   private final Map<Place, Pair> pairs = new LinkedHashMap<>();
+  private final RecordedOutside outside;
+  private final @Nullable FieldTotals older;
+
+  FieldTotals(RecordedOutside outside, @Nullable FieldTotals older) {
+    this.outside = outside;
+    this.older = older;
+  }
 
   static boolean areKeptBy(Logic logic) {
     return logic instanceof Logic.Processed<?, ?, ?, ?> process
@@ -52,17 +62,58 @@ final class FieldTotals {
       lastItems.put(field, added.item);
       var place = new Place(event, field, counts.merge(field, 1, Integer::sum));
       try {
-        TrialTotal first = written(earlier);
-        TrialTotal second = written(added.item);
-        if (first != null && second != null) {
-          TrialTotal total = DryRun.total(added.field.aggregate(), earlier, added.item);
-          pairs.put(place, new Pair(first, second, total));
+        addUp(place, added.field, earlier, added.item);
+        Pair was = older == null ? null : older.pairs.get(place);
+        Pair own = pairs.get(place);
+        if (was != null && own != null && was.total.differsFrom(own.total)) {
+          pairs.remove(place);
+          addUp(
+              place,
+              added.field,
+              inPlaceOf(earlier, was.earlier),
+              inPlaceOf(added.item, was.later));
         }
-      } catch (AssertionError | StackOverflowError | LinkageError _) {
+      } catch (IOException | AssertionError | StackOverflowError | LinkageError _) {
         // The pipeline itself neither writes its items nor merges those of different keys.
       }
     }
     pending.clear();
+  }
+
+  private void addUp(
+      Place place,
+      StateField.OfTotal<?, ?> field,
+      @Nullable Object earlier,
+      @Nullable Object later) {
+    if (earlier == null || later == null) {
+      return;
+    }
+    TrialTotal first = written(earlier);
+    TrialTotal second = written(later);
+    if (first != null && second != null) {
+      DryRun.seed(outside, place.hashCode());
+      pairs.put(place, new Pair(first, second, DryRun.total(field.aggregate(), earlier, later)));
+    }
+  }
+
+  /** The old item as one of this version's, or null. One that has only gained fields stays. */
+  private @Nullable Object inPlaceOf(Object own, TrialTotal old) {
+    TrialTotal now = written(own);
+    TrialTotal converted = now == null ? null : old.as(now.schema());
+    if (now == null || converted == null) {
+      return null;
+    }
+    try {
+      return old.differsFrom(now)
+          ? Codecs.of(typeOf(own)).read(new ByteReader(converted.bytes().toArray()))
+          : own;
+    } catch (IOException | RuntimeException _) {
+      return null; // The new type's constructor may refuse the old values.
+    }
+  }
+
+  private static Class<?> typeOf(Object item) {
+    return item instanceof Enum<?> constant ? constant.getDeclaringClass() : item.getClass();
   }
 
   /** How a newer version's totals differ, or null if none is seen to. */
@@ -70,10 +121,7 @@ final class FieldTotals {
     for (var entry : pairs.entrySet()) {
       Pair was = entry.getValue();
       Pair is = newer.pairs.get(entry.getKey());
-      if (is != null
-          && was.total.differsFrom(is.total)
-          && !was.earlier.differsFrom(is.earlier)
-          && !was.later.differsFrom(is.later)) {
+      if (is != null && was.total.differsFrom(is.total)) {
         return "its total %s gave %s and now gives %s"
             .formatted(entry.getKey().field, was.total.print(), is.total.print());
       }
@@ -84,8 +132,7 @@ final class FieldTotals {
   /** An item is never stored, so it may be of a type that can't be. */
   @SuppressWarnings("unchecked") // The class is the item's own.
   private @Nullable TrialTotal written(Object item) {
-    Class<?> type =
-        item instanceof Enum<?> constant ? constant.getDeclaringClass() : item.getClass();
+    Class<?> type = typeOf(item);
     if (unwritable.contains(type)) {
       return null;
     }

@@ -6,6 +6,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -41,6 +42,15 @@ public final class StateMeaningCheck {
     public Code(
         Supplier<PipelineDefinition> definition, Map<String, String> parameters, Plan plan) {
       this(definition, definition, parameters, plan);
+    }
+
+    /** Null if the code is not from a jar. */
+    private @Nullable PipelineCode confinedAgain() throws IOException {
+      return confined instanceof PipelineCode jar ? jar.again() : null;
+    }
+
+    private Code confinedAs(@Nullable PipelineCode copy) {
+      return copy == null ? this : new Code(definition, copy, parameters, plan);
     }
   }
 
@@ -209,8 +219,15 @@ public final class StateMeaningCheck {
     if (fed.isEmpty() && !totals && !fields) {
       return null;
     }
-    var trial = new Comparison(name, !fed.isEmpty(), totals, fields);
-    samples.offer(name, trial);
+    Comparison trial;
+    // A refused call spoils its classes, and must not count against another operator.
+    try (PipelineCode old = was.confinedAgain();
+        PipelineCode now = is.confinedAgain()) {
+      trial =
+          new Comparison(
+              name, was.confinedAs(old), is.confinedAs(now), !fed.isEmpty(), totals, fields);
+      samples.offer(name, trial);
+    }
     if (trial.refusal != null || (trial.newest == null && samples.coverAllOf(name))) {
       return trial.refusal;
     }
@@ -239,6 +256,8 @@ public final class StateMeaningCheck {
   /** Runs both versions of one operator until they disagree. */
   private final class Comparison implements Trial {
     private final String name;
+    private final Code oldCode;
+    private final Code newCode;
     private final boolean keys;
     private final boolean totals;
     private final boolean fields;
@@ -247,8 +266,11 @@ public final class StateMeaningCheck {
     private @Nullable String refusal;
     private @Nullable String untried;
 
-    Comparison(String name, boolean keys, boolean totals, boolean fields) {
+    Comparison(
+        String name, Code oldCode, Code newCode, boolean keys, boolean totals, boolean fields) {
       this.name = name;
+      this.oldCode = oldCode;
+      this.newCode = newCode;
       this.keys = keys;
       this.totals = totals;
       this.fields = fields;
@@ -259,8 +281,8 @@ public final class StateMeaningCheck {
       Plan plan = some.getFirst().plan();
       newest = Objects.requireNonNullElse(newest, plan);
       try {
-        DryRun before = DryRun.of("the old code", was, some, keys || fields);
-        DryRun after = DryRun.of("the new code", is, some, keys || fields);
+        DryRun before = DryRun.of("the old code", oldCode, some, keys || fields, null);
+        DryRun after = DryRun.of("the new code", newCode, some, keys || fields, before);
         before.keys.keySet().stream()
             .filter(after.keys::containsKey)
             .forEach(it -> reached.add(it.consumer()));
