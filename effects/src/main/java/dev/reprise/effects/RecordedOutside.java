@@ -12,6 +12,7 @@ import dev.reprise.effects.OwnDefaults.Setting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class RecordedOutside extends Outside {
   private final Map<String, Boolean> settersInTheCode = new HashMap<>();
   private final Map<String, OutsideReadings.Default> earlierDefaults = new HashMap<>();
   private @Nullable Supply supplied;
+  private Function<Question, @Nullable Answer> inPlaceOfFailures = _ -> null;
   private boolean takesOlderAnswers;
   private LongSupplier events = () -> -1;
   private OutsideReadings readings = OutsideReadings.NONE;
@@ -62,6 +64,11 @@ public final class RecordedOutside extends Outside {
   /** The same, from one that may have only recorded answers itself. */
   public void supply(Supply more) {
     supplied = more;
+  }
+
+  /** Takes answers for questions whose lookups failed in production. */
+  public void replaceFailures(Function<Question, @Nullable Answer> others) {
+    inPlaceOfFailures = others;
   }
 
   /**
@@ -183,6 +190,9 @@ public final class RecordedOutside extends Outside {
   protected Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
     long event = event();
     Answer recorded = answers.get(new Place(event, question));
+    if (recorded != null && recorded.outcome() != OutsideReadings.Outcome.ANSWERED) {
+      recorded = Objects.requireNonNullElse(inPlaceOfFailures.apply(question), recorded);
+    }
     String missing = recorded == null || supplied == null ? null : lookup.missingIn(recorded);
     if (recorded != null && missing == null) {
       return recorded;

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.decoding.Decoder;
+import dev.reprise.types.RulesInForce;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a pipeline's own format. */
@@ -29,7 +30,8 @@ final class CustomFormat<T> implements Decoder<T>, Encoder<T> {
     try {
       return type.cast(format.decode(bytes.toArray()));
     } catch (Exception e) {
-      Throwable cause = e;
+      // A failure that an earlier release recorded keeps its rule, also when newer code is tried.
+      Throwable cause = RulesInForce.areOld() ? null : e;
       for (int i = 0; retriesLookups && cause != null && i < MOST_CAUSES; i++) {
         if (cause instanceof LookupFailed outage) {
           throw outage;

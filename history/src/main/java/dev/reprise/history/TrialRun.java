@@ -122,7 +122,10 @@ final class TrialRun implements Closeable {
   }
 
   /** {@code trusting} says whether the user takes the state before the range as right. */
-  Trial result(boolean trusting) throws IOException {
+  Trial result(boolean trusting) throws IOException, CannotVerify {
+    if (stopped == null) {
+      flow.checkWhole();
+    }
     LineChanges.Sum sum =
         lines.finish(isWhole(), new EarlierLines(archive, first, progress), progress);
     RunFindings findings = flow.findings();

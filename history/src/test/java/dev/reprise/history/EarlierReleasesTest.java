@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -28,10 +29,12 @@ class EarlierReleasesTest {
   @TempDir Path dir;
 
   private static Store open(String sample) throws IOException {
+    return open(Path.of("../incident/src/test/resources/samples", sample));
+  }
+
+  private static Store open(Path sample) throws IOException {
     var store = new MemoryStore();
-    try (var zip =
-        new ZipInputStream(
-            Files.newInputStream(Path.of("../incident/src/test/resources/samples", sample)))) {
+    try (var zip = new ZipInputStream(Files.newInputStream(sample))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         store.put(entry.getName(), ByteBuffer.wrap(zip.readAllBytes()));
       }
@@ -40,8 +43,12 @@ class EarlierReleasesTest {
   }
 
   private static Trial attempt(String sample, Trial.Subject subject, long from) throws Exception {
+    return attempt(open(sample), subject, from);
+  }
+
+  private static Trial attempt(Store store, Trial.Subject subject, long from) throws Exception {
     return Trial.run(
-        open(sample), Recording.NAME, subject, EpochRange.fromEpoch(from), null, Progress.NONE);
+        store, Recording.NAME, subject, EpochRange.fromEpoch(from), null, Progress.NONE);
   }
 
   @ParameterizedTest
@@ -98,6 +105,19 @@ class EarlierReleasesTest {
     assertThat(attempt("0.3.0/features/effects.zip", same, 1).changes().rows())
         .extracting(OutputChange::of)
         .doesNotContain("large", "turnover");
+  }
+
+  /** Of its three orders, that release made a dead letter of the one that met an outage. */
+  @Test
+  void aLookupsFailureKeepsItsRuleUnlessItIsAnswered() throws Exception {
+    var answers = new Answers().set(Map.of("service", "elsewhere"));
+    var subject = new Trial.Subject(null, answers);
+    Store outage = open(Path.of("src/test/resources/outage-0.3.0.zip"));
+    assertThat(attempt(outage, subject, 1).toString()).startsWith("identical");
+    answers.add("schemas", "v1", "order-v1");
+    assertThat(attempt(outage, subject, 1).toString())
+        .contains(
+            "in to out: 0 changed, 1 added, 0 removed", "in to bad: 0 changed, 0 added, 1 removed");
   }
 
   /** The same code in another jar. */

@@ -1,5 +1,6 @@
 package dev.reprise.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,9 +10,13 @@ import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.verify.Replay;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +38,7 @@ class OtherFormatTest {
           switch (pipeline.parameter("format", "json")) {
             case "csv" -> Format.csv();
             case "headerless" -> Format.csv().withoutHeader();
+            case "semicolons" -> Format.csv().separatedBy(';');
             case "avro" -> Format.avro();
             default -> Format.json();
           };
@@ -90,6 +96,82 @@ class OtherFormatTest {
           .containsExactlyInAnyOrder(
               new Moves.Move("to", "from"), new Moves.Move("b", "a"), new Moves.Move("d\nd", "c"));
     }
+  }
+
+  @Test
+  void aRowThatProductionCutInPiecesIsJoinedAcrossEpochs() throws Exception {
+    try (var run = start("csv", 1)) {
+      run.feedLine("to;from\r\nb;\"x\r\ny").commitAfter(3);
+      assertThatThrownBy(() -> attempt(run, "semicolons", 1)).hasMessageContaining("inside a row");
+      run.start(2, Set.of("in")).feedLine("z\"\r\nbad\r\nd;c").commitAfter(3).stop();
+      attempt(run, "semicolons", 1);
+      assertThat(corrected(run))
+          .containsExactly(new Moves.Move("x\r\ny\nz", "b"), new Moves.Move("c", "d"));
+      assertThat(new Published(run).corrected(dir.resolve("corrections")).lines("large"))
+          .singleElement()
+          .asString()
+          .contains("\"position\":5");
+    }
+  }
+
+  @Test
+  void eachFileThatCameLaterHasItsOwnHeader() throws Exception {
+    try (var run = start("headerless", 2)) {
+      Files.writeString(dir.resolve("in/a.csv"), "from,to\n");
+      Files.writeString(dir.resolve("in/b.csv"), "to,from\n");
+      run.commitAfter(2);
+      Files.writeString(dir.resolve("in/a.csv"), "x,y\n", StandardOpenOption.APPEND);
+      Files.writeString(dir.resolve("in/b.csv"), "y,x\n", StandardOpenOption.APPEND);
+      run.commitAfter(2).stop();
+      attempt(run, "csv", 1);
+      assertThat(corrected(run)).hasSize(2).containsOnly(new Moves.Move("x", "y"));
+    }
+  }
+
+  @Test
+  void aRowThatRepeatedAFalseHeaderIsARecord() throws Exception {
+    try (var run = start("csv", 1)) {
+      run.feedLine("from,to\nc,d\nfrom,to").commitAfter(3).stop();
+      attempt(run, "headerless", 1);
+      assertThat(corrected(run)).hasSize(3);
+    }
+  }
+
+  @Test
+  void aHeaderIsKnownFromBeforeTheUpgradeThatIgnoredIt() throws Exception {
+    try (var run = start("csv", 1)) {
+      run.feedLine("to,from\nb,a").commitAfter(2);
+      run.restartWith(Map.of("format", "headerless")).start(1, Set.of("in"));
+      run.feedLine("b,a").commitAfter(1).stop();
+      attempt(run, "csv", 1);
+      assertThat(corrected(run)).hasSize(2).containsOnly(new Moves.Move("a", "b"));
+    }
+  }
+
+  @Test
+  void aReplayReadsANewHeaderOrSaysThatItHasNone() throws Exception {
+    try (var run = start("headerless", 1)) {
+      run.feedLine("to,from\nb,a").commitAfter(2).feedLine("d,c").commitAfter(1).stop();
+      var fix = new Answers().set(Map.of("format", "csv"));
+      var printed = new ByteArrayOutputStream();
+      assertThat(
+              Replay.run(run.fetch(new Selection.Task("in", 1, 2, 0)), null, fix, printed)
+                  .toString())
+          .startsWith("diverged");
+      assertThat(printed.toString(UTF_8).lines())
+          .containsExactly("{\"from\":\"a\",\"to\":\"b\"}", "{\"from\":\"c\",\"to\":\"d\"}");
+      assertThat(
+              Replay.run(run.fetch(new Selection.Task("in", 2, 2, 0)), null, fix, null).toString())
+          .startsWith("cannot verify")
+          .contains("header");
+    }
+  }
+
+  private Recording start(String format, int parallelism) throws Exception {
+    return new Recording(dir, 1)
+        .set(Map.of("format", format))
+        .use(Moves.class, Map.of())
+        .start(parallelism, Set.of("in"));
   }
 
   @Test

@@ -356,7 +356,7 @@ class IncidentTest {
   }
 
   /** Keeps what its parameter says in a static field, and as the default zone. */
-  static final class Zoned implements PipelineDefinition {
+  static final class Rezoned implements PipelineDefinition {
     private static final List<String> SEEN = new ArrayList<>();
 
     @Override
@@ -384,11 +384,11 @@ class IncidentTest {
     assertThat(
             Incident.resource(BUNDLE)
                 .set("zone", "Asia/Tokyo")
-                .replay(Zoned.class)
+                .replay(Rezoned.class)
                 .outputs("estimates", String.class))
         .isNotEmpty()
-        .allMatch(it -> it.startsWith("Asia/Tokyo"));
-    assertThat(Incident.resource(BUNDLE).replay(Zoned.class).outputs("estimates", String.class))
+        .allMatch(it -> it.endsWith("[Asia/Tokyo]"));
+    assertThat(Incident.resource(BUNDLE).replay(Rezoned.class).outputs("estimates", String.class))
         .isNotEmpty()
         .noneMatch(it -> it.contains("Tokyo"));
   }

@@ -51,6 +51,10 @@ public final class LogEncoder {
   }
 
   static final int VERSION = 5;
+
+  /** Set in the state of a partition if {@link LogEntry.Lines#returns} follow it. */
+  static final int HAS_RETURNS = 0x40;
+
   static final int HEADER = 1;
   static final int LINES = 2;
   static final int OLD_INPUT = 3;
@@ -148,7 +152,12 @@ public final class LogEncoder {
         fields.writeVarint(lines.partition());
         fields.writeVarint(lines.offset());
         fields.writeVarint(lines.firstLine());
-        fields.writeVarint(lines.then().ordinal());
+        Bytes returns = lines.returns();
+        fields.writeByte(lines.then().ordinal() | (returns == null ? 0 : HAS_RETURNS));
+        if (returns != null) {
+          fields.writeVarint(returns.length());
+          fields.write(returns.array(), returns.from(), returns.length());
+        }
         fields.writeVarint(Utf8.length(lines.name()));
         Utf8.encode(lines.name(), fields);
         fields.write(lines.context().array(), lines.context().from(), lines.context().length());

@@ -1,6 +1,8 @@
 package dev.reprise.capture.log;
 
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.store.manifest.Plan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step of a log. A log is a {@link Header}, any number of {@link Cause}s each followed by its
@@ -21,6 +23,8 @@ public sealed interface LogEntry {
    * @param offset the reader's, before these lines
    * @param firstLine counted from 1
    * @param context what the format needs to decode these lines
+   * @param returns a bit for each line, from the lowest of the first byte, which is set if a
+   *     carriage return was cut from its end. Null if that was not recorded
    */
   record Lines(
       int partition,
@@ -29,10 +33,33 @@ public sealed interface LogEntry {
       long firstLine,
       Then then,
       Bytes context,
-      Bytes lines)
+      Bytes lines,
+      @Nullable Bytes returns)
       implements Cause {
+    public Lines(
+        int partition,
+        String name,
+        long offset,
+        long firstLine,
+        Then then,
+        Bytes context,
+        Bytes lines) {
+      this(partition, name, offset, firstLine, then, context, lines, null);
+    }
+
+    public String nameIn(Plan.Operator source) {
+      return name.isEmpty() && partition < source.partitions().size()
+          ? source.partitions().get(partition).name()
+          : name;
+    }
+
     public Lines withContext(Bytes other) {
-      return new Lines(partition, name, offset, firstLine, then, other, lines);
+      return new Lines(partition, name, offset, firstLine, then, other, lines, returns);
+    }
+
+    /** This read with other lines, of which the first has the number {@code line}. */
+    public Lines with(long line, Bytes others) {
+      return new Lines(partition, name, offset, line, then, context, others);
     }
 
     /** How the partition stands after the lines. Logs hold the ordinal. */
@@ -50,7 +77,7 @@ public sealed interface LogEntry {
 
     /** These lines, with the partition left open. */
     public Lines withoutEnd() {
-      return new Lines(partition, name, offset, firstLine, Then.MORE, context, lines);
+      return new Lines(partition, name, offset, firstLine, Then.MORE, context, lines, returns);
     }
 
     /** Says no more than how the partition stands, after these {@code count} lines. */

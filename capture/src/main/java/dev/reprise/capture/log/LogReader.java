@@ -106,6 +106,11 @@ public final class LogReader {
     long offset = fields.readVarint();
     long firstLine = fields.readVarint();
     int then = fields.readByte();
+    Bytes returns = null;
+    if ((then & LogEncoder.HAS_RETURNS) != 0) {
+      then -= LogEncoder.HAS_RETURNS;
+      returns = new Bytes(fields.array(), fields.skip(fields.readVarint()), fields.position());
+    }
     if (then >= LogEntry.Lines.Then.values().length) {
       throw new Malformed("a log has a partition in the unknown state " + then);
     }
@@ -117,7 +122,8 @@ public final class LogReader {
         firstLine,
         LogEntry.Lines.Then.values()[then],
         rest(fields),
-        payload);
+        payload,
+        returns);
   }
 
   private static Bytes rest(ByteReader fields) {

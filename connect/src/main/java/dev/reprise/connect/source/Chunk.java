@@ -6,6 +6,8 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.decoding.RecordLines;
+import dev.reprise.formats.framing.Framing;
+import org.jspecify.annotations.Nullable;
 
 /** What one read gives, as lines. */
 final class Chunk implements Source.Receiver {
@@ -15,11 +17,13 @@ final class Chunk implements Source.Receiver {
   private final ByteWriter messages = new ByteWriter();
   private Bytes lines = Bytes.EMPTY;
   private Bytes context = Bytes.EMPTY;
+  private @Nullable Bytes returns;
   private long recordsBefore;
 
   Chunk reset(long records) {
     messages.clear();
     lines = context = Bytes.EMPTY;
+    returns = null;
     recordsBefore = records;
     return this;
   }
@@ -27,6 +31,15 @@ final class Chunk implements Source.Receiver {
   @Override
   public void lines(byte[] array, int from, int to) {
     take(RecordLines.escaped(new Bytes(array, from, to)));
+  }
+
+  /** Passes on what a framing last cut. */
+  static void passFramed(Framing framing, ByteWriter lines, Source.Receiver into) {
+    into.context(framing.context());
+    passFramed(lines, into);
+    if (into instanceof Chunk chunk) {
+      chunk.returns = Bytes.of(framing.droppedReturns());
+    }
   }
 
   /** Passes on lines that Reprise wrote itself, which alone may stand for messages. */
@@ -73,6 +86,10 @@ final class Chunk implements Source.Receiver {
     }
     messages.reserve(SLACK_BYTES);
     return Bytes.of(messages);
+  }
+
+  @Nullable Bytes returns() {
+    return returns;
   }
 
   Bytes context() {

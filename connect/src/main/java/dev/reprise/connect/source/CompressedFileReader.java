@@ -200,8 +200,7 @@ final class CompressedFileReader implements Source.Reader {
       }
       taken = records.hasBlocks() ? source.blocks.keep(this, lines, taken, limit) : 0;
     }
-    into.context(records.context());
-    Chunk.passFramed(lines, into);
+    Chunk.passFramed(records, lines, into);
     return taken > 0 ? 0 : used;
   }
 

@@ -58,7 +58,6 @@ final class FramedFile {
 
   /** Passes on what was last cut. */
   void passTo(Source.Receiver receiver) {
-    receiver.context(framing.context());
-    Chunk.passFramed(lines, receiver);
+    Chunk.passFramed(framing, lines, receiver);
   }
 }

@@ -419,7 +419,15 @@ public final class SourceIntake {
 
   private void pass(Lane lane, long offset, Then then, Bytes context, Bytes lines) {
     causes.accept(
-        new LogEntry.Lines(lane.number, lane.name, offset, lane.lines + 1, then, context, lines));
+        new LogEntry.Lines(
+            lane.number,
+            lane.name,
+            offset,
+            lane.lines + 1,
+            then,
+            context,
+            lines,
+            lines.length() == 0 ? null : chunk.returns()));
     idleLanes += (then == Then.IDLE ? 1 : 0) - (lane.idle ? 1 : 0);
     lane.idle = then == Then.IDLE;
     if (then != Then.MORE) {

@@ -40,6 +40,11 @@ public final class UnreadableLine {
         out);
   }
 
+  /** Whether a line is one of these, and its {@code value} may be only the start of the input. */
+  public static boolean isCutShort(Bytes line, Bytes value) {
+    return line.array()[line.from()] == MARK && value.length() == KEPT_BYTES;
+  }
+
   /** Moves the cursor from such a line's start to its message, or else returns false. */
   public static boolean enter(ByteReader line) {
     int at = line.position();

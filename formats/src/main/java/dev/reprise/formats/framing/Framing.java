@@ -41,6 +41,13 @@ public interface Framing {
    */
   int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) throws IOException;
 
+  /**
+   * The lines of the last {@link #cut} that lost a carriage return, as a {@code BitSet}'s bytes.
+   */
+  default byte[] droppedReturns() {
+    return new byte[0];
+  }
+
   /** The stated length of the record or block that these bytes are the start of, if it has one. */
   default long lengthOfFirst(Bytes start) throws IOException {
     throw new IOException("a record is longer than the limit, and does not say how long");

@@ -9,6 +9,7 @@ import dev.reprise.data.record.Records;
 import dev.reprise.formats.TextLines;
 import dev.reprise.formats.decoding.UnreadableLine;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Lines of text, or rows of CSV, in whose quotes a line feed ends nothing. Each line feed in quotes
@@ -22,6 +23,7 @@ final class LineFraming implements Framing {
 
   private final char separator;
   private final boolean hasHeader;
+  private final BitSet droppedReturns = new BitSet();
   private byte[] header = {};
 
   /** Where the file's first record starts. */
@@ -57,6 +59,11 @@ final class LineFraming implements Framing {
   }
 
   @Override
+  public byte[] droppedReturns() {
+    return droppedReturns.toByteArray();
+  }
+
+  @Override
   public boolean isLines() {
     return true;
   }
@@ -65,12 +72,16 @@ final class LineFraming implements Framing {
   public int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) {
     byte[] array = bytes.array();
     int from = bytes.from();
-    for (int count = 0; count < limit && from < bytes.to(); count++) {
+    droppedReturns.clear();
+    for (int count = 0, line = 0; count < limit && from < bytes.to(); count++, line++) {
       int end = endOfRow(array, from, bytes.to(), last);
       if (end == INCOMPLETE) {
         break;
       }
       int textEnd = withoutReturn(array, from, end);
+      if (textEnd < end) {
+        droppedReturns.set(line);
+      }
       if (header.length > 0
           && textEnd - from >= header.length
           && offset + (from - bytes.from()) >= headerEnd
@@ -88,6 +99,7 @@ final class LineFraming implements Framing {
       }
       for (int at = lineFeed(array, from, end); at < end; at = lineFeed(array, at + 1, end)) {
         lines.writeByte('\n');
+        line++;
       }
       from = Math.min(end + 1, bytes.to());
     }

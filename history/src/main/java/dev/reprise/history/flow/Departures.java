@@ -164,10 +164,13 @@ final class Departures implements Closeable {
     recorded.outputs().forEach(it -> byRecordedRoute[it.route()].was = it.records());
   }
 
-  /** Takes what the code did with the very events of the step. */
+  /** Takes what the code did with the step's cause. Its own reader may have cut other lines. */
   void addWhole(Step played) throws IOException {
-    if (!sameRoutes || !step.result().trace().agreesWith(played.result().trace())) {
-      add(played, index -> step.number(index));
+    if (!sameRoutes
+        || played.events() != step.events()
+        || !step.result().trace().agreesWith(played.result().trace())) {
+      add(played, index -> index < step.events() ? step.number(index) : -1);
+      passUpTo(Long.MAX_VALUE);
       return;
     }
     played.outputs().forEach(it -> all.get(it.route()).is = it.records());

@@ -18,7 +18,7 @@ final class Drift {
 
   final Map<String, Long> watermarks = new ConcurrentSkipListMap<>();
 
-  final Recutting files = new Recutting();
+  final OwnReader files = new OwnReader();
 
   /** The partitions whose watermarks now differ from production's. */
   private final Map<Partition, Long> partitions = new ConcurrentHashMap<>();
@@ -71,6 +71,7 @@ final class Drift {
 
   /** The run starts again from production's snapshots. */
   void forgetPositions() {
+    files.forgetAll();
     partitions.clear();
     awake.clear();
   }

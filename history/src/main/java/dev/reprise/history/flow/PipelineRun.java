@@ -466,6 +466,11 @@ public final class PipelineRun implements Closeable {
     return graphs.byOldRules();
   }
 
+  /** Refuses a run that has ended inside a row of a file. */
+  public void checkWhole() throws CannotVerify {
+    drift.files.checkWhole();
+  }
+
   /** The epochs that every task has run to their end. */
   public List<Epoch> done() {
     return List.copyOf(done);

@@ -94,6 +94,11 @@ final class RecordedAnswers {
         .formatted(before.text(), after.text());
   }
 
+  /** A person's answer, if there is one. */
+  @Nullable Answer given(Question question) {
+    return given.to(question);
+  }
+
   /** How many answers were taken from other events. */
   long borrowed() {
     return borrowed.get();

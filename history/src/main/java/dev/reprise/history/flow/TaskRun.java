@@ -10,6 +10,7 @@ import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.connect.Connectors;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.CannotVerify;
@@ -132,9 +133,14 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     player = new Player(setting.code, opening(run, production, start), state(), player);
     player.supply(this::answer);
     player.drawAsIn(production);
+    if (self.operator().kind() == Plan.Kind.SOURCE && !production.follows(Rule.DECODING)) {
+      // That release made a dead letter of a record whose format's lookup had failed.
+      player.replaceFailures(setting.answers::given);
+    }
     wasEmitted = production.emittedWatermark();
     isEmitted = start.emittedWatermark;
-    Plan.Operator cutOtherwise = cutOtherwise(run.capture());
+    Plan.Operator folder = readerOfFiles(run.capture());
+    long place = 0;
     try (var out = new Departures(run, recorded, self)) {
       departures = out;
       out.clock = production.origin() == null ? 0 : production.origin().clock();
@@ -144,26 +150,22 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
       while (tape != null && frame instanceof Step step) {
         frame = next(tape);
         long clock = OutsideReadings.decode(step.result().readings()).clock();
-        Step own =
-            cutOtherwise == null
-                ? step
-                : setting.drift.files.apply(cutOtherwise, self.operator(), step);
-        step(own, Math.max(out.clock, clock), frame);
+        for (Step own :
+            folder == null
+                ? List.of(step)
+                : setting.drift.files.steps(folder, self.operator(), step, place++, wasEmitted)) {
+          step(own, Math.max(out.clock, clock), frame);
+        }
         run.handled().accept(step.events());
       }
       end(run, ((Frame.Closing) frame).trailer());
     }
   }
 
-  /** Production's source, if it cut its files in another way than this one would. */
-  private Plan.@Nullable Operator cutOtherwise(Capture capture) {
+  /** Production's source, if it read files, which this code may cut in another way. */
+  private Plan.@Nullable Operator readerOfFiles(Capture capture) {
     String url = capture.version().submission().inputs().get(self.operator().name());
-    return recorded != null
-            && url != null
-            && Connectors.isFolder(url)
-            && Recutting.isNeeded(recorded.operator(), self.operator())
-        ? recorded.operator()
-        : null;
+    return recorded != null && url != null && Connectors.isFolder(url) ? recorded.operator() : null;
   }
 
   abstract KeyedState state();

@@ -147,6 +147,7 @@ public final class Auditor {
     Exception failure;
     try {
       Capture capture = Capture.read(archive, epoch);
+      var _ = jars.of(capture); // A missing jar is one failure, and not one for each task.
       return new EpochAudit(archive, capture, jars, scratch, cores).run();
     } catch (NoSuchFileException e) {
       failure = archive.explain(e, epoch.number(), epoch.operators().getFirst());

@@ -225,6 +225,10 @@ public record Step(
     return new Step(firstEvent, events, numbers, cause, fuller, outputs);
   }
 
+  public Step causedBy(LogEntry.Cause other) {
+    return new Step(firstEvent, events, numbers, other, result, outputs);
+  }
+
   public Step with(List<LogEntry.Output> newOutputs) {
     return new Step(firstEvent, events, numbers, cause, result, newOutputs);
   }

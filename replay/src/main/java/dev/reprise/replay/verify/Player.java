@@ -3,6 +3,7 @@ package dev.reprise.replay.verify;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -39,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -308,6 +310,12 @@ public final class Player {
   /** Takes answers for questions that production's event did not ask. */
   public void supply(RecordedOutside.Supply answers) {
     outside.supply(answers);
+  }
+
+  /** As {@link RecordedOutside#replaceFailures}. */
+  public void replaceFailures(
+      Function<OutsideReadings.Question, OutsideReadings.@Nullable Answer> answers) {
+    outside.replaceFailures(answers);
   }
 
   /** The counts and state digest of the steps so far. */

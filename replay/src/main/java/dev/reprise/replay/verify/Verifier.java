@@ -60,6 +60,7 @@ public final class Verifier implements AutoCloseable {
   private final Contents contents;
   private final Supplier<PipelineDefinition> code;
   private final Scratch scratch;
+  private final ReplayedFiles files = new ReplayedFiles();
   private @Nullable Listener listener;
 
   private UnaryOperator<List<LogEntry.Output>> notOnTape = _ -> List.of();
@@ -244,7 +245,7 @@ public final class Verifier implements AutoCloseable {
       return;
     }
     checkKeys(recorded);
-    Player.Played played = play(player().play(recorded));
+    Player.Played played = play(player().play(files.reframed(player(), recorded)));
     if (divergence == null && contents.crash() != null) {
       divergence = compare.crash(recorded, contents.crash(), played);
       events += divergence == null ? 1 : 0;

@@ -1,0 +1,112 @@
+package dev.reprise.history.flow;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Trace;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.verify.Reframing;
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Gives a trial's sources the lines of files as the code's own format cuts them. It outlives the
+ * tasks, since a file's header, or the start of a row, may have been read by an earlier one.
+ */
+final class OwnReader {
+  /**
+   * Lines that were held back are events that production lacked. Each read has so many numbers for
+   * them, beyond any of production's, and so they get random values of their own.
+   */
+  private static final long NUMBERS_A_READ = 1L << 25;
+
+  private static final long FIRST_ADDED_NUMBER = 1L << 61;
+
+  private record File(String source, String name) {}
+
+  private final Map<File, Reframing> files = new ConcurrentHashMap<>();
+
+  /**
+   * The steps that stand in place of one of a folder's. Lines that an earlier read had to hold back
+   * come first, in a step that has none of production's events.
+   *
+   * @param place how many steps the task has had in the epoch
+   * @param watermark the one that production had emitted before the step
+   */
+  List<Step> steps(Plan.Operator was, Plan.Operator is, Step step, long place, long watermark)
+      throws IOException, CannotVerify {
+    if (!(step.cause() instanceof LogEntry.Lines read)) {
+      return List.of(step);
+    }
+    LogEntry.Lines own = cut(was, is, read);
+    long carried = read.firstLine() - own.firstLine();
+    if (carried == 0) {
+      return List.of(step.causedBy(own));
+    }
+    Bytes all = own.lines();
+    Bytes earlier = Reframing.first(carried, all);
+    Step rest =
+        step.causedBy(own.with(read.firstLine(), new Bytes(all.array(), earlier.to(), all.to())));
+    if (earlier.length() == 0) {
+      return List.of(rest);
+    }
+    return List.of(
+        new Step(
+            FIRST_ADDED_NUMBER + place * NUMBERS_A_READ,
+            0,
+            List.of(),
+            own.with(own.firstLine(), earlier).withoutEnd(),
+            new LogEntry.Result(watermark, Trace.EMPTY, step.result().readings()),
+            List.of()),
+        rest);
+  }
+
+  private LogEntry.Lines cut(Plan.Operator was, Plan.Operator is, LogEntry.Lines read)
+      throws IOException, CannotVerify {
+    var name = new File(is.name(), read.nameIn(was));
+    Reframing file = files.get(name);
+    boolean hasLines = read.lines().length() > 0;
+    LogEntry.Lines own = read;
+    if (hasLines && !Reframing.isNeeded(was, is)) {
+      forget(name);
+      if (read.context().length() > 0 && is.encoding() instanceof Encoding.Csv) {
+        // An upgrade may yet make production lose sight of this header.
+        files.put(name, new Reframing(is, name.name, read.with(Long.MAX_VALUE, Bytes.EMPTY)));
+      }
+    } else if (hasLines || (file != null && file.holdsLines())) {
+      if (file == null || read.firstLine() == 1) {
+        forget(name);
+        file = new Reframing(is, name.name, read);
+        files.put(name, file);
+      }
+      own = file.cut(read, was.encoding() != null);
+    }
+    if (read.then() == LogEntry.Lines.Then.GONE || read.then() == LogEntry.Lines.Then.ENDED) {
+      forget(name);
+    }
+    return own;
+  }
+
+  private void forget(File name) throws CannotVerify {
+    Reframing file = files.remove(name);
+    if (file != null) {
+      file.checkWhole();
+    }
+  }
+
+  /** Refuses to end where production had read lines that this code still waits to finish. */
+  void checkWhole() throws CannotVerify {
+    for (Reframing file : files.values()) {
+      file.checkWhole();
+    }
+  }
+
+  /** After a gap, a name may be another file's. */
+  void forgetAll() {
+    files.clear();
+  }
+}
