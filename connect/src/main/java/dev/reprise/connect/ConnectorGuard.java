@@ -1,6 +1,7 @@
 package dev.reprise.connect;
 
 import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
@@ -28,6 +29,10 @@ final class ConnectorGuard {
 
   Source around(Source source) {
     return around(Source.class, source);
+  }
+
+  CursorWriter around(CursorWriter writer) {
+    return around(CursorWriter.class, writer);
   }
 
   Sink around(Sink sink) {

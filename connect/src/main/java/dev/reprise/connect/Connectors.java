@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.source.FolderSource;
@@ -62,16 +63,12 @@ public final class Connectors {
     return guard.around(guard.call(() -> connector.source(address)));
   }
 
-  /** As {@link Connector#settle}, for an input that is not a folder. */
-  public void settle(String name, String url, Map<String, Source.Cursor> cursors)
-      throws IOException {
+  /** Opens the cursor writer of an input that is not a folder. */
+  public CursorWriter cursorWriter(String name, String url) throws IOException {
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());
-    new ConnectorGuard(connector)
-        .call(() -> {
-          connector.settle(address, cursors);
-          return true;
-        });
+    var guard = new ConnectorGuard(connector);
+    return guard.around(guard.call(() -> connector.cursorWriter(address)));
   }
 
   /** Opens a sink that is not a folder. */

@@ -2,11 +2,14 @@ package dev.reprise.kafka;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -15,10 +18,21 @@ import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -32,6 +46,15 @@ final class BrokerClient implements AutoCloseable {
 
   /** By then, another broker may have taken over from one that refuses connections. */
   private static final long REFUSED_MILLIS = 1_000;
+
+  /** Each says that nothing was done, and that it can be shortly. */
+  private static final Set<Errors> NOT_YET =
+      Set.of(
+          Errors.CONCURRENT_TRANSACTIONS,
+          Errors.COORDINATOR_LOAD_IN_PROGRESS,
+          Errors.COORDINATOR_NOT_AVAILABLE);
+
+  private static final long RETRY_NANOS = 3_000_000;
 
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
@@ -95,7 +118,7 @@ final class BrokerClient implements AutoCloseable {
       for (Node broker : List.copyOf(unsent.keySet())) {
         if (ready(broker)) {
           send(broker, Objects.requireNonNull(unsent.remove(broker)));
-        } else if (client.throttleDelayMs(broker, Time.SYSTEM.milliseconds()) > 0) {
+        } else if (isThrottled(broker)) {
           start = Time.SYSTEM.hiResClockMs(); // It has answered, and asked for this wait.
         } else if (Time.SYSTEM.hiResClockMs() - start
             > (client.connectionFailed(broker) ? REFUSED_MILLIS : timeoutMillis)) {
@@ -110,6 +133,65 @@ final class BrokerClient implements AutoCloseable {
       }
     }
     return answers;
+  }
+
+  /** Whether the broker has asked for a wait that is not yet over. */
+  boolean isThrottled(Node broker) {
+    return client.throttleDelayMs(broker, Time.SYSTEM.milliseconds()) > 0;
+  }
+
+  Node coordinator(CoordinatorType type, String id, Node anyBroker) throws IOException {
+    var question = new FindCoordinatorRequestData().setKeyType(type.id()).setKey(id);
+    var answer =
+        (FindCoordinatorResponse) call(anyBroker, new FindCoordinatorRequest.Builder(question));
+    var found = answer.coordinators().getFirst();
+    return new Node(found.nodeId(), found.host(), found.port());
+  }
+
+  /** Adds the offsets to a request that names the group and any member, and sends it. */
+  void commitOffsets(
+      Node coordinator,
+      OffsetCommitRequestData request,
+      Map<TopicPartition, OffsetAndMetadata> offsets)
+      throws IOException {
+    Map<String, OffsetCommitRequestTopic> topics = new HashMap<>();
+    offsets.forEach((partition, at) ->
+        topics
+            .computeIfAbsent(
+                partition.topic(), name -> new OffsetCommitRequestTopic().setName(name))
+            .partitions()
+            .add(
+                new OffsetCommitRequestPartition()
+                    .setPartitionIndex(partition.partition())
+                    .setCommittedOffset(at.offset())
+                    .setCommittedLeaderEpoch(at.leaderEpoch().orElse(-1))
+                    .setCommittedMetadata(at.metadata())));
+    call(
+        coordinator,
+        OffsetCommitRequest.Builder.forTopicNames(request.setTopics(List.copyOf(topics.values()))));
+  }
+
+  /** Asks until the broker is ready to act, and throws any error in its answer. */
+  AbstractResponse call(Node broker, AbstractRequest.Builder<?> request) throws IOException {
+    long deadline = System.nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
+    while (true) {
+      AbstractResponse answer = ask(Map.of(broker, request)).getFirst();
+      Errors error = errorIn(answer);
+      if (!NOT_YET.contains(error) || System.nanoTime() - deadline > 0) {
+        error.maybeThrow();
+        return answer;
+      }
+      LockSupport.parkNanos(RETRY_NANOS);
+    }
+  }
+
+  /** Where one partition's error stopped the others, it is that one. */
+  static Errors errorIn(AbstractResponse answer) {
+    Set<Errors> errors = answer.errorCounts().keySet();
+    return errors.stream()
+        .filter(error -> error != Errors.NONE)
+        .reduce((one, other) -> one == Errors.OPERATION_NOT_ATTEMPTED ? other : one)
+        .orElse(Errors.NONE);
   }
 
   @Override

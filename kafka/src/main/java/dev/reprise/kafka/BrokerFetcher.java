@@ -126,5 +126,6 @@ final class BrokerFetcher implements AutoCloseable {
   @Override
   public void close() {
     brokerClient.close();
+    readers.forEach(PartitionReader::close);
   }
 }

@@ -2,10 +2,10 @@ package dev.reprise.kafka;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import java.io.IOException;
-import java.util.Map;
 
 /** Opens {@code kafka://HOST:PORT/TOPIC}. */
 public final class KafkaConnector implements Connector {
@@ -25,8 +25,8 @@ public final class KafkaConnector implements Connector {
   }
 
   @Override
-  public void settle(Address address, Map<String, Source.Cursor> cursors) throws IOException {
-    KafkaSource.settle(address, cursors);
+  public CursorWriter cursorWriter(Address address) {
+    return new GroupWriter(address);
   }
 
   @Override

@@ -17,29 +17,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Some topics. A cursor is the next offset, with a {@link CursorNote}. The consumer group is told
- * of commits for others' sake: the pipeline's positions are in its manifest.
+ * Some topics. A cursor is the next offset, with a {@link CursorNote}. A {@link GroupWriter} tells
+ * the consumer group of commits for others' sake: the pipeline's positions are in its manifest.
  */
 final class KafkaSource implements Source, PartitionReader.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final long SURVEY_NANOS = 1_000_000_000;
 
-  private static final List<String> OPTIONS =
+  static final List<String> OPTIONS =
       List.of(
           "start",
           "follow",
@@ -50,7 +45,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
           "fetch.max.wait.ms",
           "max.partition.fetch.bytes");
 
-  private final BufferSupplier buffers = BufferSupplier.create();
+  private final Decompressors decompressors = new Decompressors(BufferSupplier.create());
   private final Settings settings;
   private final boolean bounded;
   private final boolean skipsLosses;
@@ -59,7 +54,6 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   private final BrokerFetcher fetcher;
   private final Topics topics;
   private final Leaders leaders;
-  private final GroupOffsets groupOffsets;
   private final Map<TopicPartition, Uuid> opened = new HashMap<>();
   private Map<TopicPartition, Topics.Place> places;
   private @Nullable KafkaFuture<Map<TopicPartition, Topics.Place>> survey;
@@ -74,12 +68,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     group = group(settings, address);
     fetcher = new BrokerFetcher(settings, isolation);
     topics = new Topics(settings);
-    leaders = new Leaders(settings);
-    var writer =
-        new OffsetWriter(
-            () -> topics.askOffsetsOf(group).toCompletionStage(),
-            at -> topics.setOffsets(group, at).toCompletionStage());
-    groupOffsets = new GroupOffsets(writer::write);
+    leaders = new Leaders(settings, topics);
     try {
       places = topics.await(topics.partitions());
     } catch (IOException e) {
@@ -88,60 +77,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     }
   }
 
-  private static String group(Settings settings, Address address) {
+  static String group(Settings settings, Address address) {
     return settings.option("group", "reprise-" + address.pipeline() + "-" + address.name());
-  }
-
-  /**
-   * Brings the group up to the cursors, and returns once it has them or Kafka has refused. It
-   * leaves a partition that is further on, as a successor may have moved it.
-   */
-  static void settle(Address address, Map<String, Cursor> cursors) throws IOException {
-    var settings = new Settings(address, OPTIONS);
-    String group = group(settings, address);
-    try (var topics = new Topics(settings)) {
-      Map<TopicPartition, Topics.Place> places = topics.await(topics.partitions());
-      if (settings.option("group", "").isEmpty()
-          && topics.lacksGroups()
-          && !topics.canHaveGroups()) {
-        return;
-      }
-      Map<TopicPartition, OffsetAndMetadata> known;
-      try {
-        known = topics.offsetsOf(group);
-      } catch (IOException e) {
-        // Being asked has made the broker set its groups up, if it can.
-        if (!topics.lacksGroups() || topics.canHaveGroups()) {
-          throw new IOException("can't read the offsets of the group " + group, e.getCause());
-        }
-        LOG.warn("Kafka has no consumer groups, so none has the offsets of {}", address.pipeline());
-        return;
-      }
-      Map<String, Cursor> ahead = new HashMap<>();
-      cursors.forEach((name, at) -> {
-        OffsetAndMetadata had = known.get(parse(name));
-        if (isOf(CursorNote.of(at).topicId(), places.get(parse(name)))
-            && (had == null || had.offset() < at.offset())) {
-          ahead.put(name, at);
-        }
-      });
-      if (!ahead.isEmpty()) {
-        topics.await(topics.setOffsets(group, offsets(ahead)));
-      }
-    } catch (IOException e) {
-      Throwable cause = e.getCause();
-      if (cause == null || !isRefusal(cause)) {
-        throw e;
-      }
-      LOG.warn("Kafka refused the last offsets of {}: {}", address.pipeline(), cause.getClass());
-    }
-  }
-
-  /** Whether asking again would not help. A login may fail only because its issuer is down. */
-  private static boolean isRefusal(Throwable cause) {
-    return cause instanceof UnknownTopicOrPartitionException
-        || (cause instanceof ApiException
-            && !(cause instanceof RetriableException || cause instanceof AuthenticationException));
   }
 
   @Override
@@ -228,8 +165,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   }
 
   @Override
-  public BufferSupplier buffers() {
-    return buffers;
+  public Decompressors decompressors() {
+    return decompressors;
   }
 
   @Override
@@ -284,7 +221,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     return reader;
   }
 
-  private static TopicPartition parse(String name) {
+  static TopicPartition parse(String name) {
     int dash = name.lastIndexOf('-');
     return new TopicPartition(name.substring(0, dash), Integer.parseInt(name.substring(dash + 1)));
   }
@@ -299,31 +236,15 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     return place.topicId();
   }
 
-  private static boolean isOf(String topicId, Topics.@Nullable Place place) {
+  static boolean isOf(String topicId, Topics.@Nullable Place place) {
     return place != null && (topicId.isEmpty() || topicId.equals(place.topicId().toString()));
-  }
-
-  @Override
-  public void committed(Map<String, Cursor> cursors) {
-    if (!cursors.isEmpty()) {
-      groupOffsets.tell(offsets(cursors));
-    }
-  }
-
-  private static Map<TopicPartition, OffsetAndMetadata> offsets(Map<String, Cursor> cursors) {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    cursors.forEach((name, at) -> {
-      Optional<Integer> epoch = Optional.of(CursorNote.of(at).leaderEpoch()).filter(it -> it >= 0);
-      offsets.put(parse(name), new OffsetAndMetadata(at.offset(), epoch, ""));
-    });
-    return offsets;
   }
 
   @Override
   public void close() {
     try (leaders;
         fetcher) {
-      groupOffsets.finish(topics::close);
+      topics.close();
     }
   }
 }

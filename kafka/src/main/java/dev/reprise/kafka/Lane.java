@@ -2,23 +2,22 @@ package dev.reprise.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
-import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.kafka.Intent.Progress;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Publishes a sequence of records exactly once, whoever else tries to and whatever fails.
  *
- * <p>Before it writes any of an epoch, it commits a {@link EpochMarker} for each partition, in a
- * transaction of their own, which a fenced producer can't. From those a successor finds how much of
- * the epoch each partition holds ({@link Takeover}), and sends the rest. An epoch is finished only
- * when each partition has been seen to commit it. An aborted transaction loses nothing: the records
- * are still in the store.
+ * <p>It commits no transaction before the store has an {@link Intent} that names it. From the last
+ * intent a successor finds how much of the epoch each partition holds ({@link Takeover}), and sends
+ * the rest. An epoch is finished only when each partition has been seen to commit it. An aborted
+ * transaction loses nothing: the records are still in the store.
  *
  * <p>After any failure, the lane must be closed.
  */
@@ -59,14 +57,25 @@ final class Lane implements AutoCloseable {
 
   private static final int FIRST_ROUND_BYTES = 16 << 10;
   private static final int LEAST_ROUND_BYTES = 1 << 10;
+  private static final int MOST_FENCES = 5;
 
   private final Options options;
   private final Topics topics;
   private final String id;
   private final BrokerClient brokerClient;
+
+  /** A fetch quota holds up a whole connection, so reads have their own. */
+  private final BrokerClient readingClient;
+
   private final List<ProducerBatch> batches = new ArrayList<>();
   private final BatchLimit batchLimit;
-  private @Nullable Transactions producer;
+
+  /**
+   * The producer that committed the last records of {@link #finished}. No later epoch had begun
+   * when it took the lane over, and whoever has begun one since has fenced it. So it can go on to a
+   * later epoch without reading any intents.
+   */
+  private @Nullable Transactions incumbent;
 
   /**
    * A broker takes a round that passes a quota, and then keeps its sender waiting for as long as
@@ -74,64 +83,81 @@ final class Lane implements AutoCloseable {
    */
   private int roundLimit = FIRST_ROUND_BYTES;
 
-  /** The last that this producer has finished. */
+  /** The last epoch that this lane has finished. */
   private long finished;
 
-  /** {@code id} is both the transactional id and the markers' group. */
+  /** {@code id} is both the transactional id and the group that has copies of the intents. */
   Lane(Settings settings, Options options, Topics topics, String id) {
     this.options = options;
     this.topics = topics;
     this.id = id;
     this.brokerClient = new BrokerClient(settings);
+    this.readingClient = new BrokerClient(settings);
     this.batchLimit = new BatchLimit(Math.min(options.batchBytes, ROUND_BYTES));
   }
 
   /** Takes this lane's parts of an epoch. */
   void publish(Sink.Output output, Map<TopicPartition, Topics.Place> places) throws IOException {
-    long[] held = new long[places.size()];
-    boolean again = false;
-    if (producer == null || output.epoch() <= finished) {
-      producer = null;
-      var takeover = new Takeover(brokerClient, topics, options, id, output, places);
-      Takeover.Found found = takeover.run();
-      held = found.held();
-      if (held == null) {
-        return;
-      }
-      if (!found.unsure().isEmpty()) {
-        long[] all = count(output, held.length);
-        for (int partition : found.unsure()) {
-          if (all[partition] > held[partition]) {
-            throw takeover.refusal("partition " + partition + " has deleted what would show it");
-          }
-        }
-      }
-      producer = found.producer();
-      again = found.begun();
+    var intents = new IntentLog(output, id, places);
+    Transactions known = incumbent;
+    incumbent = null;
+    if (known == null || output.epoch() <= finished) {
+      takeOver(output, intents, places);
+      return;
     }
-    new Sending(producer, output, held, places, again).send(output.parts());
-    finished = output.epoch();
+    try {
+      new Sending(known, output, intents, new long[places.size()], places, false).send();
+    } finally {
+      if (!known.written().isEmpty()) {
+        intents.noteTried();
+      }
+    }
   }
 
-  /** How many of the epoch's records go to each partition. */
-  private long[] count(Sink.Output output, int partitions) throws IOException {
-    long[] counts = new long[partitions];
-    var partitioner = new LanePartitioner(id, output.epoch(), partitions);
-    for (Sink.Part part : output.parts()) {
-      part.readInto((_, message) -> counts[partitioner.next(message)]++);
+  private void takeOver(
+      Sink.Output output, IntentLog intents, Map<TopicPartition, Topics.Place> places)
+      throws IOException {
+    List<TopicPartition> partitions = List.copyOf(places.keySet());
+    TopicPartition first = partitions.getFirst();
+    var readBack = new ReadBack(readingClient, places);
+    for (int fences = 0; fences < MOST_FENCES; fences++) {
+      var producer =
+          new Transactions(
+              brokerClient,
+              id,
+              first.topic(),
+              Topics.leader(first, places),
+              options.transactionTimeout,
+              options.compression);
+      var outcome = new Takeover(producer, topics, readBack, intents, output, partitions).run();
+      if (outcome instanceof Takeover.Held(long[] held)) {
+        boolean again = intents.wasTried();
+        if (!again) {
+          intents.noteTried();
+        }
+        new Sending(producer, output, intents, held, places, again).send();
+      }
+      if (!(outcome instanceof Takeover.FenceAgain)) {
+        return;
+      }
     }
-    return counts;
+    throw new IOException(
+        "a transaction of %s has not ended. If that lasts, see kafka-transactions.sh find-hanging"
+            .formatted(id));
   }
 
   /** Sends what the partitions lack of one epoch. */
   private final class Sending {
     private final Transactions producer;
-    private final long epoch;
-    private final Instant committed;
+    private final Sink.Output output;
+    private final IntentLog intents;
     private final long[] held;
     private final Map<TopicPartition, Topics.Place> places;
 
-    /** In each partition, an offset that all of this producer's earlier transactions lie before. */
+    /**
+     * In each partition, an offset that all of this producer's earlier transactions lie before. It
+     * is empty unless a transaction may start before its first record.
+     */
     private final Map<TopicPartition, Long> floors = new HashMap<>();
 
     private int roundBytes;
@@ -152,18 +178,20 @@ final class Lane implements AutoCloseable {
     Sending(
         Transactions producer,
         Sink.Output output,
+        IntentLog intents,
         long[] held,
         Map<TopicPartition, Topics.Place> places,
         boolean again) {
       mostBatches = again ? 1 : Long.MAX_VALUE;
       this.producer = producer;
-      this.epoch = output.epoch();
-      this.committed = output.committed();
+      this.output = output;
+      this.intents = intents;
       this.held = held;
       this.places = places;
     }
 
-    void send(List<Sink.Part> parts) throws IOException {
+    void send() throws IOException {
+      List<Sink.Part> parts = output.parts();
       if (parts.stream().mapToLong(Sink.Part::records).sum() == LongStream.of(held).sum()) {
         // Parts that are left unread look like those of a restored store.
         for (Sink.Part part : parts) {
@@ -171,13 +199,13 @@ final class Lane implements AutoCloseable {
         }
         return;
       }
-      mark();
-      // After the marker, so that a failure before it does not look like its loss.
-      parts.getFirst().noteBegun(Takeover.place(id, places));
+      if (topics.opensTransactionsWithABatch()) {
+        floors.putAll(topics.offsets(places.keySet(), OffsetSpec.latest(), READ_UNCOMMITTED));
+      }
       while (batches.size() < held.length) {
         batches.add(new ProducerBatch(2 * ROUND_BYTES / held.length));
       }
-      var partitioner = new LanePartitioner(id, epoch, held.length);
+      var partitioner = new LanePartitioner(id, output.epoch(), held.length);
       long[] skip = held.clone();
       for (Sink.Part part : parts) {
         part.readInto((recordId, message) -> {
@@ -191,6 +219,8 @@ final class Lane implements AutoCloseable {
       if (open) {
         commit();
       }
+      finished = output.epoch();
+      incumbent = committedBatches > 0 && !intents.markerLost() ? producer : null;
     }
 
     private void add(ProducerBatch batch, byte[] recordId, Message message) throws IOException {
@@ -244,63 +274,23 @@ final class Lane implements AutoCloseable {
       }
     }
 
-    private void mark() throws IOException {
-      List<TopicPartition> partitions = List.copyOf(places.keySet()).subList(0, held.length);
-      var ends = topics.offsets(partitions, OffsetSpec.latest(), READ_UNCOMMITTED);
-      floors.putAll(ends);
-      Map<TopicPartition, OffsetAndMetadata> markers = new HashMap<>();
-      for (TopicPartition partition : partitions) {
-        var marker =
-            new EpochMarker(
-                requireNonNull(ends.get(partition)),
-                epoch,
-                held.length,
-                producer.producerId,
-                producer.producerEpoch,
-                producer.sequence(partition.partition()),
-                held[partition.partition()],
-                System.currentTimeMillis(),
-                committed);
-        markers.put(partition, marker.stored());
-      }
-      producer.sendOffsets(markers);
-      producer.commit();
-      var stored = producer.settledOffsets(1).orElse(Map.of()).get(0);
-      if (!requireNonNull(markers.get(partitions.getFirst())).equals(stored)) {
-        throw new IOException("Kafka did not commit the offsets of group " + id);
-      }
-    }
-
-    /**
-     * A commit takes in all that its producer has open in a partition. So that must be just this
-     * transaction's records beforehand, and the first thing to end them must be a commit.
-     */
     private void commit() throws IOException {
       Map<TopicPartition, Transactions.Span> written = producer.written();
-      var states = topics.producer(producer.producerId, written.keySet());
-      Map<TopicPartition, ProducerTrail> trails = new HashMap<>();
-      for (var each : written.entrySet()) {
-        ProducerState state = states.get(each.getKey());
-        long start = state == null ? -1 : state.currentTransactionStartOffset().orElse(-1);
-        long first = each.getValue().first();
-        boolean justBefore = start < first && start >= requireNonNull(floors.get(each.getKey()));
-        if (start != first && !(justBefore && topics.opensTransactionsWithABatch())) {
-          throw torn(each.getKey());
-        }
-        floors.put(each.getKey(), each.getValue().end());
-        trails.put(
-            each.getKey(),
-            ProducerTrail.after(
-                producer.producerId, producer.producerEpoch, each.getValue().end()));
-      }
+      checkOnlyTheseAreOpen(written);
+      List<Progress> progress =
+          new ArrayList<>(LongStream.of(held).mapToObj(Progress::settled).toList());
+      written.forEach((partition, span) -> {
+        int number = partition.partition();
+        progress.set(number, new Progress(held[number], span.records(), span.end(), 0));
+      });
+      Intent intent = intents.next(producer, progress);
+      // The copy goes first, which fails if the takeover read the group from a deposed coordinator.
+      producer.setOffsets(intent.toOffsets());
+      intents.record(intent);
       producer.commit();
-      var readBack = new ReadBack(brokerClient, places);
-      readBack.read(trails, trail -> !trail.open());
-      for (var each : trails.entrySet()) {
-        if (each.getValue().committed() == 0) {
-          throw torn(each.getKey());
-        }
-      }
+      var readBack = new ReadBack(readingClient, places);
+      checkCommitted(intent, written.keySet(), readBack);
+      written.forEach((partition, span) -> held[partition.partition()] += span.records());
       // Between transactions, since a trial may be throttled for longer than one may last.
       var largest = Collections.max(written.entrySet(), comparingLong(it -> it.getValue().bytes()));
       readBack.tryOut(batchLimit, largest.getKey(), largest.getValue());
@@ -308,6 +298,42 @@ final class Lane implements AutoCloseable {
       committedBatches += openBatches;
       openBatches = 0;
       mostBatches = Math.max(mostBatches, committedBatches);
+    }
+
+    /** A commit takes in all that its producer id has open in a partition. */
+    private void checkOnlyTheseAreOpen(Map<TopicPartition, Transactions.Span> written)
+        throws IOException {
+      var states = topics.producer(producer.producerId, written.keySet());
+      for (var each : written.entrySet()) {
+        ProducerState state = states.get(each.getKey());
+        long start = state == null ? -1 : state.currentTransactionStartOffset().orElse(-1);
+        long first = each.getValue().first();
+        if (start > first || start < floors.getOrDefault(each.getKey(), first)) {
+          throw torn(each.getKey());
+        }
+        floors.replace(each.getKey(), each.getValue().end());
+      }
+    }
+
+    /** A coordinator may report a commit that some partitions never get. */
+    private void checkCommitted(Intent intent, Set<TopicPartition> partitions, ReadBack readBack)
+        throws IOException {
+      Map<TopicPartition, ProducerTrail> trails = new HashMap<>();
+      partitions.forEach(
+          it -> trails.put(it, new ProducerTrail(intent, it.partition(), producer.producerId)));
+      readBack.read(
+          Map.copyOf(trails),
+          unread -> {
+            var committed =
+                topics.committedOnEveryReplica(producer.producerId, producer.producerEpoch, unread);
+            trails.keySet().removeAll(committed);
+            return committed;
+          });
+      for (var each : trails.entrySet()) {
+        if (each.getValue().committed() == 0) {
+          throw torn(each.getKey());
+        }
+      }
     }
 
     private IOException torn(TopicPartition partition) {
@@ -318,5 +344,6 @@ final class Lane implements AutoCloseable {
   @Override
   public void close() {
     brokerClient.close();
+    readingClient.close();
   }
 }

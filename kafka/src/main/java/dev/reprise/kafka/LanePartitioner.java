@@ -1,6 +1,8 @@
 package dev.reprise.kafka;
 
 import dev.reprise.api.Message;
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 
 /**
@@ -19,6 +21,16 @@ final class LanePartitioner {
   LanePartitioner(String lane, long epoch, int partitions) {
     this.partitions = partitions;
     keylessBytes = (long) Math.floorMod(lane.hashCode() + epoch, partitions) * RUN_BYTES;
+  }
+
+  /** How many of a lane's records in an epoch go to each partition. */
+  static long[] count(String lane, Sink.Output output, int partitions) throws IOException {
+    long[] counts = new long[partitions];
+    var partitioner = new LanePartitioner(lane, output.epoch(), partitions);
+    for (Sink.Part part : output.parts()) {
+      part.readInto((_, message) -> counts[partitioner.next(message)]++);
+    }
+    return counts;
   }
 
   int next(Message message) {

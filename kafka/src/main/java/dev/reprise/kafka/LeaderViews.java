@@ -3,6 +3,7 @@ package dev.reprise.kafka;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Who leads each partition, by what several brokers say. A broker that has lost its controller goes
  * on calling itself the leader after another has taken over. So the highest leader epoch counts,
  * and a leader's word on where the partition ends holds only while another replica names it too.
+ *
+ * <p>A leader that is alone in sync can be deposed too. While fewer replicas are in sync than
+ * {@code min.insync.replicas}, the controller may elect one of those that left last (KIP-966). Such
+ * a leader needs the word of any other broker.
  */
 final class LeaderViews {
   private static final long CONFIRMED_NANOS = 5_000_000_000L;
@@ -35,6 +40,22 @@ final class LeaderViews {
 
   private final Map<Integer, Node> brokers = new HashMap<>();
   private final Map<TopicPartition, View> views = new HashMap<>();
+
+  private Set<String> needingOneReplica = Set.of();
+
+  /** Says which topics are known to have a {@code min.insync.replicas} of 1. */
+  void needOneReplica(Set<String> topics) {
+    needingOneReplica = topics;
+  }
+
+  /** Whether any partition has several replicas, of which no other than its leader is in sync. */
+  boolean hasLoneLeader() {
+    return views.values().stream().anyMatch(view -> isAlone(view.said));
+  }
+
+  private static boolean isAlone(PartitionMetadata said) {
+    return said.inSyncReplicaIds.size() <= 1 && said.replicaIds.size() > 1;
+  }
 
   /** Takes what a broker answered to a question that was put at {@code askedAt}. */
   void take(
@@ -63,10 +84,12 @@ final class LeaderViews {
     if (epoch(said) > epoch(view.said) || epoch(said) < 0 || said.leaderId.isPresent()) {
       view.said = said;
     }
-    // Only the controller shrinks the set in step, and elects no one from outside it.
-    List<Integer> inStep = said.inSyncReplicaIds;
-    boolean other = said.leaderId.orElse(broker) != broker && inStep.contains(broker);
-    if (other || inStep.size() <= 1 || epoch(said) < 0) {
+    boolean witness =
+        said.leaderId.orElse(broker) != broker
+            && (isAlone(said) || said.inSyncReplicaIds.contains(broker));
+    boolean unrivalled =
+        said.replicaIds.size() <= 1 || (isAlone(said) && needingOneReplica.contains(said.topic()));
+    if (witness || unrivalled || epoch(said) < 0) {
       view.confirmedAt = askedAt;
     }
   }
@@ -85,9 +108,12 @@ final class LeaderViews {
     return new Leader(node, epoch(view.said), at != null && now - at < CONFIRMED_NANOS);
   }
 
-  /** The brokers that have a copy of the partition, as far as they are known. */
-  List<Node> replicasOf(TopicPartition partition) {
+  /** The brokers whose word on the partition's leader counts, as far as they are known. */
+  List<Node> witnessesOf(TopicPartition partition) {
     View view = views.get(partition);
+    if (view != null && isAlone(view.said)) {
+      return List.copyOf(brokers.values());
+    }
     return view == null
         ? List.of()
         : view.said.replicaIds.stream().filter(brokers::containsKey).map(brokers::get).toList();

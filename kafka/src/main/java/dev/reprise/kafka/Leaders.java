@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -33,12 +34,17 @@ final class Leaders implements AutoCloseable {
   record Offset(long offset, int leaderEpoch) {}
 
   private final Settings settings;
+  private final Topics topics;
   private final BrokerClient client;
   private final LeaderViews views = new LeaderViews();
   private final Map<Integer, Long> askedAt = new HashMap<>();
   private long polledAt = System.nanoTime() - POLL_NANOS;
 
-  Leaders(Settings settings) {
+  private @Nullable CompletableFuture<Set<String>> needingOneReplica;
+  private long settingsAskedAt = System.nanoTime() - ASK_NANOS;
+
+  Leaders(Settings settings, Topics topics) {
+    this.topics = topics;
     this.settings = settings;
     this.client = new BrokerClient(settings);
   }
@@ -62,13 +68,14 @@ final class Leaders implements AutoCloseable {
       long waitMillis)
       throws IOException {
     polledAt = now;
+    pollSettings(now);
     Map<Integer, Node> whom = new HashMap<>();
     for (TopicPartition partition : wanted) {
       Node said = requireNonNull(places.get(partition)).leader();
       if (said != null) {
         whom.putIfAbsent(said.id(), said);
       }
-      views.replicasOf(partition).forEach(replica -> whom.putIfAbsent(replica.id(), replica));
+      views.witnessesOf(partition).forEach(replica -> whom.putIfAbsent(replica.id(), replica));
     }
     for (Node broker : whom.values()) {
       if (now - askedAt.getOrDefault(broker.id(), now - ASK_NANOS) >= ASK_NANOS
@@ -82,6 +89,21 @@ final class Leaders implements AutoCloseable {
         int broker = Integer.parseInt(answer.destination());
         views.take(broker, said, places, requireNonNull(askedAt.get(broker)));
       }
+    }
+  }
+
+  /** The topics' settings matter only while a leader is alone in sync. */
+  private void pollSettings(long now) {
+    if (needingOneReplica != null && needingOneReplica.isDone()) {
+      views.needOneReplica(needingOneReplica.join());
+      needingOneReplica = null;
+    }
+    if (needingOneReplica == null && now - settingsAskedAt >= ASK_NANOS) {
+      settingsAskedAt = now;
+      needingOneReplica =
+          views.hasLoneLeader()
+              ? topics.needingOneReplica()
+              : CompletableFuture.completedFuture(Set.of());
     }
   }
 

@@ -31,8 +31,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
 import org.jspecify.annotations.Nullable;
 
 /** One partition, and its batches that have been fetched but not yet read. */
@@ -52,8 +50,7 @@ final class PartitionReader implements Source.Reader {
 
   /** What a reader needs of the source that it belongs to. */
   interface Owner {
-    /** For decompressing. */
-    BufferSupplier buffers();
+    Decompressors decompressors();
 
     /** See {@link BrokerFetcher#poll}. */
     void poll(boolean wait, long now) throws IOException;
@@ -75,7 +72,7 @@ final class PartitionReader implements Source.Reader {
   private final FetchBuffer fetchBuffer;
   private final Deque<RecordBatch> batches = new ArrayDeque<>();
   private final Queue<Borrowed> borrowed = new ArrayDeque<>();
-  private @Nullable CloseableIterator<org.apache.kafka.common.record.internal.Record> records;
+  private @Nullable BatchRecords records;
   private long queuedBytes;
   private long offset;
 
@@ -123,6 +120,7 @@ final class PartitionReader implements Source.Reader {
     this.partition = partition;
     this.topicId = topicId;
     this.stop = stop;
+    source.decompressors().addPartition();
     this.offset = this.fetchedTo = from.offset();
     CursorNote note = CursorNote.of(from);
     this.log = this.fetchedLog = logOf(note.leaderEpoch(), note.exact());
@@ -135,6 +133,12 @@ final class PartitionReader implements Source.Reader {
   @Override
   public Cursor cursor() {
     return log.at(offset);
+  }
+
+  void close() {
+    if (records != null) {
+      records.close();
+    }
   }
 
   long fetchedAt() {
@@ -324,13 +328,13 @@ final class PartitionReader implements Source.Reader {
     }
     for (int count = 0, bytes = 0; !batches.isEmpty(); ) {
       if (records == null) {
-        records = batches.element().streamingIterator(source.buffers());
+        records = new BatchRecords(batches.element(), source.decompressors());
       }
       if (!records.hasNext()) {
-        records.close();
         records = null;
         dropBatch();
       } else if (count == limit || bytes >= READ_BYTES) {
+        records.pause();
         movedAt = now;
         return Status.MORE;
       } else {

@@ -1,136 +1,98 @@
 package dev.reprise.kafka;
 
+import dev.reprise.kafka.Intent.Progress;
 import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * Works out from a partition's batches how many of one producer's records are committed there.
+ * Works out from a partition's batches how many of an {@link Intent}'s records are committed there.
  *
- * <p>A producer numbers its records in each partition, so its last committed batch gives the count,
- * whatever has been deleted before it. Offsets that are missing after that batch may hide more.
+ * <p>The first commit or abort of the producer decides. A commit counts even after missing offsets,
+ * since the producer's last intent names the last commit that it asked for. An abort does not, as
+ * it may be a later fence's, and what is missing may have held the commit.
+ *
+ * <p>The marker of an earlier release does not count its records, so they are counted by the
+ * sequence numbers in the log, up to the producer's fence.
  */
-final class ProducerTrail {
+final class ProducerTrail implements ReadBack.Reader {
   private final long producerId;
   private final short producerEpoch;
   private final long successorId;
+  private final boolean counting;
   private final int firstSequence;
-
-  /** Whether compaction has had the time to remove a commit as well as its records. */
-  private final boolean commitsMayBeGone;
-
   private long position;
-
-  /** The sequence numbers after the last committed record, and after the last that was seen. */
-  private int committed;
-
-  private int seen;
-
-  /** The last batch that was seen has had no commit or abort. */
-  private boolean open;
-
-  /** Offsets are missing since the last batch that was seen. */
-  private boolean hole;
-
-  private boolean unsure;
+  private long open;
+  private long committed;
+  private boolean gap;
   private boolean aborted;
-  private boolean broken;
-  private boolean fenced;
+  private boolean ended;
 
-  /**
-   * Follows the marker's producer.
-   *
-   * @param successorId the lane's producer id now, which Kafka changes now and then
-   */
-  ProducerTrail(EpochMarker marker, long successorId, boolean commitsMayBeGone) {
-    this.producerId = marker.producerId();
-    this.producerEpoch = marker.producerEpoch();
+  /** {@code successorId} is the lane's producer id now, which Kafka changes now and then. */
+  ProducerTrail(Intent intent, int partition, long successorId) {
+    Progress progress = intent.partitions().get(partition);
     this.successorId = successorId;
-    this.commitsMayBeGone = commitsMayBeGone;
-    position = marker.offset();
-    firstSequence = committed = seen = marker.sequence();
+    producerId = intent.producerId();
+    producerEpoch = intent.producerEpoch();
+    firstSequence = progress.sequence();
+    position = progress.offset();
+    counting = progress.open() == Progress.UNCOUNTED;
+    open = counting ? 0 : progress.open();
   }
 
-  /** Starts just after a batch whose transaction is open. Only that batch's last record counts. */
-  static ProducerTrail after(long producerId, short producerEpoch, long offset) {
-    var start = new EpochMarker(offset, 0, 0, producerId, producerEpoch, 0, 0, 0, null);
-    var trail = new ProducerTrail(start, producerId, false);
-    trail.seen = 1;
-    trail.open = true;
-    return trail;
-  }
-
-  /** The offset to read next. */
-  long position() {
+  @Override
+  public long position() {
     return position;
   }
 
-  /** Goes on from elsewhere, because the log does not have what was at the position. */
-  void jumpTo(long offset) {
-    position = offset;
-    hole = unsure = true;
+  /** Takes note that the log has only the offsets from {@code start} to before {@code end}. */
+  void confineTo(long start, long end) {
+    ended = position > end;
+    gap = ended || position < start;
+    position = Math.max(position, start);
   }
 
-  void take(RecordBatch batch) {
-    if (batch.baseOffset() > position) {
-      hole = true;
-      unsure |= commitsMayBeGone;
-    }
+  @Override
+  public void take(RecordBatch batch) {
+    gap |= batch.baseOffset() > position;
     position = batch.nextOffset();
     if (batch.producerId() != producerId) {
-      fenced |= batch.producerId() == successorId && !open;
-      return;
-    }
-    if (batch.isControlBatch()) {
+      // A fence under a new producer id ends nothing that the old one is known to have open.
+      ended |= batch.producerId() == successorId && (open == 0 || gap);
+    } else if (batch.isControlBatch()) {
       end(batch);
-    } else if (batch.producerEpoch() == producerEpoch) {
-      // If it follows on from the last one, then nothing of this producer's is missing between.
-      unsure &= open || aborted || batch.baseSequence() != committed;
-      seen = DefaultRecordBatch.incrementSequence(batch.lastSequence(), 1);
-      open = true;
-      hole = false;
+    } else if (counting && batch.producerEpoch() == producerEpoch) {
+      open = ((batch.lastSequence() + 1 - firstSequence) & Integer.MAX_VALUE) - committed;
     }
-    fenced |= batch.producerEpoch() > producerEpoch && !open;
   }
 
   private void end(RecordBatch batch) {
+    boolean fence = batch.producerEpoch() != producerEpoch;
     var records = batch.iterator();
     if (!records.hasNext()) {
-      // Compaction has emptied it, so nothing says which way it went.
-      unsure |= hole;
+      gap = true; // Compaction has emptied it, so nothing says which way it went.
     } else if (ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT) {
-      aborted |= open;
-    } else if (open) {
-      broken |= aborted;
-      committed = seen;
-      unsure = hole;
+      aborted |= open > 0;
+    } else if (aborted || (gap && fence)) {
+      gap |= open > 0; // No count describes committed records that may follow aborted ones.
     } else {
-      unsure |= hole;
+      committed += open;
     }
-    open = false;
+    open = 0;
+    ended = !counting || fence;
   }
 
-  /** The partition takes nothing more from this producer, so the rest of it can't matter. */
-  boolean fenced() {
-    return fenced;
-  }
-
-  boolean open() {
-    return open;
+  @Override
+  public boolean ended() {
+    return ended;
   }
 
   /** How many records are known to be committed. */
-  int committed() {
-    return (committed - firstSequence) & Integer.MAX_VALUE;
+  long committed() {
+    return committed;
   }
 
-  /** More may have been committed, and deleted since. */
+  /** Whether more may have been committed than the log now shows. */
   boolean unsure() {
-    return unsure;
-  }
-
-  /** Some records were aborted and later ones committed, which no count can describe. */
-  boolean broken() {
-    return broken;
+    return gap && (counting || committed == 0);
   }
 }

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -18,8 +18,8 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /**
- * Shows {@link ProducerTrail}s the batches of an output's partitions, committed or not, so that
- * another writer's open transaction holds nothing up.
+ * Reads the batches of an output's partitions, committed or not, so that another writer's open
+ * transaction holds nothing up.
  */
 final class ReadBack {
   /** The last that names a topic. */
@@ -31,6 +31,23 @@ final class ReadBack {
   /** Most often all that is wanted is the next batch or so. */
   private static final int LEAST_BYTES = 4 << 10;
 
+  /** Takes one partition's batches in order. */
+  interface Reader {
+    /** The offset to read next. */
+    long position();
+
+    void take(RecordBatch batch);
+
+    /** Whether the rest of the partition can tell it nothing more. */
+    boolean ended();
+  }
+
+  /** Learns without a fetch what a reader would. */
+  interface Fallback {
+    /** Returns those of the partitions that need not be read any further. */
+    Set<TopicPartition> settle(Set<TopicPartition> partitions) throws IOException;
+  }
+
   private record Fetched(Map<TopicPartition, PartitionData> partitions, boolean throttled) {}
 
   private final BrokerClient brokerClient;
@@ -41,40 +58,56 @@ final class ReadBack {
     this.places = places;
   }
 
-  /** Reads each partition until its trail has had enough, or to where it ended at first. */
-  void read(Map<TopicPartition, ProducerTrail> trails, Predicate<ProducerTrail> enough)
-      throws IOException {
-    Map<TopicPartition, ProducerTrail> left = new HashMap<>(trails);
+  /** Reads each partition until its reader has ended, or to where the partition ended at first. */
+  void read(Map<TopicPartition, ? extends Reader> readers) throws IOException {
+    read(readers, _ -> Set.of());
+  }
+
+  /**
+   * Reads each partition, but turns to the fallback whenever a quota holds a fetch back. A broker
+   * never sends a batch that is larger than the quota's whole window, and another writer's may be.
+   */
+  void read(Map<TopicPartition, ? extends Reader> readers, Fallback fallback) throws IOException {
+    Map<TopicPartition, Reader> left = new HashMap<>(readers);
+    left.values().removeIf(Reader::ended);
+    boolean throttled = isThrottled(left.keySet());
     Map<TopicPartition, Long> stops = new HashMap<>();
     for (int bytes = LEAST_BYTES; !left.isEmpty(); ) {
+      if (throttled) {
+        left.keySet().removeAll(fallback.settle(Set.copyOf(left.keySet())));
+        if (left.isEmpty()) {
+          return;
+        }
+      }
       Map<TopicPartition, Long> positions = new HashMap<>();
-      left.forEach((partition, trail) -> positions.put(partition, trail.position()));
+      left.forEach((partition, reader) -> positions.put(partition, reader.position()));
       Fetched fetched = fetch(positions, bytes);
+      throttled = fetched.throttled;
       boolean moved = false;
       for (var each : fetched.partitions.entrySet()) {
         Errors error = Errors.forCode(each.getValue().errorCode());
         if (error != Errors.NONE) {
           throw new IOException("reading back " + each.getKey(), error.exception());
         }
-        ProducerTrail trail = Objects.requireNonNull(left.get(each.getKey()));
+        Reader reader = Objects.requireNonNull(left.get(each.getKey()));
         long stop = stops.computeIfAbsent(each.getKey(), _ -> each.getValue().highWatermark());
         for (RecordBatch batch : FetchResponse.recordsOrFail(each.getValue()).batches()) {
-          if (!enough.test(trail)) {
+          if (!reader.ended()) {
             batch.ensureValid();
-            trail.take(batch);
+            reader.take(batch);
             moved = true;
           }
         }
-        if (enough.test(trail) || trail.position() >= stop) {
+        if (reader.ended() || reader.position() >= stop) {
           left.remove(each.getKey());
           moved = true;
         }
       }
-      if (!moved && !fetched.throttled) {
+      if (!moved && !throttled) {
         throw new IOException("can't read to the end of " + left.keySet());
       }
       // A broker sends nothing for a fetch that would pass a quota, so a smaller one goes sooner.
-      bytes = Math.clamp(fetched.throttled ? bytes / 8 : 8L * bytes, LEAST_BYTES, MAX_BYTES);
+      bytes = Math.clamp(throttled ? bytes / 8 : 8L * bytes, LEAST_BYTES, MAX_BYTES);
     }
   }
 
@@ -82,11 +115,20 @@ final class ReadBack {
   void tryOut(BatchLimit limit, TopicPartition partition, Transactions.Span written)
       throws IOException {
     int bytes = limit.trialBytes(written.bytes());
-    if (bytes > 0) {
+    if (bytes > 0 && !isThrottled(Set.of(partition))) {
       Fetched fetched = fetch(Map.of(partition, written.first()), bytes);
       PartitionData data = fetched.partitions.get(partition);
       limit.tried(data == null ? 0 : FetchResponse.recordsSize(data), fetched.throttled);
     }
+  }
+
+  private boolean isThrottled(Set<TopicPartition> partitions) throws IOException {
+    for (TopicPartition partition : partitions) {
+      if (brokerClient.isThrottled(Topics.leader(partition, places))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Fetched fetch(Map<TopicPartition, Long> positions, int bytes) throws IOException {

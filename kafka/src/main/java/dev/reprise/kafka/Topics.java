@@ -1,23 +1,31 @@
 package dev.reprise.kafka;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.DescribeProducersResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -33,6 +41,7 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -44,6 +53,7 @@ final class Topics implements AutoCloseable {
 
   private final Settings settings;
   private final Admin admin;
+  private volatile @Nullable String clusterId;
 
   Topics(Settings settings) {
     this.settings = settings;
@@ -96,18 +106,58 @@ final class Topics implements AutoCloseable {
   }
 
   Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) throws IOException {
-    return await(askOffsetsOf(group));
+    var offsets =
+        new HashMap<>(await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+    offsets.values().removeIf(Objects::isNull);
+    return offsets;
   }
 
-  KafkaFuture<Map<TopicPartition, OffsetAndMetadata>> askOffsetsOf(String group) {
+  boolean hasMembersBesides(String group, String instanceId) throws IOException {
+    try {
+      return await(admin.describeConsumerGroups(List.of(group)).all()).values().stream()
+          .flatMap(described -> described.members().stream())
+          .anyMatch(member -> !member.groupInstanceId().equals(Optional.of(instanceId)));
+    } catch (IOException e) {
+      if (e.getCause() instanceof GroupIdNotFoundException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** It is drawn at random, so that one which can't be reached does not fail every try. */
+  Node anyBroker() throws IOException {
+    List<Node> brokers = liveBrokers();
+    return brokers.get(ThreadLocalRandom.current().nextInt(brokers.size()));
+  }
+
+  private List<Node> liveBrokers() throws IOException {
+    List<Node> brokers = List.copyOf(await(admin.describeCluster().nodes()));
+    if (brokers.isEmpty()) {
+      throw new IOException("Kafka at %s has no live broker".formatted(settings.brokers()));
+    }
+    return brokers;
+  }
+
+  /** The topics whose {@code min.insync.replicas} is known to be 1. It never fails. */
+  CompletableFuture<Set<String>> needingOneReplica() {
+    var all = settings.topics.stream().map(it -> new ConfigResource(ConfigResource.Type.TOPIC, it));
     return admin
-        .listConsumerGroupOffsets(group)
-        .partitionsToOffsetAndMetadata()
-        .thenApply(all -> {
-          Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(all);
-          offsets.values().removeIf(Objects::isNull);
-          return offsets;
-        });
+        .describeConfigs(all.toList())
+        .all()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .thenApply(configs ->
+            configs.entrySet().stream()
+                .filter(it -> needsOneReplica(it.getValue()))
+                .map(it -> it.getKey().name())
+                .collect(toSet()))
+        .exceptionally(_ -> Set.of());
+  }
+
+  private static boolean needsOneReplica(Config topic) {
+    var least = topic.get("min.insync.replicas");
+    return least != null && "1".equals(least.value());
   }
 
   /** Whether the brokers say that they have no topic for groups' offsets. */
@@ -122,17 +172,14 @@ final class Topics implements AutoCloseable {
 
   /** Whether they say that they are enough for that topic's replicas, so that it will be made. */
   boolean canHaveGroups() throws IOException {
-    Collection<Node> brokers = await(admin.describeCluster().nodes());
-    if (brokers.isEmpty()) {
-      throw new IOException("Kafka at %s has no live broker".formatted(settings.brokers()));
-    }
-    String any = brokers.iterator().next().idString();
+    List<Node> brokers = liveBrokers();
+    String any = brokers.getFirst().idString();
     return leastNumber(ConfigResource.Type.BROKER, any, "offsets.topic.replication.factor")
         .filter(replicas -> replicas <= brokers.size())
         .isPresent();
   }
 
-  /** The same for these partitions, once no open transaction could change them. */
+  /** A group's offsets in these partitions, once no open transaction could change them. */
   Map<TopicPartition, OffsetAndMetadata> stableOffsetsOf(
       String group, Collection<TopicPartition> partitions) throws IOException {
     var question = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
@@ -161,14 +208,55 @@ final class Topics implements AutoCloseable {
    * is so in Redpanda, which names itself in its cluster's id.
    */
   boolean opensTransactionsWithABatch() throws IOException {
-    return String.valueOf(await(admin.describeCluster().clusterId())).startsWith("redpanda.");
+    if (clusterId == null) {
+      clusterId = String.valueOf(await(admin.describeCluster().clusterId()));
+    }
+    return clusterId.startsWith("redpanda.");
   }
 
   /** What each partition remembers of a producer, if anything. */
   Map<TopicPartition, ProducerState> producer(long id, Collection<TopicPartition> partitions)
       throws IOException {
+    return states(id, admin.describeProducers(partitions));
+  }
+
+  /**
+   * The partitions in which every in-sync replica has ended a producer's transaction without
+   * raising its epoch. Only a commit does that: a fence and a timeout both abort under a higher
+   * epoch.
+   */
+  Set<TopicPartition> committedOnEveryReplica(long id, short epoch, Set<TopicPartition> partitions)
+      throws IOException {
+    Map<Integer, List<TopicPartition>> byReplica = new HashMap<>();
+    Set<TopicPartition> committed = new HashSet<>();
+    for (var topic : await(admin.describeTopics(settings.topics).allTopicNames()).values()) {
+      for (TopicPartitionInfo each : topic.partitions()) {
+        var partition = new TopicPartition(topic.name(), each.partition());
+        for (Node replica : partitions.contains(partition) ? each.isr() : List.<Node>of()) {
+          byReplica.computeIfAbsent(replica.id(), _ -> new ArrayList<>()).add(partition);
+          committed.add(partition);
+        }
+      }
+    }
+    for (var replica : byReplica.entrySet()) {
+      var there = new DescribeProducersOptions().brokerId(replica.getKey());
+      var states = states(id, admin.describeProducers(replica.getValue(), there));
+      for (TopicPartition partition : replica.getValue()) {
+        ProducerState state = states.get(partition);
+        if (state == null
+            || state.producerEpoch() != epoch
+            || state.currentTransactionStartOffset().isPresent()) {
+          committed.remove(partition);
+        }
+      }
+    }
+    return committed;
+  }
+
+  private Map<TopicPartition, ProducerState> states(long id, DescribeProducersResult answer)
+      throws IOException {
     Map<TopicPartition, ProducerState> states = new HashMap<>();
-    await(admin.describeProducers(partitions).all())
+    await(answer.all())
         .forEach((partition, all) ->
             all.activeProducers().stream()
                 .filter(state -> state.producerId() == id)
@@ -176,13 +264,7 @@ final class Topics implements AutoCloseable {
     return states;
   }
 
-  /** The least of a topic's or a broker's settings in milliseconds, unless it will not say. */
-  Optional<Duration> least(ConfigResource.Type type, String name, String... keys)
-      throws IOException {
-    return leastNumber(type, name, keys).map(Duration::ofMillis);
-  }
-
-  /** The same for any settings that are numbers. */
+  /** The least of a topic's or a broker's numeric settings, unless it will not say. */
   Optional<Long> leastNumber(ConfigResource.Type type, String name, String... keys)
       throws IOException {
     var owner = new ConfigResource(type, name);

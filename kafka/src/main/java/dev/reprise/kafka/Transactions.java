@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Node;
@@ -20,32 +18,26 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.UnstableOffsetCommitException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
-import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
 /**
  * One transactional producer of one topic, on the first version of Kafka's protocol for them.
@@ -55,21 +47,12 @@ import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
  * request of one transaction can arrive during the next.
  */
 final class Transactions {
-  /** Each says that nothing was done, and that it can be shortly. */
-  private static final Set<Errors> NOT_YET =
-      Set.of(
-          Errors.CONCURRENT_TRANSACTIONS,
-          Errors.COORDINATOR_LOAD_IN_PROGRESS,
-          Errors.COORDINATOR_NOT_AVAILABLE);
-
-  private static final long RETRY_NANOS = 3_000_000;
-
   private final BrokerClient brokerClient;
-  private final String id;
   private final String topic;
   private final Compression compression;
   private final Node coordinator;
   private final Node groupCoordinator;
+  final String id;
   final long producerId;
   final short producerEpoch;
 
@@ -78,9 +61,10 @@ final class Transactions {
    *
    * @param first the offset of the first
    * @param end the offset after the last
+   * @param records how many there are, since other writers' may lie between them
    * @param bytes their size as sent
    */
-  record Span(long first, long end, long bytes) {}
+  record Span(long first, long end, long records, long bytes) {}
 
   /** Those of the open transaction. */
   private final Map<TopicPartition, Span> written = new HashMap<>();
@@ -100,28 +84,17 @@ final class Transactions {
     this.id = id;
     this.topic = topic;
     this.compression = compression;
-    coordinator = find(TRANSACTION, anyBroker);
-    groupCoordinator = find(GROUP, anyBroker);
+    coordinator = brokerClient.coordinator(TRANSACTION, id, anyBroker);
+    groupCoordinator = brokerClient.coordinator(GROUP, id, anyBroker);
     var fence =
         new InitProducerIdRequestData()
             .setTransactionalId(id)
             .setTransactionTimeoutMs((int) timeout.toMillis());
-    var given = (InitProducerIdResponse) ask(coordinator, new InitProducerIdRequest.Builder(fence));
+    var given =
+        (InitProducerIdResponse)
+            brokerClient.call(coordinator, new InitProducerIdRequest.Builder(fence));
     producerId = given.data().producerId();
     producerEpoch = given.data().producerEpoch();
-  }
-
-  private Node find(CoordinatorType type, Node anyBroker) throws IOException {
-    var question = new FindCoordinatorRequestData().setKeyType(type.id()).setKey(id);
-    var answer =
-        (FindCoordinatorResponse) ask(anyBroker, new FindCoordinatorRequest.Builder(question));
-    var found = answer.coordinators().getFirst();
-    return new Node(found.nodeId(), found.host(), found.port());
-  }
-
-  /** The sequence number that the partition's next record will have. */
-  int sequence(int partition) {
-    return sequences.getOrDefault(partition, 0);
   }
 
   Map<TopicPartition, Span> written() {
@@ -131,15 +104,15 @@ final class Transactions {
   /** Makes the transaction's end, whichever it is, reach these partitions. */
   void join(List<TopicPartition> partitions) throws IOException {
     if (!partitions.isEmpty()) {
-      ask(
+      brokerClient.call(
           coordinator,
           AddPartitionsToTxnRequest.Builder.forClient(id, producerId, producerEpoch, partitions));
     }
   }
 
-  /** The same for the offsets of the group that has this producer's id. */
+  /** Makes the transaction's end reach the offsets of the group that has this producer's id. */
   void joinGroup() throws IOException {
-    ask(
+    brokerClient.call(
         coordinator,
         new AddOffsetsToTxnRequest.Builder(
             new AddOffsetsToTxnRequestData()
@@ -167,7 +140,7 @@ final class Transactions {
     for (var batch : batches.entrySet()) {
       var partition = new TopicPartition(topic, batch.getKey());
       Node leader = Topics.leader(partition, places);
-      int sequence = sequence(batch.getKey());
+      int sequence = sequences.getOrDefault(batch.getKey(), 0);
       int count = batch.getValue().records();
       counts.put(batch.getKey(), count);
       sequences.put(batch.getKey(), DefaultRecordBatch.incrementSequence(sequence, count));
@@ -192,14 +165,18 @@ final class Transactions {
     for (AbstractResponse answer : brokerClient.ask(requests)) {
       throttled |= answer.throttleTimeMs() > 0;
       explainRefusal((ProduceResponse) answer);
-      errorIn(answer).maybeThrow();
+      BrokerClient.errorIn(answer).maybeThrow();
       for (var topicAnswer : ((ProduceResponse) answer).data().responses()) {
         for (var each : topicAnswer.partitionResponses()) {
-          long end = each.baseOffset() + Objects.requireNonNull(counts.get(each.index()));
+          int count = Objects.requireNonNull(counts.get(each.index()));
+          long end = each.baseOffset() + count;
           written.merge(
               new TopicPartition(topic, each.index()),
-              new Span(each.baseOffset(), end, Objects.requireNonNull(sizes.get(each.index()))),
-              (earlier, last) -> new Span(earlier.first, end, earlier.bytes + last.bytes));
+              new Span(
+                  each.baseOffset(), end, count, Objects.requireNonNull(sizes.get(each.index()))),
+              (earlier, last) ->
+                  new Span(
+                      earlier.first, end, earlier.records + count, earlier.bytes + last.bytes));
         }
       }
     }
@@ -208,8 +185,7 @@ final class Transactions {
 
   /**
    * The group's offsets in the topic's first so many partitions, unless a transaction that has not
-   * ended could change one. It asks the broker that will take the next ones, so if that has been
-   * deposed unawares and gives old ones, nothing can come of them.
+   * ended could change one. Releases up to 0.4.0 wrote them in transactions.
    */
   Optional<Map<Integer, OffsetAndMetadata>> settledOffsets(int partitions) throws IOException {
     var some =
@@ -222,7 +198,8 @@ final class Transactions {
     try {
       answer =
           (OffsetFetchResponse)
-              ask(groupCoordinator, OffsetFetchRequest.Builder.forTopicNames(question, true));
+              brokerClient.call(
+                  groupCoordinator, OffsetFetchRequest.Builder.forTopicNames(question, true));
     } catch (UnstableOffsetCommitException _) {
       return Optional.empty();
     }
@@ -239,23 +216,12 @@ final class Transactions {
     return Optional.of(offsets);
   }
 
-  /** Adds offsets of the group to the transaction, which it opens if need be. */
-  void sendOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) throws IOException {
-    joinGroup();
-    Map<TopicPartition, TxnOffsetCommitRequest.CommittedOffset> all = new HashMap<>();
-    offsets.forEach((partition, at) ->
-        all.put(
-            partition,
-            new TxnOffsetCommitRequest.CommittedOffset(
-                at.offset(), at.metadata(), at.leaderEpoch())));
-    var request =
-        new TxnOffsetCommitRequestData()
-            .setTransactionalId(id)
-            .setProducerId(producerId)
-            .setProducerEpoch(producerEpoch)
-            .setGroupId(id)
-            .setTopics(TxnOffsetCommitRequest.getTopics(all));
-    ask(groupCoordinator, TxnOffsetCommitRequest.Builder.forTopicNames(request, false));
+  /** Writes offsets of the group at once, outside any transaction. */
+  void setOffsets(Map<Integer, OffsetAndMetadata> offsets) throws IOException {
+    Map<TopicPartition, OffsetAndMetadata> named = new HashMap<>();
+    offsets.forEach((number, at) -> named.put(new TopicPartition(topic, number), at));
+    brokerClient.commitOffsets(
+        groupCoordinator, new OffsetCommitRequestData().setGroupId(id), named);
   }
 
   /** Returns once the coordinator says that every partition has been told, which may be untrue. */
@@ -266,32 +232,10 @@ final class Transactions {
             .setProducerId(producerId)
             .setProducerEpoch(producerEpoch)
             .setCommitted(true);
-    ask(coordinator, new EndTxnRequest.Builder(end, false));
+    brokerClient.call(coordinator, new EndTxnRequest.Builder(end, false));
     // The first answer says that it is decided. The second waits until consumers can see it.
-    ask(coordinator, new EndTxnRequest.Builder(end, false));
+    brokerClient.call(coordinator, new EndTxnRequest.Builder(end, false));
     written.clear();
-  }
-
-  private AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request) throws IOException {
-    long deadline = System.nanoTime() + Duration.ofMillis(brokerClient.timeoutMillis).toNanos();
-    while (true) {
-      AbstractResponse answer = brokerClient.ask(Map.of(broker, request)).getFirst();
-      Errors error = errorIn(answer);
-      if (!NOT_YET.contains(error) || System.nanoTime() - deadline > 0) {
-        error.maybeThrow();
-        return answer;
-      }
-      LockSupport.parkNanos(RETRY_NANOS);
-    }
-  }
-
-  /** Where one partition's error stopped the others, it is that one. */
-  private static Errors errorIn(AbstractResponse answer) {
-    Set<Errors> errors = answer.errorCounts().keySet();
-    return errors.stream()
-        .filter(error -> error != Errors.NONE)
-        .reduce((one, other) -> one == Errors.OPERATION_NOT_ATTEMPTED ? other : one)
-        .orElse(Errors.NONE);
   }
 
   /** An error's code says only that a record is not valid. The broker's words say why. */

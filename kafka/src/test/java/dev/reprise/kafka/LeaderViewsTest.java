@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -46,7 +47,16 @@ class LeaderViewsTest {
   }
 
   @Test
+  void aLeaderThatIsAloneInSyncCannotConfirmItselfWhileAnotherReplicaMayBeEligible() {
+    say(0, 0, 3, 0);
+    assertThat(views.of(PARTITION, 0).confirmed()).isFalse();
+    say(1, 0, 3, 0);
+    assertThat(views.of(PARTITION, 0).confirmed()).isTrue();
+  }
+
+  @Test
   void aDeposedLeaderIsNotGoneBackTo() {
+    views.needOneReplica(Set.of("topic"));
     say(0, 0, 3, 0, 1);
     say(1, 1, 4, 1);
     say(0, 0, 3, 0, 1);

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -150,6 +152,57 @@ class PartitionReaderTest {
         });
   }
 
+  /** Counts the buffers that decompressors have taken and not given back. */
+  private static final class CountedBuffers extends BufferSupplier {
+    int taken;
+
+    @Override
+    public ByteBuffer get(int capacity) {
+      taken++;
+      return ByteBuffer.allocate(capacity);
+    }
+
+    @Override
+    public void release(ByteBuffer buffer) {
+      taken--;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void manyHalfReadBatchesKeepFewDecompressorsAndGiveEachRecordOnce() throws IOException {
+    List<String> values = IntStream.range(0, 3_000).mapToObj(String::valueOf).toList();
+    var records =
+        values.stream()
+            .map(it -> new SimpleRecord(it.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    byte[] batch =
+        Utils.toArray(MemoryRecords.withRecords(Compression.lz4().build(), records).buffer());
+    var buffers = new CountedBuffers();
+    var shared = new Decompressors(buffers);
+    List<Reading> unread =
+        new ArrayList<>(
+            Stream.generate(() -> new Reading(TOPIC, Cursor.START, shared)).limit(100).toList());
+    for (Reading each : unread) {
+      each.answer(batch);
+    }
+    var random = new Random(1);
+    while (!unread.isEmpty()) {
+      Reading next = unread.get(random.nextInt(unread.size()));
+      next.reader.read(1 + random.nextInt(500), next);
+      assertThat(buffers.taken)
+          .as("two decompressors, each with a block and a read buffer")
+          .isLessThanOrEqualTo(4);
+      if (next.reader.cursor().offset() == values.size()) {
+        assertThat(next.values).isEqualTo(values);
+        unread.remove(next);
+      }
+    }
+    assertThat(buffers.taken).isZero();
+  }
+
   private static List<String> readUntilRefused(byte[] batch) throws IOException {
     var reading = new Reading(TOPIC, Cursor.START);
     try {
@@ -174,8 +227,14 @@ class PartitionReaderTest {
   private static final class Reading implements PartitionReader.Owner, Source.Receiver {
     final List<String> values = new ArrayList<>();
     final PartitionReader reader;
+    private final Decompressors decompressors;
 
     Reading(Uuid topic, Cursor from) {
+      this(topic, from, new Decompressors(BufferSupplier.NO_CACHING));
+    }
+
+    Reading(Uuid topic, Cursor from, Decompressors decompressors) {
+      this.decompressors = decompressors;
       var partition = new TopicPartition("topic", 0);
       reader =
           new PartitionReader(this, new FetchBuffer(1024), partition, topic, from, Long.MAX_VALUE);
@@ -207,8 +266,8 @@ class PartitionReaderTest {
     }
 
     @Override
-    public BufferSupplier buffers() {
-      return BufferSupplier.NO_CACHING;
+    public Decompressors decompressors() {
+      return decompressors;
     }
 
     @Override

@@ -4,7 +4,11 @@ import static org.apache.kafka.common.record.internal.ControlRecordType.ABORT;
 import static org.apache.kafka.common.record.internal.ControlRecordType.COMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.kafka.Intent.Progress;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
@@ -17,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class ProducerTrailTest {
   private static final long OWN = 7;
   private static final long NEXT = 8;
+  private static final long STRANGER = 9;
   private static final short EPOCH = 3;
 
   /** Ten records. */
@@ -42,56 +47,80 @@ class ProducerTrailTest {
     return end(offset, OWN, EPOCH + 1, ABORT);
   }
 
-  private static ProducerTrail trail(int sequence, boolean commitsMayBeGone, RecordBatch... log) {
-    var trail =
-        new ProducerTrail(
-            new EpochMarker(0, 1, 1, OWN, EPOCH, sequence, 0, 0, null), NEXT, commitsMayBeGone);
-    Arrays.stream(log).forEach(trail::take);
+  private static ProducerTrail follow(Progress from, long successor, List<RecordBatch> log) {
+    var intent = new Intent(1, null, 1, OWN, EPOCH, false, List.of(from));
+    var trail = new ProducerTrail(intent, 0, successor);
+    log.stream().takeWhile(_ -> !trail.ended()).forEach(trail::take);
     return trail;
   }
 
-  @Test
-  void theCountSurvivesLostBatchesAndASequenceThatWraps() {
-    ProducerTrail trail =
-        trail(Integer.MAX_VALUE - 14, true, records(20, 5), commit(30), fence(31));
-    assertThat(trail.committed()).isEqualTo(30);
-    assertThat(trail.unsure()).isFalse();
-    assertThat(trail.fenced()).isTrue();
+  private static ProducerTrail afterMarker(int sequence, RecordBatch... log) {
+    return follow(new Progress(0, Progress.UNCOUNTED, 0, sequence), NEXT, List.of(log));
   }
 
   @Test
-  void aHoleMattersOnlyIfItCouldHideACommittedBatch() {
-    assertThat(trail(0, false, records(0, 0), commit(20), fence(21)).unsure()).isTrue();
-    assertThat(trail(0, false, commit(20), fence(21)).unsure()).isTrue();
-    assertThat(trail(0, false, fence(21)).unsure()).isFalse();
-    assertThat(trail(0, true, fence(21)).unsure()).isTrue();
-    assertThat(trail(0, true, records(20, 0), fence(30)).unsure()).isFalse();
-    assertThat(trail(0, true, records(20, 10), fence(30)).unsure()).isTrue();
+  void whateverIsDeletedFromALogTheVerdictIsRightOrUnsure() {
+    for (long seed = 0; seed < 5_000; seed++) {
+      var random = new Random(seed * 0x9E3779B97F4A7C15L);
+      boolean committed = random.nextBoolean();
+      long successor = random.nextBoolean() ? OWN : NEXT;
+      List<RecordBatch> log = new ArrayList<>();
+      long offset = 10;
+      while (random.nextBoolean()) {
+        log.add(end(offset++, STRANGER, EPOCH, random.nextBoolean() ? COMMIT : ABORT));
+      }
+      log.add(committed ? commit(offset++) : fence(offset++));
+      List<RecordBatch> evidence = committed ? List.of(log.getLast()) : List.copyOf(log);
+      if (committed && random.nextBoolean()) {
+        // The next transaction got no intent, and so was never committed.
+        log.add(records(offset, 10));
+        log.add(fence(offset + 10));
+        offset += 11;
+      }
+      RecordBatch sweep = end(offset, successor, EPOCH + 3, ABORT);
+      log.removeIf(_ -> random.nextInt(3) == 0);
+      log.add(sweep);
+
+      ProducerTrail trail = follow(new Progress(0, 10, 10, 0), successor, log);
+      assertThat(trail.ended()).as("seed %d", seed).isTrue();
+      assertThat(trail.unsure()).as("seed %d", seed).isEqualTo(!log.containsAll(evidence));
+      assertThat(trail.committed())
+          .as("seed %d", seed)
+          .isEqualTo(committed && !trail.unsure() ? 10 : 0);
+    }
+  }
+
+  @Test
+  void aMarkersCountSurvivesLostBatchesAndASequenceThatWraps() {
+    ProducerTrail trail =
+        afterMarker(Integer.MAX_VALUE - 14, records(20, 5), commit(30), fence(31));
+    assertThat(trail.committed()).isEqualTo(30);
+    assertThat(trail.ended()).isTrue();
+  }
+
+  @Test
+  void anyHoleAfterAMarkerMayHideACommittedBatch() {
+    assertThat(afterMarker(0, records(0, 0), commit(20), fence(21)).unsure()).isTrue();
+    assertThat(afterMarker(0, commit(20), fence(21)).unsure()).isTrue();
+    assertThat(afterMarker(0, fence(21)).unsure()).isTrue();
+    ProducerTrail whole = afterMarker(0, records(0, 0), commit(10), records(11, 10), fence(21));
+    assertThat(whole.unsure()).isFalse();
+    assertThat(whole.committed()).isEqualTo(10);
   }
 
   @Test
   void aCommitAfterAnAbortLeavesNoCount() {
     RecordBatch abort = end(10, OWN, EPOCH, ABORT);
-    assertThat(trail(0, false, records(0, 0), abort, records(11, 10), commit(21)).broken())
-        .isTrue();
-    assertThat(trail(0, false, records(0, 0), abort, commit(11)).committed()).isZero();
+    ProducerTrail broken = afterMarker(0, records(0, 0), abort, records(11, 10), commit(21));
+    assertThat(broken.unsure()).isTrue();
+    assertThat(broken.committed()).isZero();
+    assertThat(afterMarker(0, records(0, 0), abort, commit(11)).committed()).isZero();
   }
 
   @Test
   void aNewProducerIdEndsNothingThatTheOldOneLeftOpen() {
     RecordBatch sweep = end(11, NEXT, 1, ABORT);
-    assertThat(trail(0, false, records(0, 0), commit(10), sweep).fenced()).isTrue();
-    assertThat(trail(0, false, records(0, 0), sweep).fenced()).isFalse();
-  }
-
-  @Test
-  void theFirstEndAfterABatchDecidesIt() {
-    for (ControlRecordType type : new ControlRecordType[] {COMMIT, ABORT}) {
-      ProducerTrail trail = ProducerTrail.after(OWN, EPOCH, 10);
-      trail.take(end(10, NEXT, EPOCH, COMMIT));
-      assertThat(trail.open()).isTrue();
-      trail.take(end(11, OWN, EPOCH, type));
-      assertThat(trail.committed()).isEqualTo(type == COMMIT ? 1 : 0);
-    }
+    assertThat(afterMarker(0, records(0, 0), commit(10), sweep).ended()).isTrue();
+    assertThat(afterMarker(0, records(0, 0), end(10, NEXT, 1, ABORT)).ended()).isFalse();
   }
 }

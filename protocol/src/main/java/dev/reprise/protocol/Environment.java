@@ -1,6 +1,6 @@
 package dev.reprise.protocol;
 
-import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.runtime.Assignment;
@@ -62,8 +62,8 @@ public interface Environment {
   /** Likewise, opens an output that is not a folder. */
   LoadedSink sink(Submission submission, String output, String url) throws IOException;
 
-  /** Likewise, tells an input that is not a folder where the pipeline has come to rest. */
-  void settle(Submission submission, String input, Map<String, Cursor> cursors) throws IOException;
+  /** Blocks to open the cursor writer of an input that is not a folder. */
+  CursorWriter cursorWriter(Submission submission, String input) throws IOException;
 
   /** Runs {@code work} on a thread of its own, then one of the callbacks. */
   <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);

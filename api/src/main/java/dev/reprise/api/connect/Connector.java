@@ -26,6 +26,14 @@ public interface Connector {
    */
   default void settle(Address address, Map<String, Source.Cursor> cursors) throws IOException {}
 
+  /**
+   * Opens what the leader tells of an input's commits. Implement this in place of {@link #settle}
+   * and {@link Source#committed} if a write that arrives late could do harm.
+   */
+  default CursorWriter cursorWriter(Address address) throws IOException {
+    return (cursors, _) -> settle(address, cursors);
+  }
+
   default Sink sink(Address address) throws IOException {
     throw new IllegalArgumentException(scheme() + ":// can't be an output");
   }

@@ -92,6 +92,29 @@ public interface Sink extends Closeable {
     default boolean wasBegun(String place) throws IOException {
       return false;
     }
+
+    /**
+     * Records in Reprise's store, until the epoch is published, what the sink is about to commit to
+     * a place. Unlike a note, an intent is durable if this returns. It throws if another intent has
+     * the same place and number, so of two nodes that go on from one intent, only one succeeds.
+     *
+     * @param number from 0 to {@link Integer#MAX_VALUE}
+     */
+    default void recordIntent(String place, long number, String intent) throws IOException {}
+
+    /**
+     * The place's intent with the highest number in this epoch, or null if no node has recorded
+     * any. It throws once the epoch is published, since its intents may then have been deleted.
+     * Shut earlier writers out of the place before you ask.
+     */
+    default @Nullable String lastIntent(String place) throws IOException {
+      return null;
+    }
+
+    /** Whether release 0.4.0 or an earlier one, which kept no intents, may have begun the epoch. */
+    default boolean predatesIntents() {
+      return false;
+    }
   }
 
   @FunctionalInterface

@@ -1,27 +1,20 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.api.connect.Connector;
-import dev.reprise.api.connect.Source.Cursor;
-import dev.reprise.connect.Connectors;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Position;
-import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.TaskSnapshot;
-import java.io.IOException;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import dev.reprise.store.manifest.Manifest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the inputs' connectors where a pipeline has come to rest: see {@link Connector#settle}.
- * Tasks tell of each commit too, but may die first, and no attempt follows the last to tell again.
- * So the manifest has the debt from the start of an attempt until a leader has paid it.
+ * Tells the inputs' connectors of the last commit: see {@link CursorWriter}. While the pipeline
+ * runs, a commit may be missed. The one at which it comes to rest must not be, so the manifest has
+ * that debt from the start of an attempt until a leader has paid it.
  */
 final class LastCursors {
   private static final Logger LOG = LoggerFactory.getLogger(LastCursors.class);
@@ -35,12 +28,26 @@ final class LastCursors {
 
   private final Context context;
   private final BlockingJob job;
+  private final Manifest manifest;
+  private final Fence fence;
+  private @Nullable CursorWriters writers;
   private long begunAt;
 
-  /** The last epoch whose cursors this leader has handed over. */
+  /** Whether the job's last piece was for a pipeline that had come to rest. */
+  private boolean settling;
+
+  /** Whether the pipeline waits for the job, whose trouble is otherwise no problem of its own. */
+  private boolean waitedFor;
+
+  /** The last epoch that the inputs were offered while the pipeline ran. */
+  private long offered = -1;
+
+  /** The last epoch whose cursors this leader has settled. */
   private long told = -1;
 
-  LastCursors(Context context, Runnable wake) {
+  LastCursors(Context context, Manifest manifest, Fence fence, Runnable wake) {
+    this.manifest = manifest;
+    this.fence = fence;
     this.context = context;
     job = new BlockingJob(context, "tell its input how far it read", LONGEST_PAUSE_MILLIS, wake);
   }
@@ -51,19 +58,71 @@ final class LastCursors {
   }
 
   void step(History history, boolean tasksRun) {
-    if (!due(history)) {
-      job.cancel(() -> {});
-    } else if (!tasksRun && told != history.lastEpoch() && job.idle()) {
-      begunAt = context.now();
-      job.run(() -> tell(history), epoch -> told = epoch);
+    boolean due = due(history);
+    if (!due && (settling || !history.cursorsOwed())) {
+      close();
+    }
+    waitedFor = due;
+    if (!job.idle() || !history.fence().equals(fence)) {
+      return;
+    }
+    if (due && !tasksRun && told != history.lastEpoch()) {
+      CursorWriters open = begin(true);
+      job.run(
+          () -> {
+            open.settle(history);
+            return history.lastEpoch();
+          },
+          epoch -> told = epoch);
+    } else if (!due && history.cursorsOwed() && offered != history.lastEpoch()) {
+      CursorWriters open = begin(false);
+      job.run(
+          () -> {
+            open.committed(history);
+            return history.lastEpoch();
+          },
+          epoch -> offered = epoch);
+    }
+  }
+
+  private CursorWriters begin(boolean settles) {
+    settling = settles;
+    told = -1;
+    begunAt = context.now();
+    if (writers == null) {
+      writers = new CursorWriters(context.env, manifest);
+    }
+    return writers;
+  }
+
+  /** Gives up any call that is under way, and closes the writers once it has returned. */
+  void close() {
+    CursorWriters old = writers;
+    if (old == null) {
+      return;
+    }
+    writers = null;
+    settling = false;
+    Runnable closing =
+        () ->
+            context.env.io(
+                () -> {
+                  old.close();
+                  return true;
+                },
+                _ -> {},
+                _ -> {});
+    boolean inUse = job.running();
+    job.cancel(closing);
+    if (!inUse) {
+      closing.run();
     }
   }
 
   /** Records the debt beside an attempt that {@code draft} starts. */
   static void incur(ChangeDraft draft) {
     History next = draft.history();
-    if (!next.cursorsOwed()
-        && !next.version().submission().inputs().values().stream().allMatch(Connectors::isFolder)) {
+    if (!next.cursorsOwed() && !CursorWriters.inputs(next).isEmpty()) {
       draft.add(new Entry.CursorsOwed(true));
     }
   }
@@ -86,34 +145,9 @@ final class LastCursors {
   }
 
   @Nullable String problem() {
+    if (!waitedFor) {
+      return null;
+    }
     return job.failure() != null ? job.problem() : job.delay();
-  }
-
-  /** The newest URL counts, as it would for a task, since an upgrade may have mended it. */
-  private long tell(History history) throws IOException {
-    Submission submission = history.version().submission();
-    for (var input : new TreeMap<>(submission.inputs()).entrySet()) {
-      if (!Connectors.isFolder(input.getValue())) {
-        Map<String, Cursor> cursors = cursors(history, input.getKey());
-        if (!cursors.isEmpty()) {
-          context.env.settle(submission, input.getKey(), cursors);
-        }
-      }
-    }
-    return history.lastEpoch();
-  }
-
-  private static Map<String, Cursor> cursors(History history, String input) {
-    Map<String, Cursor> cursors = new TreeMap<>();
-    for (TaskSnapshot task : history.snapshots()) {
-      if (task.operator().equals(input)) {
-        for (Position at : task.positions()) {
-          cursors.put(
-              at.nameIn(history.committed().plan().operator(input)),
-              new Cursor(at.offset(), Objects.requireNonNullElse(at.note(), "")));
-        }
-      }
-    }
-    return cursors;
   }
 }

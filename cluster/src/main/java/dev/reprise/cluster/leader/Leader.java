@@ -88,7 +88,7 @@ public final class Leader {
     manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
     writer = new BlockingJob(context, "reach its manifest", this::step);
     publisher = new Publisher(context, manifest, fence, this::step);
-    cursors = new LastCursors(context, this::step);
+    cursors = new LastCursors(context, manifest, fence, this::step);
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
     clients = new WaitingRequests(context, publisher, cursors, housekeeper, () -> attempt);
@@ -139,6 +139,7 @@ public final class Leader {
       attempt = null;
       history = null;
       clients.dismiss();
+      cursors.close();
       publisher.close();
     }
   }

@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.client.EndpointSurvey;
@@ -52,10 +53,34 @@ final class Endpoints {
     }
   }
 
-  void settle(Submission submission, String input, Map<String, Cursor> cursors) throws IOException {
-    try (var loan = new LoanedCode(jars, submission.code())) {
-      connectors(loan, submission.name())
-          .settle(input, Objects.requireNonNull(submission.inputs().get(input)), cursors);
+  CursorWriter cursorWriter(Submission submission, String input) throws IOException {
+    String url = Objects.requireNonNull(submission.inputs().get(input));
+    var loan = new LoanedCode(jars, submission.code());
+    try {
+      return new LoanedWriter(connectors(loan, submission.name()).cursorWriter(input, url), loan);
+    } catch (Throwable e) {
+      loan.close();
+      throw e;
+    }
+  }
+
+  /** Keeps a writer's code loaded until the writer is closed. */
+  private record LoanedWriter(CursorWriter writer, LoanedCode loan) implements CursorWriter {
+    @Override
+    public void committed(Map<String, Cursor> cursors, Leadership leadership) throws IOException {
+      writer.committed(cursors, leadership);
+    }
+
+    @Override
+    public void settle(Map<String, Cursor> cursors, Leadership leadership) throws IOException {
+      writer.settle(cursors, leadership);
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (loan) {
+        writer.close();
+      }
     }
   }
 

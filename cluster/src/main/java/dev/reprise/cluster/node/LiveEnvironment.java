@@ -1,6 +1,6 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -217,9 +217,8 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
-  public void settle(Submission submission, String input, Map<String, Cursor> cursors)
-      throws IOException {
-    endpoints.settle(submission, input, cursors);
+  public CursorWriter cursorWriter(Submission submission, String input) throws IOException {
+    return endpoints.cursorWriter(submission, input);
   }
 
   @Override

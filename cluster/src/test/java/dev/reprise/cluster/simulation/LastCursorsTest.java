@@ -7,6 +7,8 @@ import dev.reprise.protocol.PipelineStatus.State;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Retention;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The model's tasks never tell their input of a commit, as if each had died first. */
 class LastCursorsTest {
@@ -71,6 +73,42 @@ class LastCursorsTest {
     rig.time.run(360_000);
     assertThat(rig.status(NAME).state()).isEqualTo(State.CANCELLED);
     assertThat(rig.status(NAME).problem()).isNull();
+  }
+
+  @Test
+  void theLeaderTellsTheInputOfCommitsWhileThePipelineRuns() {
+    rig.start(NAME, 2);
+    rig.time.run(5_000);
+    var earlier = ModelQueue.committed(ledger.history());
+    rig.time.run(5_000);
+    assertThat(ModelQueue.offsets(world, NAME))
+        .hasSameSizeAs(earlier)
+        .allSatisfy(
+            (partition, offset) -> assertThat(offset).isGreaterThan(earlier.get(partition)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void neitherALateWriteNorAWokenLeaderMovesTheInputBack(int seconds) {
+    rig.start(NAME, 2);
+    world.queues.flakiness = 0.7;
+    rig.time.run(seconds * 1_000L);
+    SimulatedNode replaced = rig.leader(NAME);
+    boolean[] joined = {false};
+    world.queues.written =
+        (name, _) -> {
+          if (name.startsWith("members/") && !joined[0]) {
+            joined[0] = true;
+            replaced.pause();
+          }
+        };
+    rig.timeUntil(() -> joined[0]);
+    rig.time.run(30_000);
+    world.queues.flakiness = 0;
+    assertThat(rig.status(new Request.Switch(NAME, true, 0)).state()).isEqualTo(State.STOPPED);
+    replaced.resume();
+    rig.time.run(60_000);
+    assertToldOfTheLastCommit();
   }
 
   private void assertToldOfTheLastCommit() {

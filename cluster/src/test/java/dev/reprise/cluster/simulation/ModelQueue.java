@@ -2,6 +2,7 @@ package dev.reprise.cluster.simulation;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Position;
@@ -9,24 +10,65 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 
-/** An input that, like a consumer group, is told how far it was read and never moved back. */
-final class ModelQueue {
-  private ModelQueue() {}
+/**
+ * An input that, like a consumer group, is told how far it was read. It takes any offsets, however
+ * late they arrive, but only from the writer that joined last.
+ */
+final class ModelQueue implements CursorWriter {
+  private final Bucket queues;
+  private final RemoteStore remote;
+  private final String pipeline;
+  private final String members;
+  private long member;
 
-  static void settle(Host host, String pipeline, Map<String, Cursor> cursors) throws IOException {
-    Bucket queues = host.world.queues;
-    for (var each : cursors.entrySet()) {
-      String name = pipeline + "/" + each.getKey();
-      long offset = each.getValue().offset();
-      new RemoteStore(host, queues)
-          .call(
-              name,
+  ModelQueue(Host host, String pipeline) {
+    this.pipeline = pipeline;
+    queues = host.world.queues;
+    remote = new RemoteStore(host, queues);
+    members = "members/" + pipeline;
+  }
+
+  @Override
+  public void committed(Map<String, Cursor> cursors, Leadership leadership) throws IOException {
+    if (member == 0) {
+      member =
+          remote.call(
+              members,
               () -> {
-                long known = offsets(host.world, pipeline).getOrDefault(each.getKey(), 0L);
-                queues.put(name, ByteBuffer.allocate(8).putLong(Math.max(known, offset)).array());
-                return true;
+                queues.put(members, bytes(lastMember() + 1));
+                return lastMember();
               });
+      leadership.check();
     }
+    boolean taken =
+        remote.call(
+            pipeline,
+            () -> {
+              if (member != lastMember()) {
+                return false;
+              }
+              for (var each : cursors.entrySet()) {
+                queues.put(pipeline + "/" + each.getKey(), bytes(each.getValue().offset()));
+              }
+              return true;
+            });
+    if (!taken) {
+      throw new IOException("another writer has joined");
+    }
+  }
+
+  @Override
+  public void settle(Map<String, Cursor> cursors, Leadership leadership) throws IOException {
+    committed(cursors, leadership);
+  }
+
+  private long lastMember() {
+    byte[] last = queues.get(members);
+    return last == null ? 0 : ByteBuffer.wrap(last).getLong();
+  }
+
+  private static byte[] bytes(long number) {
+    return ByteBuffer.allocate(8).putLong(number).array();
   }
 
   /** What it has been told, by partition. */

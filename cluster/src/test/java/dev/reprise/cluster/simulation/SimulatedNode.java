@@ -1,6 +1,6 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -16,7 +16,6 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -116,9 +115,8 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
-  public void settle(Submission submission, String input, Map<String, Cursor> cursors)
-      throws IOException {
-    ModelQueue.settle(this, submission.name(), cursors);
+  public CursorWriter cursorWriter(Submission submission, String input) {
+    return new ModelQueue(this, submission.name());
   }
 
   @Override

@@ -39,7 +39,8 @@ public record OutgoingPart(
     String ids,
     long first,
     @Nullable Encoding encoding,
-    Interleaving.@Nullable Place interleaved) {
+    Interleaving.@Nullable Place interleaved,
+    boolean predatesIntents) {
   public OutgoingPart(
       StoredObject object,
       String name,
@@ -49,7 +50,7 @@ public record OutgoingPart(
       String ids,
       long first,
       @Nullable Encoding encoding) {
-    this(object, name, task, share, records, ids, first, encoding, null);
+    this(object, name, task, share, records, ids, first, encoding, null, false);
   }
 
   /** Each output's parts, in the order of the commit. */
@@ -86,7 +87,8 @@ public record OutgoingPart(
                     encoding,
                     part.order() == null
                         ? null
-                        : new Interleaving.Place(part.order(), part.route())));
+                        : new Interleaving.Place(part.order(), part.route()),
+                    part.intents() == null));
       }
     }
     return outputs;
@@ -129,7 +131,8 @@ public record OutgoingPart(
       return this;
     }
     var moved = own.movedTo(registry.url(), registry.subject());
-    return new OutgoingPart(object, name, task, share, records, ids, first, moved, interleaved);
+    return new OutgoingPart(
+        object, name, task, share, records, ids, first, moved, interleaved, predatesIntents);
   }
 
   /** What a sink is given as one part: each of these, but those that share an order together. */

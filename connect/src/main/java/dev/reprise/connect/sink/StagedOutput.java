@@ -16,6 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A committed part in the store, as a sink sees it. */
 public final class StagedOutput implements Sink.Part {
@@ -38,6 +39,7 @@ public final class StagedOutput implements Sink.Part {
 
   private final Receipt receipt;
   private final GivenNote given;
+  private final StoredIntents intents;
   private final Runnable progress;
 
   private StagedOutput(
@@ -46,7 +48,9 @@ public final class StagedOutput implements Sink.Part {
       BlockingQueue<ByteWriter> buffers,
       Receipt receipt,
       GivenNote given,
+      StoredIntents intents,
       Runnable progress) {
+    this.intents = intents;
     this.given = given;
     this.bytes = bytes;
     this.group = group;
@@ -64,7 +68,11 @@ public final class StagedOutput implements Sink.Part {
     return OutgoingPart.inGroups(parts.parts()).stream()
         .<Sink.Part>map(group -> {
           var given = new GivenNote(bytes.store, parts.to(), group.getFirst());
-          return new StagedOutput(bytes, group, buffers, receipt, given, progress);
+          String staged = group.getFirst().object().name();
+          var intents =
+              new StoredIntents(
+                  bytes.store, parts.to().pipeline(), parts.epoch(), parts.committed(), staged);
+          return new StagedOutput(bytes, group, buffers, receipt, given, intents, progress);
         })
         .toList();
   }
@@ -98,6 +106,21 @@ public final class StagedOutput implements Sink.Part {
   @Override
   public boolean wasBegun(String place) throws IOException {
     return new BegunNote(bytes.store, part, place).exists();
+  }
+
+  @Override
+  public void recordIntent(String place, long number, String intent) throws IOException {
+    intents.record(place, number, intent);
+  }
+
+  @Override
+  public @Nullable String lastIntent(String place) throws IOException {
+    return intents.last(place);
+  }
+
+  @Override
+  public boolean predatesIntents() {
+    return part.predatesIntents();
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     did not
  * @param order in which the task wrote to the output's routes in this epoch, if it wrote to several
  *     by turns. All their parts name the same object
+ * @param intents true if the release that committed it lets sinks record intents; null up to 0.4.0
  */
 public record StagedPart(
     String output,
@@ -18,16 +19,17 @@ public record StagedPart(
     StoredObject object,
     long lines,
     @Nullable Integer share,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredObject order) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredObject order,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean intents) {
   public StagedPart(String output, int route, StoredObject object, long lines) {
-    this(output, route, object, lines, null, null);
+    this(output, route, object, lines, null, null, null);
   }
 
   public StagedPart inShare(int number) {
-    return new StagedPart(output, route, object, lines, number, order);
+    return new StagedPart(output, route, object, lines, number, order, true);
   }
 
   public StagedPart orderedBy(@Nullable StoredObject turns) {
-    return new StagedPart(output, route, object, lines, share, turns);
+    return new StagedPart(output, route, object, lines, share, turns, intents);
   }
 }

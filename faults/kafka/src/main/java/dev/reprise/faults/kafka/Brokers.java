@@ -78,8 +78,7 @@ public final class Brokers implements AutoCloseable {
     java.addAll(List.of(tool("java"), "-Xmx768m", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
     java.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
     java.add("-D" + TokenIssuer.ALLOWED + "=" + issuer.url("/keys"));
-    String own = System.getProperty("java.class.path");
-    java.addAll(List.of("-cp", System.getenv().getOrDefault("KAFKA_CLASSPATH", own)));
+    java.addAll(List.of("-cp", classPath()));
     while (servers.size() < count) {
       servers.add(new Server());
     }
@@ -261,5 +260,11 @@ public final class Brokers implements AutoCloseable {
     if (controller != null) {
       controller.destroyForcibly().onExit().join();
     }
+  }
+
+  /** The jars that the brokers run from. */
+  static String classPath() throws IOException {
+    String own = System.getProperty("java.class.path");
+    return System.getenv().getOrDefault("KAFKA_CLASSPATH", own);
   }
 }

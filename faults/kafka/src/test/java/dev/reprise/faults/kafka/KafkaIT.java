@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
@@ -230,18 +231,47 @@ class KafkaIT {
   }
 
   @Test
-  void aTaskThatWakesAfterItsSuccessorHasEndedLeavesTheGroupAlone() throws Exception {
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aLeaderThatWakesAfterItsSuccessorHasEndedLeavesTheGroupAlone() throws Exception {
     rig.topics("woken", 1);
-    var connector = new KafkaConnector();
     var address =
         new Address(rig.broker.address() + "/woken-in", Map.of("group", "woken"), "test", "in");
-    try (var paused = connector.source(address)) {
-      paused.committed(Map.of("woken-in-0", new Cursor(3, "")));
-      eventually(() -> offsetOf("woken", "woken-in") == 3);
-      connector.settle(address, Map.of("woken-in-0", new Cursor(9, "")));
-      paused.committed(Map.of("woken-in-0", new Cursor(5, "")));
+    CursorWriter.Leadership lost =
+        () -> {
+          throw new IOException("replaced");
+        };
+    try (var paused = new KafkaConnector().cursorWriter(address)) {
+      paused.committed(Map.of("woken-in-0", new Cursor(3, "")), () -> {});
+      assertThat(offsetOf("woken", "woken-in")).isEqualTo(3);
+      Rig.settle(address, Map.of("woken-in-0", new Cursor(9, "")));
+      // It first sends the offsets as the member that it was, just as a delayed request would.
+      assertThatThrownBy(() -> paused.committed(Map.of("woken-in-0", new Cursor(5, "")), lost))
+          .hasMessage("replaced");
     }
     assertThat(offsetOf("woken", "woken-in")).isEqualTo(9);
+    var group = rig.kafka.admin().describeConsumerGroups(List.of("woken")).all().get().get("woken");
+    assertThat(group.members()).isEmpty();
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void twoInputsCanShareAGroup() throws Exception {
+    rig.topics("pair", 1);
+    var connector = new KafkaConnector();
+    var group = Map.of("group", "pair");
+    try (var one =
+            connector.cursorWriter(
+                new Address(rig.broker.address() + "/pair-in", group, "test", "a"));
+        var other =
+            connector.cursorWriter(
+                new Address(rig.broker.address() + "/pair-out", group, "test", "b"))) {
+      for (int offset = 1; offset <= 3; offset++) {
+        one.committed(Map.of("pair-in-0", new Cursor(offset, "")), () -> {});
+        other.committed(Map.of("pair-out-0", new Cursor(offset, "")), () -> {});
+      }
+    }
+    assertThat(offsetOf("pair", "pair-in")).isEqualTo(3);
+    assertThat(offsetOf("pair", "pair-out")).isEqualTo(3);
   }
 
   private static long offsetOf(String group, String topic) {
@@ -335,16 +365,16 @@ class KafkaIT {
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void settlingMovesAGroupOnlyOnAndFailsOnlyIfKafkaIsAway() throws Exception {
+  void settlingUndoesNoOtherPipelinesProgressAndFailsOnlyIfKafkaIsAway() throws Exception {
     rig.topics("settled", 1);
     rig.send("settled", 0, 0, 9);
-    var connector = new KafkaConnector();
     var options = Map.of("group", "settled");
     var address = new Address(rig.broker.address() + "/settled-in", options, "test", "in");
-    connector.settle(address, Map.of("settled-in-0", new Cursor(5, "")));
+    Rig.settle(address, Map.of("settled-in-0", new Cursor(5, "")));
     assertThat(offsetOf("settled", "settled-in")).isEqualTo(5);
-    connector.settle(address, Map.of("settled-in-0", new Cursor(3, "")));
-    connector.settle(address, Map.of("settled-in-0", new Cursor(7, "another-topics-id")));
+    var parent = new Address(address.place(), options, "parent", "in");
+    Rig.settle(parent, Map.of("settled-in-0", new Cursor(3, "")));
+    Rig.settle(address, Map.of("settled-in-0", new Cursor(7, "another-topics-id")));
     assertThat(offsetOf("settled", "settled-in")).isEqualTo(5);
 
     var later = Map.of("settled-in-0", new Cursor(9, ""));
@@ -360,17 +390,16 @@ class KafkaIT {
         new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
       member.subscribe(List.of("settled-in"));
       eventually(() -> !member.poll(SHORT).isEmpty());
-      connector.settle(address, later);
+      Rig.settle(address, later);
       assertThat(offsetOf("settled", "settled-in")).as("a group with members").isEqualTo(5);
     }
-    connector.settle(new Address(rig.broker.address() + "/deleted", options, "test", "in"), later);
+    Rig.settle(new Address(rig.broker.address() + "/deleted", options, "test", "in"), later);
 
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var brief = Map.of("request.timeout.ms", "200", "default.api.timeout.ms", "200");
       var away =
           new Address("127.0.0.1:" + silent.getLocalPort() + "/settled-in", brief, "test", "in");
-      assertThatThrownBy(() -> connector.settle(away, later))
-          .hasMessageContaining("did not answer");
+      assertThatThrownBy(() -> Rig.settle(away, later)).hasMessageContaining("did not answer");
     }
   }
 

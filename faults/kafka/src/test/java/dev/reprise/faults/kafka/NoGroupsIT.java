@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Source.Cursor;
-import dev.reprise.kafka.KafkaConnector;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -35,8 +34,7 @@ class NoGroupsIT {
         options.put("request.timeout.ms", "10000");
         options.put("default.api.timeout.ms", "10000");
         var address = new Address(broker.address() + "/in", options, "test", "in");
-        assertThatCode(
-                () -> new KafkaConnector().settle(address, Map.of("in-0", new Cursor(5, ""))))
+        assertThatCode(() -> Rig.settle(address, Map.of("in-0", new Cursor(5, ""))))
             .doesNotThrowAnyException();
       }
     }
@@ -54,12 +52,12 @@ class NoGroupsIT {
       var hasty = new Address(broker.address() + "/in", brief, "test", "in");
       broker.signalController("STOP");
       assertThatIOException()
-          .isThrownBy(() -> new KafkaConnector().settle(hasty, cursors))
+          .isThrownBy(() -> Rig.settle(hasty, cursors))
           .withMessageContaining("nightly");
 
       broker.signalController("CONT");
       var patient = new Address(hasty.place(), Map.of("group", "nightly"), "test", "in");
-      new KafkaConnector().settle(patient, cursors);
+      Rig.settle(patient, cursors);
       var offsets =
           kafka.admin().listConsumerGroupOffsets("nightly").partitionsToOffsetAndMetadata();
       assertThat(offsets.get().values()).singleElement().matches(at -> at.offset() == 5);

@@ -3,11 +3,14 @@ package dev.reprise.faults.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.faults.ledger.LedgerJar;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.Wait;
+import dev.reprise.kafka.KafkaConnector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,6 +121,13 @@ final class Rig implements AutoCloseable {
         kafka;
         client) {
       producer.close(Duration.ZERO);
+    }
+  }
+
+  /** Tells an input where a pipeline has come to rest, as its leader does. */
+  static void settle(Address address, Map<String, Cursor> cursors) throws IOException {
+    try (var writer = new KafkaConnector().cursorWriter(address)) {
+      writer.settle(cursors, () -> {});
     }
   }
 }

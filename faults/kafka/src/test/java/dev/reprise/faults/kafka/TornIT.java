@@ -1,26 +1,21 @@
 package dev.reprise.faults.kafka;
 
+import static dev.reprise.faults.kafka.NumberedOutput.RECORDS;
 import static dev.reprise.faults.kafka.Rig.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 import static org.apache.kafka.common.requests.TransactionResult.ABORT;
 import static org.apache.kafka.common.requests.TransactionResult.COMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
-import dev.reprise.api.Message;
-import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Sink;
-import dev.reprise.kafka.KafkaConnector;
+import dev.reprise.faults.kafka.NumberedOutput.Step;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,22 +23,19 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,8 +51,6 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 @Execution(ExecutionMode.CONCURRENT)
 class TornIT {
   private static final String UP = "brokers";
-  private static final int RECORDS = 2000;
-  private static final int MIDWAY = 1500;
 
   @TempDir static Path dir;
   private static Brokers brokers;
@@ -85,182 +75,15 @@ class TornIT {
     return "k" + number % 50;
   }
 
-  private interface Step {
-    void run() throws Exception;
-  }
-
-  /** A topic of three partitions, whose epochs are runs of numbers. */
-  private static final class Output {
-    final String topic;
-    final String id;
-    private final IntFunction<String> keys;
-    Instant committed = Instant.now();
-    private final List<String> notes = new CopyOnWriteArrayList<>();
-    int lastRecordBytes = 100;
-    int stepAt = MIDWAY;
-    Sink.Commits commits = (_, _) -> {};
-
-    Output(String topic, IntFunction<String> keys) throws Exception {
-      this.topic = topic;
-      this.keys = keys;
-      id = "reprise-test-" + topic + "-0";
-      kafka.create(topic, 3);
-    }
-
-    TopicPartition partition(int number) {
-      return new TopicPartition(topic, number);
-    }
-
-    /** Gives a new sink the epoch, and takes a step while its transaction is open. */
-    void publish(int epoch, Step midway) throws IOException {
-      var part =
-          new Sink.Part() {
-            @Override
-            public String name() {
-              return "part";
-            }
-
-            @Override
-            public int task() {
-              return 0;
-            }
-
-            @Override
-            public long records() {
-              return RECORDS;
-            }
-
-            @Override
-            public void noteBegun(String place) {
-              notes.add(epoch + " " + place);
-            }
-
-            @Override
-            public boolean wasBegun(String place) {
-              return notes.contains(epoch + " " + place);
-            }
-
-            @Override
-            public void readInto(Sink.Receiver receiver) throws IOException {
-              for (int i = 0; i < RECORDS; i++) {
-                if (i == stepAt) {
-                  take(midway);
-                }
-                int n = (epoch - 1) * RECORDS + i;
-                byte[] key = keys.apply(n) == null ? null : keys.apply(n).getBytes(UTF_8);
-                receiver.accept(
-                    "" + n,
-                    new Message(
-                        key, new byte[i == RECORDS - 1 ? lastRecordBytes : 100], List.of(), -1));
-              }
-            }
-          };
-      try (Sink sink = open()) {
-        sink.publish(new Sink.Output("test", epoch, committed, List.of(part), commits));
-      }
-    }
-
-    Sink open() throws IOException {
-      return new KafkaConnector()
-          .sink(
-              new Address(
-                  brokers.address() + "/" + topic, Map.of("batch.size", "16000"), "p", topic));
-    }
-
-    private static void take(Step step) throws IOException {
-      try {
-        step.run();
-      } catch (IOException e) {
-        throw e;
-      } catch (Exception e) {
-        throw new AssertionError(e);
-      }
-    }
-
-    void publish(int epoch) throws IOException {
-      publish(epoch, () -> {});
-    }
-
-    /** Tries again, as a leader does, since Kafka is still moving partitions. */
-    void publishInTime(int epoch) throws Exception {
-      eventually(() -> catchIOException(() -> publish(epoch)) == null);
-    }
-
-    /** The leader dies after the step. */
-    void dieIn(int epoch, Step step) {
-      Step last =
-          () -> {
-            step.run();
-            throw new IOException("killed");
-          };
-      assertThatThrownBy(() -> publish(epoch, last)).hasRootCauseMessage("killed");
-    }
-
-    Meddler meddler() throws Exception {
-      return new Meddler(kafka.admin(), id);
-    }
-
-    void end(int partition, TransactionResult result) throws Exception {
-      assertThat(meddler().end(partition(partition), result)).isEqualTo(Errors.NONE);
-    }
-
-    void fence() throws Exception {
-      kafka.admin().fenceProducers(List.of(id)).all().get();
-    }
-
-    /** The sink's committed records, in order, by partition and key. */
-    Map<String, List<Integer>> byKey() {
-      return kafka.records(topic).stream()
-          .filter(record -> record.headers().lastHeader("reprise-id") != null)
-          .collect(
-              groupingBy(
-                  record -> record.partition() + Arrays.toString(record.key()),
-                  mapping(record -> Integer.parseInt(Kafka.id(record)), toList())));
-    }
-
-    List<Integer> numbers() {
-      return byKey().values().stream().flatMap(List::stream).sorted().toList();
-    }
-
-    void assertHolds(int epochs) {
-      assertThat(numbers().size()).isEqualTo(epochs * RECORDS);
-      assertThat(numbers()).isEqualTo(IntStream.range(0, epochs * RECORDS).boxed().toList());
-      byKey().values().forEach(ofOneKey -> assertThat(ofOneKey).isSorted());
-    }
-
-    void deleteRecords() throws Exception {
-      var all = RecordsToDelete.beforeOffset(-1);
-      var each = Map.of(partition(0), all, partition(1), all, partition(2), all);
-      kafka.admin().deleteRecords(each).all().get();
-    }
-
-    List<String> groups() throws Exception {
-      var all = kafka.admin().listGroups().all().get().stream().map(GroupListing::groupId);
-      return all.filter(group -> group.startsWith("reprise-test-" + topic + "-")).toList();
-    }
-
-    void assertRefuses(int epoch, String reason) {
-      List<Integer> before = numbers();
-      assertThatThrownBy(() -> publish(epoch))
-          .rootCause()
-          .hasMessageContainingAll(reason, "--group " + id, "--reset-offsets");
-      assertThat(numbers()).isEqualTo(before);
-    }
-
-    /** What the refusal's command does, but to every group. */
-    void reset() throws Exception {
-      var any = new OffsetAndMetadata(1000);
-      var each = Map.of(partition(0), any, partition(1), any, partition(2), any);
-      for (String group : groups()) {
-        kafka.admin().alterConsumerGroupOffsets(group, each).all().get();
-      }
-    }
+  private static NumberedOutput keyed(String topic) throws Exception {
+    return new NumberedOutput(brokers, kafka, topic, TornIT::key);
   }
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void whatOnlySomePartitionsCommittedIsNotSentAgain() throws Exception {
-    for (var out : List.of(new Output("keyed", TornIT::key), new Output("keyless", _ -> null))) {
+    for (var out :
+        List.of(keyed("keyed"), new NumberedOutput(brokers, kafka, "keyless", _ -> null))) {
       out.publish(1);
       out.dieIn(2, () -> out.end(0, COMMIT));
       out.fence();
@@ -276,7 +99,7 @@ class TornIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void whatOnePartitionAbortedIsSentAgainThoughTheCoordinatorWouldCommit() throws Exception {
-    var out = new Output("aborted", TornIT::key);
+    var out = keyed("aborted");
     var _ = catchIOException(() -> out.publish(1, () -> out.end(1, ABORT)));
     out.publish(1);
     out.dieIn(
@@ -292,7 +115,7 @@ class TornIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void otherWritersAreNeitherCountedNorWaitedFor() throws Exception {
-    var out = new Output("shared", TornIT::key);
+    var out = keyed("shared");
     try (var other = kafka.producer(Map.of("transactional.id", "other"))) {
       Step write =
           () -> {
@@ -322,7 +145,7 @@ class TornIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void whatCompactionHasRemovedSinceIsNotSentAgain() throws Exception {
-    var out = new Output("compact", TornIT::key);
+    var out = keyed("compact");
     out.dieIn(1, () -> out.end(0, COMMIT));
     out.fence();
     List<Integer> seen = new ArrayList<>(out.numbers());
@@ -354,7 +177,7 @@ class TornIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void aRecordThatIsRefusedAgainAndAgainLeavesFewAbortedCopiesOfTheOthers() throws Exception {
-    var out = new Output("refusing", TornIT::key);
+    var out = keyed("refusing");
     out.lastRecordBytes = 2 << 20;
     for (int tries = 0; tries < 8; tries++) {
       assertThatThrownBy(() -> out.publish(1)).hasMessageContaining("max.message.bytes");
@@ -371,7 +194,7 @@ class TornIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void anEpochWithWhichAnotherNameTookOverIsCheckedAndNotSkipped() throws Exception {
-    var out = new Output("handed", TornIT::key);
+    var out = keyed("handed");
     try (Sink sink = out.open()) {
       sink.handOver(new Sink.Output("test", 9, Instant.ofEpochMilli(77), List.of()));
     }
@@ -384,45 +207,66 @@ class TornIT {
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void aMarkerThatIsGoneIsMissedWhateverTheLeadersClockSaid() throws Exception {
-    var out = new Output("fast", TornIT::key);
-    out.committed = Instant.now().plus(Duration.ofDays(1));
-    out.publish(1);
-    kafka.admin().deleteConsumerGroups(out.groups()).all().get();
-    out.assertRefuses(1, "may have expired");
-  }
-
-  /**
-   * Leaves Kafka as a broker whose clock is days ahead does: the topic has records, and neither a
-   * marker nor the lane's producer is known, though the epoch is young.
-   */
-  private static Output begunAndForgotten(String topic) throws Exception {
-    var out = new Output(topic, TornIT::key);
-    try (var other = kafka.producer(Map.of())) {
-      other.send(new ProducerRecord<>(topic, "x")).get();
+  void anEpochIsNotRepeatedThoughItsGroupsAreGoneWhateverItsTime() throws Exception {
+    for (int days : new int[] {-8, 1}) {
+      var out = keyed("days" + days);
+      out.committed = Instant.now().plus(Duration.ofDays(days));
+      writeAsAnother(out.topic, "x");
+      out.publish(1);
+      out.deleteGroups();
+      out.publish(1);
+      out.dieIn(2, () -> out.end(0, COMMIT));
+      out.deleteGroups();
+      out.publish(2);
+      out.assertHolds(2);
     }
-    out.stepAt = 0;
-    out.dieIn(1, () -> {});
-    kafka.admin().deleteConsumerGroups(out.groups()).all().get();
-    return out;
   }
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void aMarkerThatIsGoneIsMissedWhateverTheBrokersClockSaid() throws Exception {
-    var out = begunAndForgotten("ahead");
-    out.assertRefuses(1, "may have expired");
-    out.reset();
+  void aLateNodeSendsNothingOfAnEpochThatEveryoneHasForgotten() throws Exception {
+    var out = keyed("late");
+    out.publish(1);
+    out.sweep(1);
+    out.deleteGroups();
+    assertThatThrownBy(() -> out.publish(1)).hasRootCauseMessage("published");
+    out.assertHolds(1);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aRestoredStoreFindsTheIntentsThatItLacksInKafka() throws Exception {
+    var out = keyed("restored");
+    out.dieIn(1, () -> out.end(0, COMMIT));
+    out.forgetIntents(1);
     out.publish(1);
     out.assertHolds(1);
   }
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void anEarlierEpochsMarkerIsNotMissed() throws Exception {
-    var out = begunAndForgotten("quiet");
-    out.publish(2);
-    assertThat(out.numbers()).hasSize(RECORDS);
+  void anotherWritersBatchThatOutgrowsTheFetchQuotaHoldsNoCommitUp() throws Exception {
+    var out = keyed("rationed");
+    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "reprise-p-rationed"));
+    var rate = new ClientQuotaAlteration.Op("consumer_byte_rate", 4_000.0);
+    kafka
+        .admin()
+        .alterClientQuotas(List.of(new ClientQuotaAlteration(client, List.of(rate))))
+        .all()
+        .get();
+    kafka.create("after-the-quota", 2); // Each broker hears of the quota before a later topic.
+    try (Sink sink = out.open()) {
+      sink.publish(out.epoch(1, Step.NONE, () -> writeAsAnother(out.topic, "x".repeat(900_000))));
+    }
+    out.assertHolds(1);
+  }
+
+  private static void writeAsAnother(String topic, String value) throws Exception {
+    try (var other = kafka.producer(Map.of())) {
+      for (int partition = 0; partition < 3; partition++) {
+        other.send(new ProducerRecord<>(topic, partition, "other", value)).get();
+      }
+    }
   }
 
   private static void configure(String topic, Map<String, String> settings) throws Exception {
@@ -438,7 +282,7 @@ class TornIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void retentionStopsOnlyAnEpochThatItHasMadeUnknowable() throws Exception {
-    var out = new Output("short", TornIT::key);
+    var out = keyed("short");
     out.publish(1);
     out.deleteRecords();
     out.publish(1);
@@ -447,44 +291,68 @@ class TornIT {
     out.dieIn(2, () -> out.end(0, COMMIT));
     out.fence();
     out.deleteRecords();
+    out.reset(); // It answers no question that has yet to be asked.
+    out.assertRefuses(2, "has deleted what would show it");
     out.assertRefuses(2, "has deleted what would show it");
     out.reset();
     out.publish(2);
+    assertThat(out.numbers()).hasSize(RECORDS);
+
+    out.dieMidway(3);
+    out.fence();
+    out.deleteRecords();
+    out.publish(3);
     assertThat(out.numbers()).hasSize(RECORDS);
   }
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void aMarkerThatIsGoneStopsAnEpochThatMayHaveBeenPublished() throws Exception {
-    var out = new Output("expired", TornIT::key);
-    out.committed = Instant.now().minus(Duration.ofDays(8));
-    out.publish(1); // Nothing can have been published to an empty topic.
-    Instant longAgo = out.committed;
-    out.committed = Instant.now();
-    kafka.admin().deleteConsumerGroups(out.groups()).all().get();
-    out.assertRefuses(1, "may have expired");
-
-    // By then Kafka has forgotten the producer too, and the topic might be anyone's.
-    var late = new Output("forgotten", TornIT::key);
-    try (var other = kafka.producer(Map.of())) {
-      other.send(new ProducerRecord<>("forgotten", "x")).get();
-    }
-    late.committed = longAgo;
-    late.assertRefuses(1, "may have expired");
-    late.committed = Instant.now();
-    late.assertRefuses(1, "may have expired");
-    late.reset();
-    late.publish(1);
-    late.assertHolds(1);
+  void anEpochOfAnEarlierReleaseGoesOnFromItsMarker() throws Exception {
+    var out = keyed("upgraded");
+    out.beginAsEarlierRelease(1, 700);
+    out.publish(1);
+    out.publish(2);
+    out.assertHolds(2);
   }
 
-  /** Kafka 4.4 takes a partition with no leader for a deleted one, and ends nothing there. */
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void anEarlierReleasesEpochWithNoMarkerIsSentOnlyIfTheTopicNeverHadIt() throws Exception {
+    var quiet = keyed("quiet");
+    quiet.predatesIntents = true;
+    writeAsAnother(quiet.topic, "x");
+    quiet.publish(1);
+    quiet.assertHolds(1);
+
+    var out = keyed("expired");
+    out.beginAsEarlierRelease(1, RECORDS);
+    out.beginAsEarlierRelease(2, 700);
+    out.deleteGroups();
+    out.assertRefuses(1, "may have expired");
+    out.deleteRecords();
+    out.assertRefuses(1, "may have expired");
+    out.reset();
+    try (Sink sink = out.open()) {
+      sink.publish(out.epoch(1, Step.NONE, Step.NONE));
+      assertThatThrownBy(() -> sink.publish(out.epoch(2, Step.NONE, Step.NONE)))
+          .hasStackTraceContaining("may have expired");
+    }
+    out.reset();
+    out.publish(2);
+    out.assertHolds(2);
+  }
+
+  /**
+   * Kafka 4.4.0 takes a partition with no leader for a deleted one, and ends nothing there
+   * (KAFKA-20734). A broker without that bug ends the transactions late, which must do no harm
+   * either.
+   */
   @Test
   @ResourceLock(UP)
   void transactionsThatKafkaLeavesOpenForGoodAreEnded() throws Exception {
-    var committed = new Output("hung-commit", TornIT::key);
-    var aborted = new Output("hung-abort", TornIT::key);
-    var marked = new Output("hung-marker", TornIT::key);
+    var committed = keyed("hung-commit");
+    var aborted = keyed("hung-abort");
+    var marked = keyed("hung-marker");
     marked.publish(1);
     Map<TopicPartition, Integer> homes = new HashMap<>();
     for (int number = 0; number < 3; number++) {
@@ -499,7 +367,7 @@ class TornIT {
 
     var commit = new AtomicReference<Meddler>();
     committed.dieIn(1, () -> commit.set(committed.meddler()));
-    aborted.dieIn(1, () -> {});
+    aborted.dieMidway(1);
     var dying = kafka.producer(Map.of("transactional.id", marked.id));
     dying.initTransactions();
     dying.beginTransaction();
@@ -516,16 +384,12 @@ class TornIT {
     for (var out : List.of(committed, aborted)) {
       var hung = out.partition(1);
       eventually(() -> answer(kafka.admin().describeCluster().nodes()).size() == 2);
-      assertThat(
-              kafka
-                  .admin()
-                  .describeProducers(List.of(hung))
-                  .all()
-                  .get()
-                  .get(hung)
-                  .activeProducers())
-          .as("Kafka has left it open")
-          .anyMatch(state -> state.currentTransactionStartOffset().isPresent());
+      if (brokersLeaveTransactionsOpen()) {
+        var producers = kafka.admin().describeProducers(List.of(hung)).partitionResult(hung).get();
+        assertThat(producers.activeProducers())
+            .as("Kafka has left it open")
+            .anyMatch(state -> state.currentTransactionStartOffset().isPresent());
+      }
       out.publishInTime(1);
       out.publishInTime(2);
       out.assertHolds(2);
@@ -533,6 +397,10 @@ class TornIT {
     marked.publishInTime(1);
     marked.publishInTime(2);
     marked.assertHolds(2);
+  }
+
+  private static boolean brokersLeaveTransactionsOpen() throws IOException {
+    return Brokers.classPath().contains("kafka_2.13-4.4.0.jar");
   }
 
   @SuppressWarnings("removal") // The other way needs a consumer that has joined.
