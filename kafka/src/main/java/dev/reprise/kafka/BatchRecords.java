@@ -13,16 +13,16 @@ final class BatchRecords {
   private static final int RECORD_OVERHEAD = 200;
 
   private final RecordBatch batch;
-  private final Decompressors decompressors;
+  private final DecompressionBudget decompression;
   private final Queue<Record> ahead = new ArrayDeque<>();
   private @Nullable CloseableIterator<Record> decoder;
   private int decoded;
   private boolean keptOpen;
   private boolean allDecoded;
 
-  BatchRecords(RecordBatch batch, Decompressors decompressors) {
+  BatchRecords(RecordBatch batch, DecompressionBudget decompression) {
     this.batch = batch;
-    this.decompressors = decompressors;
+    this.decompression = decompression;
   }
 
   boolean hasNext() {
@@ -46,9 +46,9 @@ final class BatchRecords {
     if (decoder == null || keptOpen || !batch.isCompressed()) {
       return;
     }
-    keptOpen = decompressors.tryKeepOpen();
+    keptOpen = decompression.tryKeepOpen();
     if (!keptOpen) {
-      for (long room = decompressors.aheadBytes(); room > 0 && !allDecoded; ) {
+      for (long room = decompression.aheadBytes(); room > 0 && !allDecoded; ) {
         room -= decode() + (long) RECORD_OVERHEAD;
       }
       close();
@@ -58,7 +58,7 @@ final class BatchRecords {
   /** Decodes the next record, if there is one, and returns its size. */
   private int decode() {
     if (decoder == null) {
-      decoder = batch.streamingIterator(decompressors.buffers);
+      decoder = batch.streamingIterator(decompression.buffers);
       for (int i = 0; i < decoded; i++) {
         var _ = decoder.next();
       }
@@ -82,7 +82,7 @@ final class BatchRecords {
     }
     if (keptOpen) {
       keptOpen = false;
-      decompressors.release();
+      decompression.release();
     }
   }
 }

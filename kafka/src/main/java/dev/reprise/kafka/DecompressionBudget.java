@@ -6,7 +6,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * Bounds what a task's half-read compressed batches keep in memory. A decompressor's size is the
  * producer's choice, and can be megabytes for a batch of a few kilobytes.
  */
-final class Decompressors {
+final class DecompressionBudget {
   private static final int MOST_KEPT_OPEN = 2;
   private static final int AHEAD_BYTES_IN_ALL = 16 << 20;
   private static final int LEAST_AHEAD_BYTES = 128 << 10;
@@ -15,7 +15,7 @@ final class Decompressors {
   private int partitions;
   private int keptOpen;
 
-  Decompressors(BufferSupplier buffers) {
+  DecompressionBudget(BufferSupplier buffers) {
     this.buffers = buffers;
   }
 

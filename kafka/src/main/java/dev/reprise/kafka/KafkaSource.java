@@ -45,7 +45,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
           "fetch.max.wait.ms",
           "max.partition.fetch.bytes");
 
-  private final Decompressors decompressors = new Decompressors(BufferSupplier.create());
+  private final DecompressionBudget decompression =
+      new DecompressionBudget(BufferSupplier.create());
   private final Settings settings;
   private final boolean bounded;
   private final boolean skipsLosses;
@@ -165,8 +166,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   }
 
   @Override
-  public Decompressors decompressors() {
-    return decompressors;
+  public DecompressionBudget decompression() {
+    return decompression;
   }
 
   @Override

@@ -50,7 +50,7 @@ final class PartitionReader implements Source.Reader {
 
   /** What a reader needs of the source that it belongs to. */
   interface Owner {
-    Decompressors decompressors();
+    DecompressionBudget decompression();
 
     /** See {@link BrokerFetcher#poll}. */
     void poll(boolean wait, long now) throws IOException;
@@ -120,7 +120,7 @@ final class PartitionReader implements Source.Reader {
     this.partition = partition;
     this.topicId = topicId;
     this.stop = stop;
-    source.decompressors().addPartition();
+    source.decompression().addPartition();
     this.offset = this.fetchedTo = from.offset();
     CursorNote note = CursorNote.of(from);
     this.log = this.fetchedLog = logOf(note.leaderEpoch(), note.exact());
@@ -328,7 +328,7 @@ final class PartitionReader implements Source.Reader {
     }
     for (int count = 0, bytes = 0; !batches.isEmpty(); ) {
       if (records == null) {
-        records = new BatchRecords(batches.element(), source.decompressors());
+        records = new BatchRecords(batches.element(), source.decompression());
       }
       if (!records.hasNext()) {
         records = null;

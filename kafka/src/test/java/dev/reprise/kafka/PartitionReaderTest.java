@@ -181,7 +181,7 @@ class PartitionReaderTest {
     byte[] batch =
         Utils.toArray(MemoryRecords.withRecords(Compression.lz4().build(), records).buffer());
     var buffers = new CountedBuffers();
-    var shared = new Decompressors(buffers);
+    var shared = new DecompressionBudget(buffers);
     List<Reading> unread =
         new ArrayList<>(
             Stream.generate(() -> new Reading(TOPIC, Cursor.START, shared)).limit(100).toList());
@@ -227,14 +227,14 @@ class PartitionReaderTest {
   private static final class Reading implements PartitionReader.Owner, Source.Receiver {
     final List<String> values = new ArrayList<>();
     final PartitionReader reader;
-    private final Decompressors decompressors;
+    private final DecompressionBudget decompression;
 
     Reading(Uuid topic, Cursor from) {
-      this(topic, from, new Decompressors(BufferSupplier.NO_CACHING));
+      this(topic, from, new DecompressionBudget(BufferSupplier.NO_CACHING));
     }
 
-    Reading(Uuid topic, Cursor from, Decompressors decompressors) {
-      this.decompressors = decompressors;
+    Reading(Uuid topic, Cursor from, DecompressionBudget decompression) {
+      this.decompression = decompression;
       var partition = new TopicPartition("topic", 0);
       reader =
           new PartitionReader(this, new FetchBuffer(1024), partition, topic, from, Long.MAX_VALUE);
@@ -266,8 +266,8 @@ class PartitionReaderTest {
     }
 
     @Override
-    public Decompressors decompressors() {
-      return decompressors;
+    public DecompressionBudget decompression() {
+      return decompression;
     }
 
     @Override
