@@ -2,20 +2,16 @@ package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.host.Secrets;
+import dev.reprise.store.Url;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Makes the URLs that a user typed fit for the manifest, which nodes and readers of captures see.
  */
 public final class Urls {
-  private static final Pattern REMOTE = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://");
-
-  private static final Pattern NEARLY_REMOTE = Pattern.compile("[^/?]*:/|[a-zA-Z]\\w*:");
-
   /** A user name before any host, an endpoint's too. */
   private static final Pattern USER =
       Pattern.compile("(://|%3A%2F%2F)([^/?&]*|[^/?&]*:[^?&]*)(@|%40)", Pattern.CASE_INSENSITIVE);
@@ -71,13 +67,7 @@ public final class Urls {
     if (url.startsWith("file:")) {
       return url;
     }
-    if (!REMOTE.matcher(url).lookingAt()) {
-      Matcher nearly = NEARLY_REMOTE.matcher(url);
-      if (nearly.lookingAt()) {
-        throw new IllegalArgumentException(
-            "%s starts with %s, but a URL starts with a scheme of letters, digits, +, - and dots, and then ://; if it is a path, start it with ./"
-                .formatted(what, nearly.group()));
-      }
+    if (Url.isPath(url, what)) {
       return Path.of(url).toAbsolutePath().normalize().toString();
     }
     if (Connectors.isFolder(url) && Secrets.isReferredTo(url)) {

@@ -10,6 +10,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.connect.source.FolderSource;
 import dev.reprise.host.Secrets;
 import dev.reprise.store.Stores;
+import dev.reprise.store.Url;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -17,14 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one pipeline's sources and sinks by URL. */
 public final class Connectors {
-  private static final Pattern URL =
-      Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*)://([^?]*)(?:\\?(.*))?", Pattern.DOTALL);
   private static final List<String> FOLDER_SCHEMES = List.of("file", "s3");
 
   private final String pipeline;
@@ -38,8 +35,8 @@ public final class Connectors {
 
   /** Whether the URL is a path or another kind of store, which needs no connector. */
   public static boolean isFolder(String url) {
-    Matcher parts = URL.matcher(url);
-    return !parts.matches() || FOLDER_SCHEMES.contains(parts.group(1));
+    Url parts = Url.parse(url);
+    return parts == null || FOLDER_SCHEMES.contains(parts.scheme());
   }
 
   /** Opens a source to plan it. */
@@ -95,12 +92,12 @@ public final class Connectors {
 
   /** Secrets go in last, so that no character of theirs is taken for part of the URL's syntax. */
   private Address address(String name, String url) throws IOException {
-    Matcher parts = URL.matcher(url);
-    if (!parts.matches()) {
+    Url parts = Url.parse(url);
+    if (parts == null) {
       throw new IllegalArgumentException(url + " is not a URL");
     }
     Map<String, String> options = new LinkedHashMap<>();
-    for (String option : parts.group(3) == null ? new String[0] : parts.group(3).split("&", 0)) {
+    for (String option : parts.query() == null ? new String[0] : parts.query().split("&", 0)) {
       String[] pair = option.split("=", 2);
       if (pair.length < 2) {
         throw new IllegalArgumentException("the option '" + option + "' needs a value");
@@ -109,6 +106,6 @@ public final class Connectors {
       boolean jaas = pair[0].endsWith("jaas.config");
       options.put(pair[0], jaas ? Secrets.resolveInQuotes(value) : Secrets.resolve(value));
     }
-    return new Address(Secrets.resolve(parts.group(2)), options, pipeline, name);
+    return new Address(Secrets.resolve(parts.place()), options, pipeline, name);
   }
 }

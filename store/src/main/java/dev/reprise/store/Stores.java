@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -19,8 +20,6 @@ public final class Stores {
 
     Store open(String url);
   }
-
-  private static final Pattern SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*)://");
 
   /** A range of numbers among a URL's options, which stands for a server each. */
   private static final Pattern SERVERS =
@@ -42,21 +41,21 @@ public final class Stores {
     if (url.startsWith("file:")) {
       return new DirectoryStore(fileUrl(url));
     }
-    Matcher scheme = SCHEME.matcher(url);
-    if (!scheme.lookingAt()) {
+    if (Url.isPath(url, "the store")) {
       return new DirectoryStore(Path.of(url));
     }
     Matcher servers = SERVERS.matcher(url);
     if (servers.matches()) {
       return sharded(url, servers);
     }
+    String scheme = Objects.requireNonNull(Url.parse(url)).scheme();
     for (Provider provider : ServiceLoader.load(Provider.class, Stores.class.getClassLoader())) {
-      if (provider.scheme().equals(scheme.group(1))) {
+      if (provider.scheme().equals(scheme)) {
         return provider.open(url);
       }
     }
     throw new IllegalArgumentException(
-        "can't open %s URLs; give a path or s3://BUCKET/PREFIX".formatted(scheme.group()));
+        "can't open %s:// URLs; give a path or s3://BUCKET/PREFIX".formatted(scheme));
   }
 
   /** Checks that the store takes writes and honours create-if-absent, which fencing rests on. */
