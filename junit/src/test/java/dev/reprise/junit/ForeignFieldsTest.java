@@ -26,6 +26,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.IgnoredFields;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.decoding.Decoder;
 import java.io.ByteArrayOutputStream;
@@ -445,17 +446,21 @@ class ForeignFieldsTest {
     }
   }
 
-  private static <T> @Nullable String leakOf(Class<T> type) {
-    return Dataflow.of(pipeline -> pipeline.read("in", type).untimed().writeTo("out"), Map.of())
-        .leak();
+  private static <T> void start(Class<T> type, String allowed) {
+    IgnoredFields.refuseUnlessAllowed(
+        Dataflow.of(pipeline -> pipeline.read("in", type).untimed().writeTo("out"), Map.of())
+            .stage("in"),
+        Map.of(IgnoredFields.PUBLISHED_TO, allowed));
   }
 
   @Test
   void codeThatAnEarlierReleaseAcceptedSaysWhatItFailsToHide() {
     record Hired(@JsonProperty("n") long locker, @JsonIgnore String combination) {}
     record Named(@JsonProperty("n") long locker) {}
-    assertThat(leakOf(Hired.class)).contains("Hired.combination has @JsonIgnore", "output out");
-    assertThat(leakOf(Named.class)).isNull();
+    assertThatThrownBy(() -> start(Hired.class, "other"))
+        .hasMessageContainingAll("Hired.combination has @JsonIgnore", "output out", "=other,out");
+    start(Hired.class, "other,out");
+    start(Named.class, "");
   }
 
   static final class Citizen {
@@ -561,7 +566,7 @@ class ForeignFieldsTest {
   void aFieldThatJacksonIsToldNotToDetectIsNeitherPublishedNorSet() {
     refusedAsOutput(Allowed.class, "Allowed.ssn has @JsonAutoDetect");
     assertThatThrownBy(() -> reading(Allowed.class).run()).hasMessageContaining("Allowed.ssn");
-    assertThat(leakOf(Allowed.class)).contains("Allowed.ssn");
+    assertThatThrownBy(() -> start(Allowed.class, "")).hasMessageContaining("Allowed.ssn");
     for (Class<?> type : List.of(ByFields.class, ByGetters.class)) {
       copying(type, Format.json(), Format.json()).run().close();
     }

@@ -80,8 +80,6 @@ final class SourceRunner extends TaskRunner {
   /** What a connector last said, since only the task's thread may call it. */
   private volatile @Nullable String held;
 
-  private volatile @Nullable String leak;
-
   private final SeenFiles seenFiles;
   private final ForgottenFiles forgottenFiles;
   private volatile boolean bounded;
@@ -165,14 +163,6 @@ final class SourceRunner extends TaskRunner {
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     LogHeader start = header(watermark, watermark, intake.start());
     Plan plan = owner.assignment.plan();
-    // Status shows the first task's hold-up, so only the last says this, and hides none.
-    String last =
-        plan.operators().stream()
-            .map(Plan.Operator::name)
-            .filter(plan::isSource)
-            .toList()
-            .getLast();
-    leak = self.equals(plan.tasks(last).getLast()) ? dataflow.leak() : null;
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     task.askBeforeRefusing(this::committedWatermark);
     boolean read = WatermarkUse.possibleIn(dataflow.definedBy());
@@ -429,8 +419,7 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   @Nullable String held() {
-    String own = source instanceof FolderSource folder ? folder.holdUp().orElse(null) : held;
-    return own != null ? own : leak;
+    return source instanceof FolderSource folder ? folder.holdUp().orElse(null) : held;
   }
 
   @Override

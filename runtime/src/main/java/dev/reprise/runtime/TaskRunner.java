@@ -11,6 +11,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.effects.OwnThreads;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.IgnoredFields;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.EventFailed;
@@ -148,7 +149,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private void run() {
     Interrupts.strayUntil(owner::closed);
     try {
-      task = open(define());
+      Dataflow dataflow = define();
+      IgnoredFields.refuseUnlessAllowed(
+          dataflow.stage(self.operator().name()), owner.assignment.submission().parameters());
+      task = open(dataflow);
       granting = shipper = new Shipper(this, task);
       beginEpoch();
       loop();

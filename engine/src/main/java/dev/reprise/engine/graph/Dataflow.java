@@ -81,18 +81,6 @@ public final class Dataflow {
     }
   }
 
-  /**
-   * For code that an earlier release accepted, which runs on: what it publishes that an annotation
-   * would hide, or null.
-   */
-  public @Nullable String leak() {
-    return stages.stream()
-        .flatMap(TypeChecks::hiddenIn)
-        .findFirst()
-        .map(it -> "it publishes what may be meant to stay hidden, until it is upgraded. " + it)
-        .orElse(null);
-  }
-
   /** What an untimed record writes has the time 0, and would expire never or at once. */
   private void checkTimed(String operator, List<String> sources) {
     List<String> untimed = sources.stream().filter(this::isUntimedSource).toList();

@@ -44,16 +44,6 @@ final class TypeChecks {
     }
   }
 
-  /** What its outputs have that an annotation would hide. */
-  static Stream<String> hiddenIn(Stage stage) {
-    return FusedStep.leaves(stage.steps()).stream()
-        .flatMap(step ->
-            step instanceof FusedStep.ToSink<?> it
-                ? Stream.ofNullable(
-                    ForeignAnnotations.hiddenIn(it.format(), it.type(), stage.target(it.port())))
-                : Stream.empty());
-  }
-
   /** As {@code Plan.Operator} has them. */
   static @Nullable List<String> unsignedIn(Logic.Keyed logic) {
     Stream<Class<?>> keysOfFields =
