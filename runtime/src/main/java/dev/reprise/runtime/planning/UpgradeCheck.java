@@ -7,6 +7,7 @@ import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.engine.upgrade.Lifetimes;
 import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -34,7 +35,19 @@ public final class UpgradeCheck {
       Plan plan,
       List<String> dropped) {
     return refusal(
-        was.plan(), snapshots, was.submission().inputs(), plan, submission.inputs(), dropped);
+        was.plan(),
+        snapshots,
+        was.submission().inputs(),
+        plan,
+        submission.inputs(),
+        dropped,
+        isSameProgram(was.submission(), submission));
+  }
+
+  /** A fork, or an upgrade that names the same jar, stores it under a name of its own. */
+  private static boolean isSameProgram(Submission was, Submission is) {
+    return Layout.hashOfCode(was.code().name()).equals(Layout.hashOfCode(is.code().name()))
+        && meanTheSame(was.parameters(), is.parameters());
   }
 
   /** The same, by each version's plan and the URLs of its inputs. */
@@ -45,6 +58,17 @@ public final class UpgradeCheck {
       Plan plan,
       Map<String, String> reads,
       List<String> dropped) {
+    return refusal(was, snapshots, read, plan, reads, dropped, false);
+  }
+
+  private static @Nullable String refusal(
+      Plan was,
+      List<TaskSnapshot> snapshots,
+      Map<String, String> read,
+      Plan plan,
+      Map<String, String> reads,
+      List<String> dropped,
+      boolean sameProgram) {
     for (Plan.Operator before : was.operators()) {
       String name = before.name();
       Plan.Operator after =
@@ -64,6 +88,9 @@ public final class UpgradeCheck {
           checkTime(after, plan, snapshots);
           if (!Objects.equals(before.stateSchema(), after.stateSchema())) {
             checkEarlyDays(before, after, snapshots);
+          }
+          // An earlier release's plan may leave out a lifetime that the program has always had.
+          if (!sameProgram) {
             Lifetimes.checkAsNew(before, after, snapshots);
           }
         }

@@ -34,6 +34,11 @@ public final class Layout {
     return pipeline(pipeline) + "code/" + sha256 + ".jar";
   }
 
+  /** The jar's SHA-256 in such a name, less any suffix. A name that has none is returned whole. */
+  public static String hashOfCode(String name) {
+    return name.replaceFirst(".*/(\\p{XDigit}{64})[^/]*$", "$1");
+  }
+
   /** Holds an object for each output folder that a leader of the pipeline has claimed. */
   public static String folders(String pipeline) {
     return pipeline(pipeline) + "folders/";
