@@ -5,12 +5,14 @@ import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Setbacks.Spell;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is behind only while a source always has more to read, or an operator never runs out of
  * work, so an old watermark on a quiet input means nothing. The watermark says by how much: how far
- * it is behind the clock, beyond the least that it has been while the pipeline kept up. No record
- * has waited since before it last kept up, though.
+ * it is behind the clock, beyond its usual lag. No record has waited since before it last kept up,
+ * though.
+ *
+ * <p>A source knows when it has read all that there is, so its usual lag is the least that it has
+ * had at such times. An operator that seems calm may still have a long queue. So it goes by its
+ * sources' usual lag until it has been calm for as long as it takes to be called behind.
  */
 final class Backlog {
   private static final long BEHIND_AFTER_MILLIS = 10_000;
@@ -32,6 +38,11 @@ final class Backlog {
   /** After a restart the queues are empty, and the shares of busy time take in the start. */
   private static final long SETTLING_MILLIS = 5_000;
 
+  /**
+   * Records are waiting, so a smaller amount means that the watermark does not show for how long.
+   */
+  private static final long LEAST_AMOUNT_MILLIS = 1_000;
+
   private static final double NEVER_IDLE = 0.99;
 
   private record Reading(long atMillis, long behindMillis, long waitedMillis) {}
@@ -43,6 +54,7 @@ final class Backlog {
   /** Null until the sources have been heard from. */
   private @Nullable Boolean waiting;
 
+  private @Nullable Plan plan;
   private long changedAt;
   private long observedAt;
   private long keptUpAt;
@@ -76,19 +88,8 @@ final class Backlog {
       changedAt = now;
     }
     observedAt = now;
-    long excess = -1;
-    for (OperatorGauge gauge : waits ? slow : gauges) {
-      if (gauge.watermark() == Long.MIN_VALUE || gauge.watermark() == Long.MAX_VALUE) {
-        continue;
-      }
-      long lag = now - gauge.watermark();
-      Long usual = usualLag.get(gauge.operator());
-      if (!waits) {
-        usualLag.merge(gauge.operator(), lag, Math::min);
-      } else if (usual != null) {
-        excess = Math.max(excess, Math.max(0, lag - usual));
-      }
-    }
+    learnUsualLags(gauges, !waits && now - changedAt >= BEHIND_AFTER_MILLIS, now);
+    long excess = slow.stream().mapToLong(it -> excessLag(it, now)).max().orElse(-1);
     // A moment's calm within a spell does not show that the backlog has gone.
     keptUpAt = !waits && (!inSpell || isLevel()) ? now : keptUpAt;
     readings.removeIf(reading -> now - reading.atMillis > TREND_MILLIS);
@@ -97,6 +98,37 @@ final class Backlog {
       readings.add(reading);
       worstMillis = Math.max(worstMillis, reading.waitedMillis);
     }
+  }
+
+  private void learnUsualLags(List<OperatorGauge> gauges, boolean longCalm, long now) {
+    for (OperatorGauge gauge : gauges) {
+      if (hasLag(gauge) && (gauge.live() ? !gauge.hasBacklog() : longCalm)) {
+        usualLag.merge(gauge.operator(), now - gauge.watermark(), Math::min);
+      }
+    }
+  }
+
+  /** How much further an operator's watermark lags than is usual, or -1 if that is unknown. */
+  private long excessLag(OperatorGauge gauge, long now) {
+    Long usual = usualLag(gauge.operator());
+    return usual == null || !hasLag(gauge) ? -1 : Math.max(0, now - gauge.watermark() - usual);
+  }
+
+  /** An operator's own if that is known, and otherwise that of its slowest input. */
+  private @Nullable Long usualLag(String operator) {
+    Long own = usualLag.get(operator);
+    return own != null || plan == null
+        ? own
+        : plan.feeding(operator).stream()
+            .filter(it -> it.kind() != Plan.Kind.BROADCAST)
+            .map(it -> usualLag(it.name()))
+            .filter(Objects::nonNull)
+            .max(Long::compare)
+            .orElse(null);
+  }
+
+  private static boolean hasLag(OperatorGauge gauge) {
+    return gauge.watermark() != Long.MIN_VALUE && gauge.watermark() != Long.MAX_VALUE;
   }
 
   /** Thousands of records can queue before an operator while its source still keeps up. */
@@ -121,6 +153,7 @@ final class Backlog {
     inSpell = open != null;
     if (attempt != history.attempt()) {
       attempt = history.attempt();
+      plan = history.version().plan();
       restarted = attempt > 1;
       waiting = Boolean.TRUE.equals(waiting) ? waiting : null;
     }
@@ -147,6 +180,9 @@ final class Backlog {
     }
     Reading first = readings.getFirst();
     Reading last = readings.getLast();
+    if (last.waitedMillis < LEAST_AMOUNT_MILLIS) {
+      return new Behind(open.fromMillis(), null, null);
+    }
     double gain =
         (first.behindMillis - last.behindMillis)
             / (double) Math.max(1, last.atMillis - first.atMillis);

@@ -141,4 +141,32 @@ class KeepingUpTest {
     run(30, 0);
     assertThat(rig.status("p").behind().byMillis()).isNull();
   }
+
+  @Test
+  void aMomentsCalmAtAnOperatorWithALongQueueIsNotItsUsualLag() {
+    world.operatorBusy = 1;
+    world.queuedMillis = 480_000;
+    run(20, 0);
+    world.kill(rig.leader("p"), false);
+    run(20, 0);
+    world.operatorBusy = 0.9;
+    run(2, 0);
+    world.operatorBusy = 1;
+    world.queuedMillis += 30_000;
+    run(5, 0);
+
+    assertThat(rig.status("p").behind().byMillis()).isBetween(508_000L, 512_000L);
+  }
+
+  @Test
+  void aLagThatWasLearntOnAQuietInputGivesNoAmountOfNothing() {
+    run(600, 1_000);
+    world.kill(rig.leader("p"), false);
+    run(30, 1_000);
+    world.behind = true;
+    behindMillis = 14_000;
+    run(14, 0);
+
+    assertThat(rig.status("p").behind().byMillis()).isNull();
+  }
 }

@@ -148,7 +148,7 @@ final class ModelTasks implements Deployment {
                 0,
                 isSource(task) ? load : node.world.operatorBusy,
                 task.index(),
-                node.world.watermark.getAsLong(),
+                node.world.watermark.getAsLong() - (isSource(task) ? 0 : node.world.queuedMillis),
                 0,
                 0,
                 isSource(task) && node.world.behind,

@@ -82,6 +82,9 @@ final class World {
   /** How busy the operators after the sources say that they are, if they say. */
   double operatorBusy;
 
+  /** How far the other operators' watermarks are behind the sources'. */
+  long queuedMillis;
+
   boolean everFull;
   long storeCalls;
   long folderCalls;
