@@ -6,10 +6,13 @@ import dev.reprise.store.Deferring;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
@@ -31,6 +34,11 @@ final class DeferredUpload implements Content.Target {
   private static final SdkPlugin NO_RETRIES =
       settings ->
           settings.overrideConfiguration(sdk -> sdk.retryStrategy(AwsRetryStrategy.doNotRetry()));
+
+  private static final Set<String> PASSING =
+      Set.of("InternalError", "ServiceUnavailable", "SlowDown");
+  private static final int RETRIES = 3;
+  private static final long FIRST_PAUSE_MILLIS = 50;
 
   private final S3Store store;
   private final S3Writer writer;
@@ -117,8 +125,44 @@ final class DeferredUpload implements Content.Target {
         .uploadId();
   }
 
-  /** Returns false if the upload is gone. */
-  boolean complete(String given) throws Deferring.Spoilt {
+  /**
+   * Returns false if the upload was already gone. It tries again after the replies for which Amazon
+   * says to. Such a try may have been half done, so only success then says more than its failure.
+   */
+  boolean complete(String given) throws IOException {
+    S3Exception first = null;
+    for (int retries = 0; ; retries++) {
+      try {
+        if (completeOnce(given)) {
+          return true;
+        } else if (first == null) {
+          return false;
+        }
+      } catch (Deferring.Spoilt e) {
+        if (first == null) {
+          throw e;
+        }
+      } catch (S3Exception e) {
+        first = first == null ? e : first;
+        if (retries < RETRIES && PASSING.contains(S3Errors.errorCode(e))) {
+          pause(retries);
+          continue;
+        }
+      }
+      throw first;
+    }
+  }
+
+  private static void pause(int retries) throws InterruptedIOException {
+    try {
+      Thread.sleep(ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MILLIS << retries));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while completing an upload");
+    }
+  }
+
+  private boolean completeOnce(String given) throws Deferring.Spoilt {
     String[] words = given.split(" ", 3);
     var part =
         CompletedPart.builder()

@@ -120,6 +120,24 @@ class S3FaultsTest {
   }
 
   @Test
+  void aCompletionIsSentAgainIfTheServerAsksForThat() throws IOException {
+    replies(
+        error(503, "SlowDown"),
+        error(500, "InternalError"),
+        reply(
+            200, "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>"));
+    assertThat(((S3Store) store).redeem("file", "upload tag")).isTrue();
+  }
+
+  @Test
+  void anUploadThatGoesWithAFailedTryIsNotTakenForOneThatHadGone() {
+    replies(error(500, "InternalError"), error(404, "NoSuchUpload"));
+    assertThatThrownBy(() -> ((S3Store) store).redeem("file", "upload tag"))
+        .isInstanceOf(IOException.class);
+    assertThat(script).isEmpty();
+  }
+
+  @Test
   void aListingEndsOnlyWhereTheServerSaysSo() {
     String more = "<ListBucketResult><IsTruncated>true</IsTruncated>%s</ListBucketResult>";
     for (ThrowingCallable listing :

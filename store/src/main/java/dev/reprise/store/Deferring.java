@@ -17,9 +17,8 @@ public interface Deferring extends Store {
   String defer(String name, Content content) throws IOException;
 
   /**
-   * Shows the object and uses its ticket up. It asks the server once, so that the caller knows of
-   * every request that had no answer. A server that crashes meanwhile may use the ticket up in
-   * vain.
+   * Shows the object and uses its ticket up. Unless it succeeds, the caller hears of every request
+   * that failed or had no answer. A server that crashes meanwhile may use the ticket up in vain.
    *
    * @return false if the ticket had been used or discarded
    * @throws Spoilt if it never showed the object, and never will
