@@ -55,6 +55,16 @@
               <goal>schema</goal>
             </goals>
           </execution>
+          <execution>
+            <id>decimals-as-bytes</id>
+            <goals>
+              <goal>schema</goal>
+            </goals>
+            <configuration>
+              <testSourceDirectory>src/test/avro-plain</testSourceDirectory>
+              <enableDecimalLogicalType>false</enableDecimalLogicalType>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -6,19 +6,24 @@ import org.jspecify.annotations.Nullable;
 
 /** What goes with one output record's value. See {@link Format#envelope}. */
 public interface Envelope {
-  Envelope key(byte[] key);
+  /** With null, the message has no key. */
+  Envelope key(byte @Nullable [] key);
 
-  default Envelope key(String key) {
-    return key(key.getBytes(UTF_8));
+  default Envelope key(@Nullable String key) {
+    return key(key == null ? null : key.getBytes(UTF_8));
   }
 
+  /** With null, the header is there and has no value. */
   Envelope header(String name, byte @Nullable [] value);
 
-  default Envelope header(String name, String value) {
-    return header(name, value.getBytes(UTF_8));
+  default Envelope header(String name, @Nullable String value) {
+    return header(name, value == null ? null : value.getBytes(UTF_8));
   }
 
-  /** In epoch milliseconds. Without it, a message has the time at which it is published. */
+  /**
+   * In epoch milliseconds. Without it, or with {@link Message#NO_TIMESTAMP}, a message has the time
+   * at which it is published.
+   */
   Envelope timestamp(long millis);
 
   /** Leaves the value out, which says that the key was deleted. */

@@ -2,6 +2,8 @@ package dev.reprise.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.internal.LossyText;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,22 +27,48 @@ public record Message(
     return new Message(null, value, List.of(), NO_TIMESTAMP);
   }
 
-  /** The key, read as UTF-8. */
+  /**
+   * The key, read as UTF-8.
+   *
+   * @throws IllegalArgumentException if it is not UTF-8, since different keys would read the same
+   */
   public @Nullable String keyText() {
-    return text(key);
+    return text(key, null);
   }
 
-  /** The value of the last header of this name, read as UTF-8. */
+  /**
+   * The value of the last header of this name, read as UTF-8.
+   *
+   * @throws IllegalArgumentException if it is not UTF-8
+   */
   public @Nullable String header(String name) {
+    return text(headerBytes(name), name);
+  }
+
+  /** The value of the last header of this name. */
+  public byte @Nullable [] headerBytes(String name) {
     for (Header header : headers.reversed()) {
       if (header.name.equals(name)) {
-        return text(header.value);
+        return header.value;
       }
     }
     return null;
   }
 
-  private static @Nullable String text(byte @Nullable [] bytes) {
-    return bytes == null ? null : new String(bytes, UTF_8);
+  private static @Nullable String text(byte @Nullable [] bytes, @Nullable String header) {
+    if (bytes == null) {
+      return null;
+    }
+    var text = new String(bytes, UTF_8);
+    if (text.indexOf('\uFFFD') < 0
+        || Arrays.equals(text.getBytes(UTF_8), bytes)
+        || LossyText.isAllowed()) {
+      return text;
+    }
+    throw new IllegalArgumentException(
+        header == null
+            ? "the message's key is not UTF-8; take its bytes with key(), and decode them or give"
+                + " them to HexFormat"
+            : "the message's header " + header + " is not UTF-8; take it with headerBytes");
   }
 }

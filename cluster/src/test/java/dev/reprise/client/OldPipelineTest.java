@@ -85,8 +85,8 @@ class OldPipelineTest {
         var _ = Node.start(Node.Options.local(store.url(), dir.resolve("node")));
         var client = ClusterClient.connect(store)) {
       submitAsAnEarlierRelease(client, store, job);
-      while (!(new Manifest(store, "p")
-          .read().snapshots().stream().anyMatch(it -> !it.runs().isEmpty()))) {
+      while (new Manifest(store, "p")
+          .read().snapshots().stream().allMatch(it -> it.runs().isEmpty())) {
         Thread.sleep(20);
       }
 

@@ -15,46 +15,45 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.decoding.Decoder;
+import dev.reprise.formats.decoding.SchemaId;
 import dev.reprise.types.AvroClasses;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an Avro value. Its context is its file's schema, or nothing if it has the type's own; or,
  * with a registry, a line for each schema in use: its id, a space, and its JSON.
  */
 final class AvroDecoder<T> implements Decoder<T> {
-  /** A registry's message starts with a zero, and a schema's id as a big-endian int. */
-  static final int PREFIX_BYTES = 5;
-
   /** In a context, this and the reason take the place of a schema that can't be parsed. */
   static final String NOT_VALID = "!";
+
+  /** Stands for the one schema of an input that has no registry. */
+  private static final SchemaId NO_ID = new SchemaId(0, null);
 
   private final Codec<T> codec;
   private final Schema own;
   private final Shape shape;
   private final FieldDefaults initial;
-  private final boolean generated;
+  private final AvroDefaults defaults;
   private final boolean registry;
   private final int rules;
   private final ByteReader in = new ByteReader();
   private final ByteWriter encoded = new ByteWriter();
   private final Map<String, AvroCopier> bySchema = new HashMap<>();
-  private final Map<Integer, AvroCopier> byId = new HashMap<>();
+  private final Map<SchemaId, AvroCopier> byId = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
   AvroDecoder(Class<T> type, boolean registry, int rules) {
     this.rules = rules;
     this.codec = Codecs.of(type);
     String generatedFrom = AvroClasses.schemaOf(type);
-    this.generated = generatedFrom != null;
     this.own = generatedFrom == null ? codec.schema() : lenientParser().parse(generatedFrom);
     this.shape = Shape.of(codec.schema());
+    this.defaults = new AvroDefaults(type, shape, rules);
     this.registry = registry;
     this.initial = FieldDefaults.of(type, rules);
   }
@@ -64,11 +63,19 @@ final class AvroDecoder<T> implements Decoder<T> {
     return new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
   }
 
-  /** The id that a registry's message starts with, or null if it does not start as they do. */
-  static @Nullable Integer schemaId(Bytes bytes) {
-    return bytes.length() < PREFIX_BYTES || bytes.array()[bytes.from()] != 0
-        ? null
-        : ByteBuffer.wrap(bytes.array()).getInt(bytes.from() + 1);
+  /** The id that a registry's message starts with. */
+  static SchemaId schemaId(Bytes bytes, int rules, String sort) {
+    SchemaId id = SchemaId.of(bytes);
+    if (id == null || (id.guid() != null && !Rule.SCHEMA_IDS.isIn(rules))) {
+      throw new BadLine(
+          "it does not start with a zero and a schema's id, as a registry's " + sort + " does");
+    }
+    return id;
+  }
+
+  @Override
+  public boolean takesIdFromHeader() {
+    return registry && Rule.SCHEMA_IDS.isIn(rules);
   }
 
   @Override
@@ -81,13 +88,9 @@ final class AvroDecoder<T> implements Decoder<T> {
 
   @Override
   public T decode(Bytes bytes) {
-    Integer id = registry ? schemaId(bytes) : Integer.valueOf(0);
-    if (id == null) {
-      throw new BadLine(
-          "it does not start with a zero and a schema's id, as a registry's Avro does");
-    }
+    SchemaId id = registry ? schemaId(bytes, rules, "Avro") : NO_ID;
     AvroCopier step = byId.computeIfAbsent(id, this::step);
-    in.reset(bytes.array(), bytes.from() + (registry ? PREFIX_BYTES : 0), bytes.to());
+    in.reset(bytes.array(), bytes.from() + (registry ? id.length() : 0), bytes.to());
     encoded.clear();
     try {
       step.copy(in, encoded, 0);
@@ -100,7 +103,7 @@ final class AvroDecoder<T> implements Decoder<T> {
     return Canonical.read(codec, encoded);
   }
 
-  private AvroCopier step(int id) {
+  private AvroCopier step(SchemaId id) {
     String text = new String(context.array(), UTF_8);
     String schema = registry ? schemaIn(text, id, "Avro") : text;
     if (schema.startsWith(NOT_VALID)) {
@@ -117,13 +120,7 @@ final class AvroDecoder<T> implements Decoder<T> {
     Schema.Parser parser = Rule.FOREIGN_FIELDS.isIn(rules) ? lenientParser() : new Schema.Parser();
     Schema written = schema.isEmpty() ? own : AvroSkip.checked(parser.parse(schema));
     boolean exact = Rule.DECODING.isIn(rules);
-    AvroCopier step =
-        ForeignAvro.of(
-            written,
-            shape,
-            rules,
-            exact && generated ? new AvroDefaults(shape, own) : AvroDefaults.NONE,
-            initial);
+    AvroCopier step = ForeignAvro.of(written, shape, rules, defaults, initial);
     return exact && registry && isBare(written) ? withLength(step) : step;
   }
 
@@ -143,7 +140,7 @@ final class AvroDecoder<T> implements Decoder<T> {
   }
 
   /** Finds what the registry said of an id. */
-  static String schemaIn(String context, int id, String sort) {
+  static String schemaIn(String context, SchemaId id, String sort) {
     return context
         .lines()
         .filter(line -> line.startsWith(id + " "))
@@ -152,10 +149,10 @@ final class AvroDecoder<T> implements Decoder<T> {
         .orElseThrow(() -> missing(id, sort));
   }
 
-  private static BadLine missing(int id, String sort) {
+  private static BadLine missing(SchemaId id, String sort) {
     return BadLine.missingSchema(
-        id,
-        "the registry has no %s schema with the id %d. It may lag, or be the wrong one, so such records go to deadLettersTo only after `reprise upgrade --set %s=%d`"
+        id.toString(),
+        "the registry has no %s schema with the id %s. It may lag, or be the wrong one, so such records go to deadLettersTo only after `reprise upgrade --set %s=%s`"
             .formatted(sort, id, SetAside.MISSING_SCHEMAS, id));
   }
 }

@@ -1,29 +1,54 @@
 package dev.reprise.formats;
 
+import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.record.Rule;
+import dev.reprise.types.AvroClasses;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The aliases and defaults in the schema that a class was generated from. */
+/** The aliases, defaults, units and scales in the schemas that classes were generated from. */
 final class AvroDefaults {
-  static final AvroDefaults NONE = new AvroDefaults();
-
   private final Map<Shape, Schema> declared = new HashMap<>();
 
-  private AvroDefaults() {}
+  /** Finds those of a type whose shape is {@code own}, as far as those rules heed them. */
+  AvroDefaults(Class<?> type, Shape own, int rules) {
+    String generated = AvroClasses.schemaOf(type);
+    if (generated != null && Rule.DECODING.isIn(rules)) {
+      add(own, AvroDecoder.lenientParser().parse(generated));
+    } else if (Rule.AVRO_RESOLUTION.isIn(rules)) {
+      Map<String, String> byName = new HashMap<>();
+      AvroClasses.schemasIn(type)
+          .forEach((held, schema) -> byName.put(Codecs.of(held).schema().getFullName(), schema));
+      addInside(own, byName, new HashSet<>());
+    }
+  }
 
-  AvroDefaults(Shape own, Schema generated) {
-    add(own, generated);
+  private void addInside(Shape own, Map<String, String> generated, Set<Shape> visited) {
+    String schema = generated.get(own.fullName());
+    if (schema != null) {
+      add(own, AvroDecoder.lenientParser().parse(schema));
+    } else if (visited.add(own)) {
+      switch (own.kind()) {
+        case NULLABLE, LIST, SET, MAP -> {
+          addInside(own.key(), generated, visited);
+          addInside(own.element(), generated, visited);
+        }
+        default -> own.members().forEach(it -> addInside(it.shape(), generated, visited));
+      }
+    }
   }
 
   private void add(Shape own, Schema schema) {
@@ -36,12 +61,12 @@ final class AvroDefaults {
       add(own.element(), schema.getValueType());
     } else if (own.kind() == Kind.RECORD && declared.putIfAbsent(own, schema) == null) {
       schema.getFields().forEach(field -> add(own.member(field.pos()).shape(), field.schema()));
-    } else if (own.kind().isScalar()) {
+    } else if (own.kind().isScalar() || own.kind() == Kind.ENUM) {
       declared.put(own, schema);
     }
   }
 
-  /** The schema that a record or a scalar was generated from, if it was. */
+  /** The schema that a record, an enum or a scalar was generated from, if it was. */
   @Nullable Schema declared(Shape record) {
     return declared.get(record);
   }

@@ -1,11 +1,15 @@
 package dev.reprise.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.api.Envelope;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -15,13 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class EnvelopeWriter<T> implements LineWriter<T>, Envelope {
   private final BiConsumer<? super T, Envelope> address;
   private final Encoder<T> encoder;
+  private final boolean exact;
   private final ByteWriter value = new ByteWriter();
   private final List<Message.Header> headers = new ArrayList<>();
   private byte @Nullable [] key;
   private long timestamp;
   private boolean tombstone;
 
-  EnvelopeWriter(Format.Enveloped<? super T> format, Encoder<T> encoder) {
+  EnvelopeWriter(Format.Enveloped<? super T> format, Encoder<T> encoder, int rules) {
+    this.exact = Rule.MESSAGE_TEXT.isIn(rules);
     this.address = format.address();
     this.encoder = encoder;
   }
@@ -45,9 +51,19 @@ final class EnvelopeWriter<T> implements LineWriter<T>, Envelope {
   }
 
   @Override
-  public Envelope key(byte[] newKey) {
+  public Envelope key(byte @Nullable [] newKey) {
     key = newKey;
     return this;
+  }
+
+  @Override
+  public Envelope key(@Nullable String text) {
+    return key(utf8(text, "key"));
+  }
+
+  @Override
+  public Envelope header(String name, @Nullable String text) {
+    return header(name, utf8(text, "value"));
   }
 
   @Override
@@ -58,7 +74,7 @@ final class EnvelopeWriter<T> implements LineWriter<T>, Envelope {
 
   @Override
   public Envelope timestamp(long millis) {
-    if (millis < 0) {
+    if (millis < 0 && !(exact && millis == Message.NO_TIMESTAMP)) {
       throw new IllegalArgumentException("a message can't have the timestamp " + millis);
     }
     timestamp = millis;
@@ -69,5 +85,27 @@ final class EnvelopeWriter<T> implements LineWriter<T>, Envelope {
   public Envelope tombstone() {
     tombstone = true;
     return this;
+  }
+
+  /** The JDK writes a question mark for half a surrogate pair, which would merge keys. */
+  private byte @Nullable [] utf8(@Nullable String text, String parameter) {
+    if (text == null && !exact) {
+      // A replay of such a crash compares the message.
+      throw new NullPointerException(
+          "Cannot invoke \"String.getBytes(java.nio.charset.Charset)\" because \"%s\" is null"
+              .formatted(parameter));
+    }
+    if (text == null) {
+      return null;
+    }
+    for (int at = 0; exact && at < text.length(); ) {
+      int point = text.codePointAt(at);
+      if (Utf8.isSurrogate(point)) {
+        throw new IllegalArgumentException(
+            "a key or header has half a surrogate pair, which UTF-8 can't hold");
+      }
+      at += Character.charCount(point);
+    }
+    return text.getBytes(UTF_8);
   }
 }

@@ -148,7 +148,12 @@ final class ForeignAvro {
   private AvroCopier scalar(Schema written, Shape wanted, String field) {
     String why = misreading(written, wanted, field);
     if (why == null) {
-      return ForeignScalars.of(written, wanted, rules);
+      Schema own = Rule.AVRO_RESOLUTION.isIn(rules) ? defaults.declared(wanted) : null;
+      AvroCopier rescaling =
+          own != null && wanted.kind() == Kind.BYTES
+              ? UnscaledDecimals.rescaling(written, own, field)
+              : null;
+      return rescaling != null ? rescaling : ForeignScalars.of(written, wanted, own, rules);
     }
     return (_, _, _) -> {
       throw new IllegalArgumentException(why); // No dead letter: the record is good.

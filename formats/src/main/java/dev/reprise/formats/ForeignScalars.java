@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ForeignScalars {
   private ForeignScalars() {}
 
-  static AvroCopier of(Schema written, Shape wanted, int rules) {
+  /** {@code own} is the schema that the wanted type was generated from, if it was. */
+  static AvroCopier of(Schema written, Shape wanted, @Nullable Schema own, int rules) {
     boolean oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
     Kind kind = wanted.kind();
     if (written.getType() == Schema.Type.NULL) {
@@ -37,7 +38,8 @@ final class ForeignScalars {
       };
     }
     if (kind == Kind.ENUM && written.getType() == Schema.Type.ENUM) {
-      return constants(written, wanted, Rule.DECODING.isIn(rules));
+      return constants(
+          written, wanted, own == null ? null : own.getEnumDefault(), Rule.DECODING.isIn(rules));
     }
     boolean fractions =
         kind == Kind.FLOAT
@@ -88,14 +90,19 @@ final class ForeignScalars {
         };
   }
 
-  private static AvroCopier constants(Schema written, Shape wanted, boolean keywords) {
+  private static int constant(String symbol, Shape wanted, boolean keywords) {
+    int index = ForeignAvro.indexOf(symbol, wanted);
+    // Shape.symbol explains the dollar.
+    return index < 0 && keywords ? ForeignAvro.indexOf(symbol + "$", wanted) : index;
+  }
+
+  private static AvroCopier constants(
+      Schema written, Shape wanted, @Nullable String byDefault, boolean keywords) {
+    int other = byDefault == null ? -1 : constant(byDefault, wanted, keywords);
     int[] indexes =
         written.getEnumSymbols().stream()
-            .map(it ->
-                keywords && ForeignAvro.indexOf(it, wanted) < 0
-                    ? it + "$"
-                    : it) // See Shape.symbol.
-            .mapToInt(it -> ForeignAvro.indexOf(it, wanted))
+            .mapToInt(it -> constant(it, wanted, keywords))
+            .map(index -> index < 0 ? other : index)
             .toArray();
     return (in, out, _) -> {
       int symbol = Scalars.readIndex(in, indexes.length);
@@ -147,13 +154,13 @@ final class ForeignScalars {
     };
   }
 
-  private static byte[] bytes(Schema written, ByteReader in) {
+  static byte[] bytes(Schema written, ByteReader in) {
     int start =
         in.skip(written.getType() == Schema.Type.FIXED ? written.getFixedSize() : in.readZigzag());
     return Arrays.copyOfRange(in.array(), start, in.position());
   }
 
-  private static BigDecimal decimal(byte[] unscaled, int scale) {
+  static BigDecimal decimal(byte[] unscaled, int scale) {
     if (unscaled.length == 0) {
       throw new BadLine("a decimal has no digits");
     }

@@ -110,7 +110,8 @@ public final class Formats {
       return asJson(format, type, rules);
     }
     if (format instanceof Format.Enveloped<? super T> enveloped) {
-      return new EnvelopeWriter<>(enveloped, encoder(enveloped.value(), type, rules, toFile));
+      return new EnvelopeWriter<>(
+          enveloped, encoder(enveloped.value(), type, rules, toFile), rules);
     }
     Encoder<T> encoder = encoder(format, type, rules, toFile);
     var bytes = new ByteWriter();

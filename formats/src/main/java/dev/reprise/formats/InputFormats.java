@@ -28,7 +28,8 @@ record InputFormats(int rules, InputUse use) implements Decoders {
           new ProtobufDecoder<>(
               type,
               format instanceof Format.RegistryProtobuf,
-              exact ? new ProtobufScreen(type, use) : null);
+              exact ? new ProtobufScreen(type, use) : null,
+              rules);
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type, rules);
       case Format.Json _, Format.Messages<?, ?> _ -> throw new AssertionError(format);
       case Format.Enveloped<?> _ ->

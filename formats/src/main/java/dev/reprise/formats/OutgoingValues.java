@@ -10,10 +10,10 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
+import dev.reprise.formats.decoding.SchemaId;
 import dev.reprise.formats.protobuf.WholeMessages;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.apache.avro.Schema;
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the values that a sink staged into those that are published. */
 public final class OutgoingValues {
+  private static final RegisteredIds IDS = new RegisteredIds();
+
   private OutgoingValues() {}
 
   /** Returns what finishes messages for {@code receiver}, once any registry has their schema. */
@@ -31,20 +33,16 @@ public final class OutgoingValues {
           finishing(avro.schema(), new byte[0], writer(avro.schema(), avro.published()), receiver);
       case Encoding.RegistryAvro avro -> {
         String published = Objects.requireNonNullElse(avro.published(), avro.schema());
-        int id =
-            new SchemaRegistry(avro.url())
-                .register(
-                    avro.subject(), PublishedSchema.of(avro.schema(), avro.published()), published);
         AvroCopier writer =
             AvroDecoder.isBare(AvroDecoder.lenientParser().parse(published))
                 ? (in, out, _) -> out.write((byte[]) Scalars.read(Kind.BYTES, in))
                 : writer(avro.schema(), avro.published());
-        yield finishing(avro.schema(), prefix(id).toArray(), writer, receiver);
+        yield finishing(avro.schema(), prefix(avro).toArray(), writer, receiver);
       }
       case Encoding.Protobuf protobuf ->
           finishing(protobuf.schema(), new byte[0], new ProtobufWriter(protobuf), receiver);
       case Encoding.RegistryProtobuf it -> {
-        ByteWriter prefix = prefix(new SchemaRegistry(it.url()).register(it.subject(), it.files()));
+        ByteWriter prefix = prefix(it);
         List<Integer> indexes = it.indexes().equals(List.of(0)) ? List.of() : it.indexes();
         prefix.writeZigzag(indexes.size());
         indexes.forEach(prefix::writeZigzag);
@@ -55,9 +53,9 @@ public final class OutgoingValues {
     };
   }
 
-  private static ByteWriter prefix(int id) {
+  private static ByteWriter prefix(Encoding.Registered encoding) throws IOException {
     var prefix = new ByteWriter();
-    prefix.write(ByteBuffer.allocate(AvroDecoder.PREFIX_BYTES).putInt(1, id).array());
+    prefix.write(SchemaId.prefix(IDS.of(encoding, System.nanoTime())));
     return prefix;
   }
 
@@ -95,7 +93,20 @@ public final class OutgoingValues {
         }
         value = out.toArray();
       }
-      receiver.accept(id, new Message(staged.key(), value, staged.headers(), staged.timestamp()));
+      var headers = prefix.length == 0 ? staged.headers() : withoutId(staged.headers());
+      receiver.accept(id, new Message(staged.key(), value, headers, staged.timestamp()));
     };
+  }
+
+  /**
+   * Readers prefer an id in a header, and one that was copied from an input is another schema's.
+   */
+  private static List<Message.Header> withoutId(List<Message.Header> headers) {
+    for (Message.Header header : headers) {
+      if (header.name().equals(SchemaId.HEADER)) {
+        return headers.stream().filter(it -> !it.name().equals(SchemaId.HEADER)).toList();
+      }
+    }
+    return headers;
   }
 }

@@ -7,7 +7,9 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.Rule;
 import dev.reprise.formats.decoding.Decoder;
+import dev.reprise.formats.decoding.SchemaId;
 import dev.reprise.formats.protobuf.ProtobufLayout;
 import dev.reprise.formats.protobuf.ProtobufNames;
 import dev.reprise.formats.protobuf.ProtobufScreen;
@@ -33,14 +35,16 @@ final class ProtobufDecoder<T> implements Decoder<T> {
   private final Class<T> type;
   private final MethodHandle parser;
   private final boolean registry;
+  private final int rules;
   private final @Nullable ProtobufScreen screen;
   private final String outermost;
   private final String fullName;
   private final ByteReader in = new ByteReader();
-  private final Map<Integer, Names> namesById = new HashMap<>();
+  private final Map<SchemaId, Names> namesById = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
-  ProtobufDecoder(Class<T> type, boolean registry, @Nullable ProtobufScreen screen) {
+  ProtobufDecoder(Class<T> type, boolean registry, @Nullable ProtobufScreen screen, int rules) {
+    this.rules = rules;
     this.screen = screen;
     this.type = type;
     this.registry = registry;
@@ -69,6 +73,11 @@ final class ProtobufDecoder<T> implements Decoder<T> {
   }
 
   @Override
+  public boolean takesIdFromHeader() {
+    return registry && Rule.SCHEMA_IDS.isIn(rules);
+  }
+
+  @Override
   public T decode(Bytes bytes) {
     int from = registry ? afterPrefix(bytes) : bytes.from();
     if (screen != null) {
@@ -77,7 +86,8 @@ final class ProtobufDecoder<T> implements Decoder<T> {
     try {
       return type.cast((Object) parser.invokeExact(bytes.array(), from, bytes.to() - from));
     } catch (IOException e) {
-      boolean prefixed = !registry && AvroDecoder.schemaId(bytes) != null;
+      SchemaId id = registry ? null : SchemaId.of(bytes);
+      boolean prefixed = id != null && (id.guid() == null || Rule.SCHEMA_IDS.isIn(rules));
       throw new BadLine(
           "it is not a "
               + type.getSimpleName()
@@ -96,13 +106,9 @@ final class ProtobufDecoder<T> implements Decoder<T> {
 
   /** Almost any message parses as any other, so one of another type is refused here. */
   private int afterPrefix(Bytes bytes) {
-    Integer id = AvroDecoder.schemaId(bytes);
-    if (id == null) {
-      throw new BadLine(
-          "it does not start with a zero and a schema's id, as a registry's Protobuf does");
-    }
+    SchemaId id = AvroDecoder.schemaId(bytes, rules, "Protobuf");
     Names names = namesById.computeIfAbsent(id, this::namesOf);
-    in.reset(bytes.array(), bytes.from() + AvroDecoder.PREFIX_BYTES, bytes.to());
+    in.reset(bytes.array(), bytes.from() + id.length(), bytes.to());
     try {
       long count = in.readZigzag(); // None stands for the first message.
       if (names.byIndexes.isEmpty()) {
@@ -141,7 +147,7 @@ final class ProtobufDecoder<T> implements Decoder<T> {
     }
   }
 
-  private Names namesOf(int id) {
+  private Names namesOf(SchemaId id) {
     String line = AvroDecoder.schemaIn(new String(context.array(), UTF_8), id, "Protobuf");
     List<String> entries = List.of(line.split(" ", -1));
     return new Names(entries, ProtobufNames.byIndexes(entries));

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.decoding.SchemaId;
 import dev.reprise.formats.protobuf.ProtobufNames;
 import dev.reprise.host.Secrets;
 import dev.reprise.store.Json;
@@ -23,12 +24,13 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
@@ -46,6 +48,28 @@ public final class SchemaRegistry {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final int NO_SUCH_SCHEMA = 40403;
+  private static final int NOT_FOUND = 404;
+  private static final int CONFLICT = 409;
+
+  /** These statuses say nothing of the request, which is sent again. */
+  private static final Set<Integer> PASSING = Set.of(408, 429, 500, 502, 503, 504);
+
+  private static final int RETRIES = 3;
+  private static final long FIRST_PAUSE_MILLIS = 100;
+
+  private static final Set<Integer> NEVER = Set.of();
+
+  /** A lookup that is refused finds nothing, since some may write but not read. */
+  private static final Set<Integer> REFUSED = Set.of(400, 401, 403, 404, 405, 409, 422);
+
+  /** A subject's rules of compatibility don't allow a schema. */
+  private static final class Incompatible extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Incompatible(String message) {
+      super(message);
+    }
+  }
 
   /** It starts threads, so it is made only once a registry is called. */
   private static final class Http {
@@ -59,7 +83,7 @@ public final class SchemaRegistry {
   private final String address;
   private final Duration timeout;
   private final @Nullable String credentials;
-  private final Map<Integer, String> schemas = new HashMap<>();
+  private final Map<SchemaId, String> schemas = new HashMap<>();
 
   /** Refuses a URL that is none, or whose password is not a reference to a secret. */
   public SchemaRegistry(String url) {
@@ -92,17 +116,17 @@ public final class SchemaRegistry {
   }
 
   private byte[] contextOf(Bytes lines, String sort) throws IOException {
-    Set<Integer> ids = new TreeSet<>();
+    Set<SchemaId> ids = new LinkedHashSet<>();
     var reader = new MessageLines.Reader();
     for (var in = new ByteReader().reset(lines.array(), lines.from(), lines.to());
         in.remaining() > 0; ) {
-      Integer id = schemaId(reader, in);
+      SchemaId id = schemaId(reader, in);
       if (id != null) {
         ids.add(id);
       }
     }
     var context = new StringBuilder();
-    for (int id : ids) {
+    for (SchemaId id : ids) {
       String schema = schemas.containsKey(id) ? schemas.get(id) : fetch(id, sort);
       if (schema != null) {
         schemas.put(id, schema);
@@ -112,18 +136,22 @@ public final class SchemaRegistry {
     return context.toString().getBytes(UTF_8);
   }
 
-  private static @Nullable Integer schemaId(MessageLines.Reader reader, ByteReader line) {
+  private static @Nullable SchemaId schemaId(MessageLines.Reader reader, ByteReader line) {
     try {
       Bytes value = reader.read(line).value();
-      return value == null ? null : AvroDecoder.schemaId(value);
+      return value == null ? null : SchemaId.of(SchemaId.inFrontOf(value, reader));
     } catch (BadLine e) {
       return null; // The task will say so.
     }
   }
 
   /** Null only if the registry says that the id is no such schema's. Trouble is never taken so. */
-  private @Nullable String fetch(int id, String sort) throws IOException {
-    JsonNode reply = call("/schemas/ids/" + id, null, false);
+  private @Nullable String fetch(SchemaId id, String sort) throws IOException {
+    // A registry from before GUIDs has no such path.
+    JsonNode reply =
+        id.guid() == null
+            ? call("/schemas/ids/" + id, null, NEVER)
+            : call("/schemas/guids/" + id, null, Set.of(NOT_FOUND));
     if (!reply.has("schema") || !reply.path("schemaType").asText("AVRO").equals(sort)) {
       return null;
     }
@@ -154,8 +182,8 @@ public final class SchemaRegistry {
 
   /** A version that has been deleted is still there for the schemas that refer to it. */
   private JsonNode referred(String path) throws IOException {
-    JsonNode reply = call(path, null, true);
-    reply = reply.has("schema") ? reply : call(path + "?deleted=true", null, false);
+    JsonNode reply = call(path, null, REFUSED);
+    reply = reply.has("schema") ? reply : call(path + "?deleted=true", null, NEVER);
     if (!reply.has("schema")) {
       throw new IOException("the schema registry has no schema at " + address + path);
     }
@@ -170,10 +198,10 @@ public final class SchemaRegistry {
     if (schema.equals(other)) {
       return register(subject, schema);
     }
-    JsonNode id = call(subject(subject), Json.bytes(Map.of("schema", other)), true).path("id");
+    JsonNode id = call(subject(subject), Json.bytes(Map.of("schema", other)), REFUSED).path("id");
     try {
       return id.isInt() ? id.asInt() : register(subject, schema);
-    } catch (IOException e) {
+    } catch (Incompatible _) {
       return register(subject, other);
     }
   }
@@ -189,7 +217,7 @@ public final class SchemaRegistry {
     for (Encoding.ProtoFile file : files.subList(0, files.size() - 1)) {
       Map<String, Object> schema = request(file, versions);
       register(file.name(), schema);
-      JsonNode version = call(subject(file.name()), Json.bytes(schema), true).path("version");
+      JsonNode version = call(subject(file.name()), Json.bytes(schema), REFUSED).path("version");
       if (!version.isInt()) {
         throw new IOException(address + " gave no version for the schema of " + file.name());
       }
@@ -211,9 +239,9 @@ public final class SchemaRegistry {
 
   /** It asks first whether the schema is there, which takes no right to write. */
   private int register(String subject, Map<String, Object> schema) throws IOException {
-    JsonNode id = call(subject(subject), Json.bytes(schema), true).path("id");
+    JsonNode id = call(subject(subject), Json.bytes(schema), REFUSED).path("id");
     if (!id.isInt()) {
-      id = call(versions(subject), Json.bytes(schema), false).path("id");
+      id = call(versions(subject), Json.bytes(schema), NEVER).path("id");
     }
     if (!id.isInt()) {
       throw new IOException(address + " gave no id for the schema of " + subject);
@@ -229,8 +257,35 @@ public final class SchemaRegistry {
     return subject(subject) + "/versions";
   }
 
-  /** A {@code lookup} that is refused finds nothing, since some may write but not read. */
-  private JsonNode call(String path, byte @Nullable [] body, boolean lookup) throws IOException {
+  /** {@code findsNothing} says which statuses are an answer, and so no failure. */
+  private JsonNode call(String path, byte @Nullable [] body, Set<Integer> findsNothing)
+      throws IOException {
+    HttpResponse<String> response;
+    try {
+      response = send(path, body);
+      for (int i = 0; i < RETRIES && PASSING.contains(response.statusCode()); i++) {
+        Thread.sleep(ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MILLIS << i));
+        response = send(path, body);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while calling " + address);
+    }
+    int status = response.statusCode();
+    JsonNode reply = Json.MAPPER.readTree(response.body().startsWith("{") ? response.body() : "{}");
+    if (status == 200
+        ? reply.isEmpty()
+        : reply.path("error_code").asInt() != NO_SUCH_SCHEMA && !findsNothing.contains(status)) {
+      String answer =
+          "the schema registry answered %s%s with %d: %.500s"
+              .formatted(address, path, status, response.body());
+      throw status == CONFLICT ? new Incompatible(answer) : new IOException(answer);
+    }
+    return reply;
+  }
+
+  private HttpResponse<String> send(String path, byte @Nullable [] body)
+      throws IOException, InterruptedException {
     var request = HttpRequest.newBuilder(URI.create(address + path));
     if (body != null) {
       request.header("Content-Type", "application/vnd.schemaregistry.v1+json");
@@ -244,28 +299,14 @@ public final class SchemaRegistry {
     var answer =
         Http.CLIENT.sendAsync(
             request.build(), HttpResponse.BodyHandlers.limiting(text, MAX_REPLY_BYTES));
-    HttpResponse<String> response;
     try {
       // A request's own timeout ends with the headers, so a body could stall for ever.
-      response = answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       Throwable why = Objects.requireNonNullElse(e.getCause(), e);
       throw new IOException("can't reach the schema registry at " + address + ": " + why, why);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while calling " + address);
     } finally {
       answer.cancel(true);
     }
-    JsonNode reply = Json.MAPPER.readTree(response.body().startsWith("{") ? response.body() : "{}");
-    if (response.statusCode() == 200
-        ? reply.isEmpty()
-        : reply.path("error_code").asInt() != NO_SUCH_SCHEMA
-            && !(lookup && response.statusCode() / 100 == 4)) {
-      throw new IOException(
-          "the schema registry answered %s%s with %d: %.500s"
-              .formatted(address, path, response.statusCode(), response.body()));
-    }
-    return reply;
   }
 }

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.decoding.SchemaId;
 import dev.reprise.formats.protobuf.ProtobufLayout;
 import dev.reprise.types.AvroClasses;
 import dev.reprise.types.Reflected;
@@ -25,7 +26,7 @@ public final class SentValues {
     var value = new ByteWriter();
     String context = "";
     if (format instanceof Format.RegistryAvro || format instanceof Format.RegistryProtobuf) {
-      value.write(new byte[AvroDecoder.PREFIX_BYTES]); // A zero, and the id 0.
+      value.write(SchemaId.prefix(0));
       context = "0 ";
     }
     if (format instanceof Format.Avro || format instanceof Format.RegistryAvro) {

@@ -76,8 +76,8 @@ public final class SetAside {
 
   /** Whether the fault is surely the record's, rather than its registry's. */
   public boolean isToBlame(BadLine problem) {
-    Integer id = problem.missingSchema();
-    return id == null || missingSchemas.contains(id.toString());
+    String id = problem.missingSchema();
+    return id == null || missingSchemas.contains(id);
   }
 
   /** Whether the line at the cursor is one of them. The cursor stays. */

@@ -1,12 +1,16 @@
 package dev.reprise.types;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the classes that Avro's compiler generates say of themselves. */
 public final class AvroClasses {
   static final String RECORD = "org.apache.avro.specific.SpecificRecordBase";
   static final String FIXED = "org.apache.avro.specific.SpecificFixed";
+  private static final String ENUM = "org.apache.avro.generic.GenericEnumSymbol";
 
   private AvroClasses() {}
 
@@ -16,7 +20,24 @@ public final class AvroClasses {
 
   /** The schema that a class was generated from, as JSON, or null for any other class. */
   public static @Nullable String schemaOf(Class<?> type) {
-    return isRecord(type) ? Reflected.ofStatic(type, "getClassSchema").object().toString() : null;
+    return isRecord(type) ? classSchema(type) : null;
+  }
+
+  /** The schemas of the generated records and enums that a type is or holds, at any depth. */
+  public static Map<Class<?>, String> schemasIn(Class<?> root) {
+    Map<Class<?>, String> schemas = new HashMap<>();
+    for (NamedType named : new TypeGraph(root).namedTypes()) {
+      Class<?> type = named.type();
+      if (isRecord(type)
+          || Stream.of(type.getInterfaces()).anyMatch(it -> it.getName().equals(ENUM))) {
+        schemas.put(type, classSchema(type));
+      }
+    }
+    return schemas;
+  }
+
+  private static String classSchema(Class<?> generated) {
+    return Reflected.ofStatic(generated, "getClassSchema").object().toString();
   }
 
   /** A field's type, of which just those parts may be null that its schema says. */

@@ -54,7 +54,7 @@ public final class Shape {
     return unsigned;
   }
 
-  /** A record's, which no other in its schema has. */
+  /** A record's or an enum's, which no other in its schema has. */
   public String fullName() {
     return fullName;
   }
@@ -154,7 +154,9 @@ public final class Shape {
     }
     var shape =
         new Shape(
-            kind, Schemas.displayName(schema), kind == Kind.RECORD ? schema.getFullName() : "");
+            kind,
+            Schemas.displayName(schema),
+            kind == Kind.RECORD || kind == Kind.ENUM ? schema.getFullName() : "");
     switch (kind) {
       case RECORD -> {
         records.put(schema.getFullName(), shape);

@@ -11,7 +11,7 @@ public final class BadLine extends RuntimeException {
 
   private final String path;
   private final String problem;
-  private @Nullable Integer missingSchema;
+  private @Nullable String missingSchema;
 
   public BadLine(String message) {
     this("", message);
@@ -29,14 +29,14 @@ public final class BadLine extends RuntimeException {
   }
 
   /** The record may be good: the fault is in it only if the registry is right to lack its id. */
-  public static BadLine missingSchema(int id, String message) {
+  public static BadLine missingSchema(String id, String message) {
     var bad = new BadLine(message);
     bad.missingSchema = id;
     return bad;
   }
 
   /** The id that the registry lacks, if that is the problem. */
-  public @Nullable Integer missingSchema() {
+  public @Nullable String missingSchema() {
     return missingSchema;
   }
 

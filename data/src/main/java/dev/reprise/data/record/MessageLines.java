@@ -181,6 +181,16 @@ public final class MessageLines {
       return plain ? null : bytes(KEY);
     }
 
+    /** The value of the last header of this name, or null. */
+    public @Nullable Bytes header(Bytes name) {
+      for (int field = fields - 3; field > KEY; field -= 2) {
+        if (name.equals(bytes(field))) {
+          return bytes(field + 1);
+        }
+      }
+      return null;
+    }
+
     /** Where the message stood in its partition, or {@link #NO_OFFSET}. */
     public long offset() {
       return plain ? NO_OFFSET : number(0);

@@ -44,7 +44,13 @@ public enum Rule {
   /** How output is encoded. */
   ENCODING(4),
   /** A record that waits for its time has a seed of its own, and its own readings of the clock. */
-  RECORD_SEEDS(5);
+  RECORD_SEEDS(5),
+  /** A generated Avro class gets its own schema's scales and defaults, wherever it is nested. */
+  AVRO_RESOLUTION(5),
+  /** A schema's id may be a GUID, may be in a header, and may precede JSON. */
+  SCHEMA_IDS(5),
+  /** Keys and headers become text, and text becomes them, exactly or not at all. */
+  MESSAGE_TEXT(5);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
   public static final int CURRENT = 5;

@@ -8,6 +8,11 @@ public interface Decoder<T> {
   /** Takes what the records that follow can't be read without: a file's header, or schemas. */
   default void context(Bytes context) {}
 
+  /** Whether it wants a {@link SchemaId} that is in a header put in front of the value. */
+  default boolean takesIdFromHeader() {
+    return false;
+  }
+
   /**
    * Returns null if the bytes stand for no record, as a blank line does.
    *

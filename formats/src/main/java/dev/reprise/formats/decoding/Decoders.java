@@ -2,6 +2,7 @@ package dev.reprise.formats.decoding;
 
 import dev.reprise.api.Format;
 import dev.reprise.data.json.LineReader;
+import dev.reprise.data.record.Rule;
 import java.util.function.Function;
 
 /** Makes the decoders of the formats that are not JSON. */
@@ -14,12 +15,17 @@ public interface Decoders {
 
   Decoder<?> of(Format<?> format, Class<?> type);
 
+  /** The version of the {@link Rule}s that they read by. */
+  default int rules() {
+    return Rule.CURRENT;
+  }
+
   /** Takes any format. {@code json} gives the reader for the type, if any, that it has as JSON. */
   @SuppressWarnings("unchecked")
   default <T> Decoder<T> withJson(
       Format<? super T> format, Class<T> type, Function<Class<?>, LineReader<?>> json) {
     return switch ((Format<?>) format) {
-      case Format.Json _ -> new JsonDecoder<>((LineReader<T>) json.apply(type));
+      case Format.Json _ -> new JsonDecoder<>((LineReader<T>) json.apply(type), rules());
       case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type, this, json);
       default -> (Decoder<T>) of(format, type);
     };

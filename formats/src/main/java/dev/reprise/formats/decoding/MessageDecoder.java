@@ -2,8 +2,10 @@ package dev.reprise.formats.decoding;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
+import dev.reprise.api.internal.LossyText;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.LineReader;
+import dev.reprise.data.record.Rule;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ final class MessageDecoder<V, T> implements Decoder<T> {
   private final Format.Messages<V, ?> format;
   private final Decoder<V> values;
   private final Class<T> type;
+  private final boolean exactText;
 
   MessageDecoder(
       Format.Messages<V, ?> format,
@@ -21,11 +24,17 @@ final class MessageDecoder<V, T> implements Decoder<T> {
     this.format = format;
     this.values = decoders.withJson(format.value(), format.valueType(), json);
     this.type = type;
+    this.exactText = Rule.MESSAGE_TEXT.isIn(decoders.rules());
   }
 
   @Override
   public void context(Bytes context) {
     values.context(context);
+  }
+
+  @Override
+  public boolean takesIdFromHeader() {
+    return values.takesIdFromHeader();
   }
 
   @Override
@@ -39,6 +48,9 @@ final class MessageDecoder<V, T> implements Decoder<T> {
     if (value == null && bytes != null) {
       return null; // A blank line or a file's header is no tombstone.
     }
-    return type.cast(format.toRecord().apply(message, value));
+    return type.cast(
+        exactText
+            ? format.toRecord().apply(message, value)
+            : LossyText.allowedIn(format.toRecord(), message, value));
   }
 }

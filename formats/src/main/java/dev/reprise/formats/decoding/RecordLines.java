@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Decodes any of a source's lines: a record's own text, a message, or what stands for neither. */
 public final class RecordLines<T> implements LineReader<T> {
   private final Decoder<T> decoder;
+  private final boolean takesIdFromHeader;
   private final MessageLines.Reader message = new MessageLines.Reader();
 
   public RecordLines(Decoder<T> decoder) {
     this.decoder = decoder;
+    this.takesIdFromHeader = decoder.takesIdFromHeader();
   }
 
   /** Whether a line that starts so may be more than a record's own text. */
@@ -88,6 +90,9 @@ public final class RecordLines<T> implements LineReader<T> {
     Bytes value = message.read(line).value();
     if (value != null && value.length() > Records.MAX_BYTES) {
       throw new BadLine(UnreadableLine.TOO_LONG);
+    }
+    if (takesIdFromHeader && value != null) {
+      value = SchemaId.inFrontOf(value, message);
     }
     if (decoder instanceof MessageDecoder<?, T> whole) {
       return whole.decode(message.message(), value, isLine);
