@@ -751,8 +751,8 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `idle-window-holds-a-reader-with-its-own-input` | open: [case](../faults/known/time-fixes/idle-window-holds-a-reader-with-its-own-input.sh), [journal](bugs/idle-window-holds-a-reader-with-its-own-input.md) |
 | Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | open, as its fix was undone: [case](../faults/known/time-fixes/step-of-its-own-makes-timers-depend-on-speed.sh), [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
 | Found in landing 3 | | `try-of-a-shorter-lag-gives-an-old-watermark` | mended in landing 4, or narrowed to another case: [journal](bugs/try-of-a-shorter-lag-gives-an-old-watermark.md) |
-| Found in landing 3 | | `digest-is-ignored-once-the-name-is-reused` | open: [case](../faults/known/inputs/digest-is-ignored-once-the-name-is-reused.sh), [journal](bugs/digest-is-ignored-once-the-name-is-reused.md) |
-| Found in landing 3 | | `forgotten-file-copied-back-is-read-twice` | open: [case](../faults/known/inputs/forgotten-file-copied-back-is-read-twice.sh), [journal](bugs/forgotten-file-copied-back-is-read-twice.md) |
+| Found in landing 3 | | `digest-is-ignored-once-the-name-is-reused` | open: since [fixed](file-ledger.md), [journal](bugs/digest-is-ignored-once-the-name-is-reused.md) |
+| Found in landing 3 | | `forgotten-file-copied-back-is-read-twice` | open: since [fixed](file-ledger.md), [journal](bugs/forgotten-file-copied-back-is-read-twice.md) |
 | Found in landing 3 | | `repair-brings-the-old-jar-back` | mended, or narrowed to another case: [journal](bugs/repair-brings-the-old-jar-back.md) |
 | Found in landing 3 | | `repair-makes-spread-windows-results-late` | mended, or narrowed to another case: [journal](bugs/repair-makes-spread-windows-results-late.md) |
 | Found in landing 3 | | `try-from-epoch-1-refuses-new-spreading` | mended, or narrowed to another case: [journal](bugs/try-from-epoch-1-refuses-new-spreading.md) |
@@ -829,7 +829,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `failed-call-hides-a-restore` | mended, or narrowed to another case: [journal](bugs/failed-call-hides-a-restore.md) |
 | Found in landing 5 | | `fast-broker-clock-doubles-an-epoch-of-0.3.0` | open: [case](../faults/known/brokers/fast-broker-clock-doubles-an-epoch-of-0.3.0.sh) |
 | Found in landing 5 | | `fast-broker-clock-repeats-compacted-records` | open: [case](../faults/known/brokers/fast-broker-clock-repeats-compacted-records.sh) |
-| Found in landing 5 | | `file-deleted-under-0.3.0-copied-back-is-read-twice` | open: [case](../faults/known/inputs/file-deleted-under-0.3.0-copied-back-is-read-twice.sh), [journal](bugs/file-deleted-under-0.3.0-copied-back-is-read-twice.md) |
+| Found in landing 5 | | `file-deleted-under-0.3.0-copied-back-is-read-twice` | open: since [fixed](file-ledger.md), [journal](bugs/file-deleted-under-0.3.0-copied-back-is-read-twice.md) |
 | Found in landing 5 | | `find-takes-lost-history-for-a-gap` | open: [case](../faults/known/restores/find-takes-lost-history-for-a-gap.sh), [journal](bugs/find-takes-lost-history-for-a-gap.md) |
 | Found in landing 5 | | `fork-after-restore-repeats-lost-fork` | mended, or narrowed to another case: [journal](bugs/fork-after-restore-repeats-lost-fork.md) |
 | Found in landing 5 | | `fork-repeats-a-lost-fork-that-republished` | open: [case](../faults/known/restores/fork-repeats-a-lost-fork-that-republished.sh) |
@@ -842,7 +842,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `lookup-outage-makes-dead-letters` | mended, or narrowed to another case: [journal](bugs/lookup-outage-makes-dead-letters.md) |
 | Found in landing 5 | | `near-url-of-a-store-becomes-a-folder` | open: [case](../faults/known/admin/near-url-of-a-store-becomes-a-folder.sh), [journal](bugs/near-url-of-a-store-becomes-a-folder.md) |
 | Found in landing 5 | | `negative-timestamp-becomes-none` | mended, or narrowed to another case: [journal](bugs/negative-timestamp-becomes-none.md) |
-| Found in landing 5 | | `new-object-with-an-unended-row-is-held` | open: [case](../faults/known/inputs/new-object-with-an-unended-row-is-held.sh), [journal](bugs/new-object-with-an-unended-row-is-held.md) |
+| Found in landing 5 | | `new-object-with-an-unended-row-is-held` | open: since [fixed](file-ledger.md), [journal](bugs/new-object-with-an-unended-row-is-held.md) |
 | Found in landing 5 | | `node-stops-before-its-uploads` | mended, or narrowed to another case: [journal](bugs/node-stops-before-its-uploads.md) |
 | Found in landing 5 | | `odd-scheme-becomes-a-folder` | mended, or narrowed to another case: [journal](bugs/odd-scheme-becomes-a-folder.md) |
 | Found in landing 5 | | `one-keys-timers-hold-the-epoch` | open: [case](../faults/known/load/one-keys-timers-hold-the-epoch.sh), [journal](bugs/one-keys-timers-hold-the-epoch.md) |

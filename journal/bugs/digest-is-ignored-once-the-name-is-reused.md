@@ -16,9 +16,11 @@ And a large daily file would have been read twice, so a digest whose first 4 KB 
 **Cost.** Each use of a name leaves a digest. A producer that sends a file's very bytes again under its name, with others between, now has that file wait. Not measured.
 
 **Undone, so this is open again.** The tester of that fix, b1d4c39b, showed that it lost records in plain use: a daily file that started like any earlier day's waited, and went unread once it was deleted.
-That is worse than this bug, which takes a file that is put back. Both of the tester's scripts are right again without it. [The case](../../faults/known/inputs/digest-is-ignored-once-the-name-is-reused.sh) shows this bug, and the tests above are gone.
+That is worse than this bug, which takes a file that is put back. Both of the tester's scripts are right again without it. The case shows this bug, and the tests above are gone.
 A second attempt must first mend [the file that waits and is then deleted](shorter-daily-file-is-lost.md), and read on from a digest's length where a file is longer.
 
 **Landing 4 left it open, and wrote no code for it.** A file that goes while it waits is now [noticed](shorter-daily-file-is-lost.md), so the narrowest design was weighed again: hold back only a file that equals an earlier one of its name in full.
 But the case is also the history of a feed whose Wednesday equals its Monday, as small daily files often do. The names, the bytes and the times are the same, and those records are due, since a file with other bytes than the last is new.
 Release 0.3.0 reads them. To hold them back would lose them, or stop the pipeline, in plain use, to guard against a file that is put back by hand. That is the trade that was undone.
+
+**Since fixed** by [the ledger](../file-ledger.md). `LedgerTest` has the case.

@@ -1,6 +1,6 @@
 # A file that was deleted while 0.3.0 ran is read twice if it is slowly copied back
 
-**Open.** [The case](../../faults/known/inputs/file-deleted-under-0.3.0-copied-back-is-read-twice.sh) shows it. Release 0.3.0 has it too.
+**Open.** The case shows it. Release 0.3.0 has it too.
 
 - **Found by** the fixer of [the wider bug](file-of-0.3.0-copied-back-is-read-twice.md), a model, in landing 5.
 - **How it shows.** A followed file is read and deleted under 0.3.0. After the upgrade it is copied back, and is seen half copied. Its records are published again. The same holds for a file that is deleted after the upgrade but before its checksums have been made, and for one that 0.1.0 began.

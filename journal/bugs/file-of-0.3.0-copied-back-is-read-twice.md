@@ -9,3 +9,5 @@
 - **Cost.** Each file that 0.3.0 began is read once more. For each listing a task reads about 16 MB or 1,000 files of a directory, or makes two requests of a bucket. Not measured.
 
 **What is left.** A file that [went before its checksums were made](file-deleted-under-0.3.0-copied-back-is-read-twice.md).
+
+**Since fixed** by [the ledger](../file-ledger.md). `LedgerTest` has the case.

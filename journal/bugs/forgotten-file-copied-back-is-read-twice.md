@@ -18,8 +18,10 @@ Waiting only until the file is quiet would let a stalled copy through, and would
 **Cost.** A digest takes 24 bytes, where it took 16. A new file waits if it has the name and the first 4 KB of a longer, earlier one. Not measured.
 
 **Undone, so this is open again.** The tester of that fix, b1d4c39b, showed that it lost records in plain use: a daily file that started like any earlier day's waited, and went unread once it was deleted.
-That is worse than this bug, which takes a file that is put back. Both of the tester's scripts are right again without it. [The case](../../faults/known/inputs/forgotten-file-copied-back-is-read-twice.sh) shows this bug, and the tests above are gone.
+That is worse than this bug, which takes a file that is put back. Both of the tester's scripts are right again without it. The case shows this bug, and the tests above are gone.
 A second attempt must first mend [the file that waits and is then deleted](shorter-daily-file-is-lost.md), and read on from a digest's length where a file is longer.
 
 **Landing 4 left it open, and wrote no code for it.** A remembered file is now told from a shorter one by [checksums at many lengths](shorter-daily-file-is-lost.md). They would mend this case too, but take some 270 bytes for a megabyte, where a digest takes 16, and digests stay on the heap for good.
 With fewer, a daily file waits whenever it starts like any earlier day's, and its deletion would now stop the pipeline. Pages of such checksums that stay in the store, and are fetched when a name returns, would be sound. They are a new stored format, which was too much for the last landing.
+
+**Since fixed** by [the ledger](../file-ledger.md). `LedgerTest` has the case.

@@ -10,6 +10,7 @@ import dev.reprise.cli.incident.ShowCommand;
 import dev.reprise.cli.incident.StateCommand;
 import dev.reprise.cli.incident.TraceCommand;
 import dev.reprise.cli.incident.TryCommand;
+import dev.reprise.cli.operate.AnswerCommand;
 import dev.reprise.cli.operate.CancelCommand;
 import dev.reprise.cli.operate.CheckCommand;
 import dev.reprise.cli.operate.DeadLetterCommand;
@@ -80,6 +81,7 @@ public final class Reprise {
           UpgradeCommand.class,
           ForkCommand.class,
           DeadLetterCommand.class,
+          AnswerCommand.class,
           StopCommand.class,
           ResumeCommand.class,
           CancelCommand.class,

@@ -50,6 +50,13 @@ public record Upgrade(
         List.of());
   }
 
+  /** Changes only the options of these inputs. */
+  static Upgrade ofInputs(Map<String, String> inputs) {
+    return new Upgrade(
+        null, Map.of(), inputs, Map.of(), 0, null, it -> it, List.of(), 0, false, List.of(),
+        List.of());
+  }
+
   public Upgrade redirecting(List<String> names) {
     return new Upgrade(
         jar,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import dev.reprise.connect.source.FileAnswers;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -30,12 +32,15 @@ import java.util.stream.Stream;
 public record FolderUrl(String folder, boolean follow) {
   private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
   private static final int MOST_PIECES = 8;
+  private static final String NEW = "new.";
+  private static final String REPEAT = "repeat.";
 
   public static FolderUrl parse(String inputUrl) {
     var options = new Options(InputUrl.parse(inputUrl).url());
     boolean follow = "true".equals(options.take("follow", "true|false", "true or false"));
     takeLost(options);
     takePattern(options);
+    takeAnswers(options);
     return new FolderUrl(options.rest(), follow);
   }
 
@@ -70,6 +75,39 @@ public record FolderUrl(String folder, boolean follow) {
   /** {@code lost=FILE,FILE}: followed files that may be missing though they were not read. */
   public static Set<String> lost(String inputUrl) {
     return takeLost(new Options(inputUrl));
+  }
+
+  /** {@code repeats=new}, and {@code answered=}, which {@code reprise answer} writes. */
+  public static FileAnswers answers(String inputUrl) {
+    return takeAnswers(new Options(inputUrl));
+  }
+
+  private static FileAnswers takeAnswers(Options options) {
+    boolean alwaysNew = "new".equals(options.take("repeats", "ask|new", "ask or new"));
+    List<String> given = takeAnswered(options);
+    Function<String, Set<String>> questions =
+        answer ->
+            given.stream()
+                .filter(it -> it.startsWith(answer))
+                .map(it -> it.substring(answer.length()))
+                .collect(toSet());
+    return new FileAnswers(alwaysNew, questions.apply(NEW), questions.apply(REPEAT));
+  }
+
+  private static List<String> takeAnswered(Options options) {
+    String all = options.take("answered", "[0-9a-z.,]+", "what `reprise answer` gives it");
+    return all == null ? List.of() : List.of(all.split(","));
+  }
+
+  /** The URL with just these questions answered, of which there must be one at least. */
+  public static String withAnswered(String inputUrl, Set<String> fresh, Set<String> repeats) {
+    var options = new Options(inputUrl);
+    takeAnswered(options);
+    String rest = options.rest();
+    return Stream.concat(fresh.stream().map(NEW::concat), repeats.stream().map(REPEAT::concat))
+        .sorted()
+        .collect(
+            Collectors.joining(",", rest + (rest.contains("?") ? "&" : "?") + "answered=", ""));
   }
 
   /** What a later version inherits. A followed folder's names may by then be other files'. */

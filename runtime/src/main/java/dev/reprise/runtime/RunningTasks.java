@@ -5,6 +5,7 @@ import dev.reprise.capture.recorder.CompressionTrials;
 import dev.reprise.capture.recorder.Recording;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.sink.TaskOutput;
+import dev.reprise.connect.source.SharedListing;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
@@ -17,8 +18,10 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -29,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class RunningTasks implements LocalTasks, Recording.Load {
   final Worker worker;
   final Assignment assignment;
+
+  /** By the name of a followed input. */
+  final Map<String, SharedListing> listings = new ConcurrentHashMap<>();
+
   final Supplier<PipelineDefinition> code;
   final UploadQueue.Session uploads;
   final TaskOutput.Shared staging;

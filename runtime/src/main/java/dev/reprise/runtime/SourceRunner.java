@@ -6,11 +6,12 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.InputUrl;
-import dev.reprise.connect.forgotten.ForgottenFiles;
+import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.source.FolderSource;
 import dev.reprise.connect.source.PollSchedule;
 import dev.reprise.connect.source.RateLimit;
 import dev.reprise.connect.source.SeenFiles;
+import dev.reprise.connect.source.SharedListing;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.connect.source.SourceLeadLimit;
 import dev.reprise.engine.graph.Dataflow;
@@ -23,10 +24,10 @@ import dev.reprise.engine.task.WatermarkUse;
 import dev.reprise.formats.SchemaRegistry;
 import dev.reprise.host.Background;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -75,13 +77,14 @@ final class SourceRunner extends TaskRunner {
   private final NavigableMap<Long, Map<String, Source.Cursor>> closed = new TreeMap<>();
 
   private volatile long committedBefore;
+  private volatile long barrierCameAt;
   private volatile @Nullable Source source;
 
   /** What a connector last said, since only the task's thread may call it. */
   private volatile @Nullable String held;
 
   private final SeenFiles seenFiles;
-  private final ForgottenFiles forgottenFiles;
+
   private volatile boolean bounded;
 
   /**
@@ -130,8 +133,6 @@ final class SourceRunner extends TaskRunner {
             Connectors.isFolder(url) ? FolderUrl.parse(url).folder() : "",
             owner.uploads,
             () -> objectName(Layout.Kind.SEEN));
-    this.forgottenFiles =
-        new ForgottenFiles(owner.worker.store, owner.uploads, () -> objectName(Layout.Kind.STATE));
     this.lead = new SourceLeadLimit(owner.assignment.tasksOf(self.operator()));
     this.hasPartitions = self.index() < self.operator().partitions().size();
   }
@@ -144,8 +145,14 @@ final class SourceRunner extends TaskRunner {
       Assignment from = owner.assignment;
       seenFiles.recall(
           owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
-      folder.noteIn(seenFiles);
-      folder.forgetInto(forgottenFiles);
+      folder.followWith(
+          new FolderSource.Following(
+              seenFiles,
+              new Ledger(
+                  owner.worker.state, owner.uploads, it -> owner.objectName(it, Layout.Kind.STATE)),
+              FolderUrl.answers(url),
+              owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()),
+              () -> barrierCameAt));
       if (from.carriesOn()) {
         folder.forgetLost();
       }
@@ -258,6 +265,7 @@ final class SourceRunner extends TaskRunner {
   }
 
   void inject(Barrier barrier) {
+    barrierCameAt = System.nanoTime();
     barriers.add(barrier);
     wake();
   }
@@ -438,8 +446,8 @@ final class SourceRunner extends TaskRunner {
   }
 
   @Override
-  CompletableFuture<List<StoredObject>> forgottenFiles() {
-    return forgottenFiles.save();
+  CompletableFuture<Optional<LedgerSnapshot>> snapshotLedger(long endedEpoch) {
+    return intake.snapshotLedger(endedEpoch);
   }
 
   @Override

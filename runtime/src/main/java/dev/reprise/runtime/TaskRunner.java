@@ -28,6 +28,7 @@ import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
@@ -37,6 +38,7 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -340,10 +342,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     boolean done = task.emittedWatermark() == Long.MAX_VALUE;
     Long idleUpTo = inputIdle() ? owedAfter() : null;
     String name = self.operator().name();
-    CompletableFuture<List<StoredObject>> forgotten = forgottenFiles();
+    CompletableFuture<Optional<LedgerSnapshot>> ledger = snapshotLedger(ended);
     var _ =
         snapshotState(ended)
-            .thenCombine(forgotten, (runs, _) -> runs)
+            .thenCombine(ledger, (runs, _) -> runs)
             .thenCombine(
                 staged,
                 (runs, parts) ->
@@ -361,8 +363,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         List.of(),
                         last,
                         dropped,
-                        forgotten.join(),
-                        idleUpTo))
+                        List.of(),
+                        idleUpTo,
+                        ledger.join().orElse(null)))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     epoch = ended + 1;
@@ -407,9 +410,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return List.of();
   }
 
-  /** The digests of those that it no longer remembers, once they are durable. */
-  CompletableFuture<List<StoredObject>> forgottenFiles() {
-    return CompletableFuture.completedFuture(List.of());
+  /** The ledger of a followed folder, once it is durable. */
+  CompletableFuture<Optional<LedgerSnapshot>> snapshotLedger(long endedEpoch) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** The last committed snapshots of this task's operator. */

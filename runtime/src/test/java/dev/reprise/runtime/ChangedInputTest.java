@@ -287,7 +287,7 @@ class ChangedInputTest {
       while (run.gauge().held() == null) {
         run.commit();
       }
-      assertThat(run.gauge().held()).contains("drop in " + in, "another name");
+      assertThat(run.gauge().held()).contains("drop in " + in, "reprise answer");
       assertThat(run.committed.get("out")).hasSize(10);
       Files.move(file, in.resolve("again"));
       commitAtLeast(20, run);

@@ -4,7 +4,7 @@ import dev.reprise.client.ReadNote;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.ReadSince;
 import dev.reprise.connect.folder.OutputFolder.Progress;
-import dev.reprise.connect.forgotten.ForgottenFiles;
+import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.source.ReadByAnother;
 import dev.reprise.connect.source.SeenFiles;
 import dev.reprise.protocol.net.Secret;
@@ -87,7 +87,7 @@ final class RestoredInputs {
         } else if (sure) {
           // It must not be asked for files that it has read too, and forgotten.
           var tasks = history.snapshots().stream().filter(it -> it.operator().equals(input));
-          var forgotten = ForgottenFiles.names(store, tasks.toList());
+          var forgotten = Ledger.names(store, tasks.toList());
           var encoding = history.version().plan().operator(input).encoding();
           further = ReadByAnother.neverHad(others, own.getValue(), forgotten, encoding);
         } else {

@@ -57,14 +57,19 @@ final class FileFate {
   /**
    * Whether the file is still to be followed under its name.
    *
-   * @param tookForNew whether an attempt that was rolled back read another file under that name
+   * @param seen knows whether an attempt that was rolled back found another file under that name
+   * @param asks whether it waits for an answer
    */
-  boolean stays(boolean tookForNew) throws IOException {
+  boolean stays(SeenFiles seen, boolean asks) throws IOException {
     if (!source.lister.isInput(file.name) || listing.aliases.contains(file.name)) {
       return false;
     }
     Entry now = listing.inputs.get(file.name);
     boolean givenUp = source.lost.contains(file.name);
+    if (now != null && file.read.all() && file.read.offset() > 0 && seen.foundUnread(file.name)) {
+      return false; // It was seen to go, so what has its name is judged afresh, whatever its bytes.
+    }
+    boolean tookForNew = seen.tookForNew(file.name, file.read);
     if (now != null
         && (givenUp || (tookForNew && file.read.all()))
         && file.read.offset() > 0
@@ -92,7 +97,12 @@ final class FileFate {
         throw file.changed();
       }
       if (now == null && !file.read.all()) {
-        source.goOnWithout(file.name, "was deleted before all of it had been read");
+        if (!asks) {
+          source.goOnWithout(file.name, "was deleted before all of it had been read");
+        } else if (!wasCopiedToNewObject()) {
+          source.goOnWithout(
+              file.name, "was deleted while it waited for an answer, so it was never read");
+        }
       }
       return intact;
     }
@@ -115,6 +125,14 @@ final class FileFate {
       throw file.changed();
     }
     return intact;
+  }
+
+  /** Whether an object that has just come has its version, which is how one is renamed. */
+  private boolean wasCopiedToNewObject() {
+    return file.id().isKnown()
+        && recent.stream()
+            .filter(cameSince)
+            .anyMatch(it -> requireNonNull(listing.entry(it)).version().equals(file.id()));
   }
 
   /** The listing may be older than the last read. If the file has gone since, the next will say. */

@@ -24,6 +24,11 @@ record FileId(long number, int stamp) {
     return Keys.hash(bytes, 0, bytes.length);
   }
 
+  /** Stands for it in the ledger. */
+  String key() {
+    return number + " " + stamp;
+  }
+
   boolean isKnown() {
     return number != 0;
   }

@@ -1,7 +1,7 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.connect.forgotten.FileEnd;
-import dev.reprise.connect.forgotten.Milestones;
+import dev.reprise.connect.ledger.FileEnd;
+import dev.reprise.connect.ledger.Trail;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,16 +24,16 @@ record FileTraits(
     long alike,
     FileEnd end,
     List<Start> starts,
-    Milestones milestones) {
+    Trail trail) {
   static final FileTraits NONE =
-      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), Milestones.NONE);
+      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), Trail.NONE);
 
   /** A header, and a row that other files are not likely to share. */
   static final int STARTS = 2;
 
   record Start(int length, int crc32c) {}
 
-  static FileTraits of(long[] note, int from, Milestones milestones) {
+  static FileTraits of(long[] note, int from, Trail trail) {
     if (note.length == from) {
       return NONE;
     }
@@ -44,14 +44,7 @@ record FileTraits(
     var id = new FileId(note[from], (int) note[from + 1]);
     var end = new FileEnd(note[from + 6], (int) note[from + 7]);
     return new FileTraits(
-        id,
-        note[from + 2],
-        note[from + 3],
-        note[from + 4],
-        note[from + 5],
-        end,
-        starts,
-        milestones);
+        id, note[from + 2], note[from + 3], note[from + 4], note[from + 5], end, starts, trail);
   }
 
   void appendTo(StringBuilder note) {
@@ -70,9 +63,7 @@ record FileTraits(
           .append(' ')
           .append(end.crc32c());
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
-      if (!milestones.equals(Milestones.NONE)) {
-        note.append('/').append(milestones.note());
-      }
+      note.append(trail.note());
     }
   }
 
@@ -84,23 +75,23 @@ record FileTraits(
   FileTraits plus(Start start) {
     List<Start> more = new ArrayList<>(starts);
     more.add(start);
-    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more, milestones);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more, trail);
   }
 
   FileTraits withAlike(long names) {
-    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts, milestones);
+    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts, trail);
   }
 
-  FileTraits with(Milestones more) {
+  FileTraits with(Trail more) {
     return new FileTraits(id, modifiedMillis, directory, length, alike, end, starts, more);
   }
 
   FileTraits withChecksumsOf(FileTraits other) {
     return new FileTraits(
-        id, modifiedMillis, directory, length, alike, end, other.starts, other.milestones);
+        id, modifiedMillis, directory, length, alike, end, other.starts, other.trail);
   }
 
   FileTraits with(FileEnd newEnd) {
-    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, milestones);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, trail);
   }
 }

@@ -8,9 +8,13 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What an input folder held at {@code nanos} or later. Only its lister writes to it. */
+/**
+ * What an input folder held at {@code nanos} or later. Only its lister writes to it, and the tasks
+ * that follow a bucket share it.
+ */
 final class FolderListing {
   /** An object has no id here, but the id that its present version has, if it is listed. */
   record Entry(long length, FileId id, long modifiedMillis, FileId version) {
@@ -45,9 +49,9 @@ final class FolderListing {
   @Nullable Directory directory;
 
   /** The first bytes of the files that were compared with one that had gone. */
-  final Map<String, byte[]> heads = new HashMap<>();
+  final Map<String, byte[]> heads = new ConcurrentHashMap<>();
 
-  private @Nullable Map<Long, List<String>> byInode;
+  private volatile @Nullable Map<Long, List<String>> byInode;
 
   FolderListing(boolean deep) {
     this.deep = deep;

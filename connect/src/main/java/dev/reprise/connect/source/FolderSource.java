@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
-import dev.reprise.connect.forgotten.ForgottenFiles;
+import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.Share;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.formats.InputCompression;
 import dev.reprise.formats.framing.Framing;
@@ -14,6 +15,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +46,20 @@ public final class FolderSource implements Source {
   private static final int MAX_FILES = 10_000;
   private static final int LOOKAHEAD_BYTES = 32 << 20;
   private static final int MAX_PIECE_BYTES = 4 << 20;
+
+  /**
+   * What a task needs to follow the folder.
+   *
+   * @param ledger which the source restores and closes
+   * @param barrierCameAt gives the {@link System#nanoTime} at which the task was sent its last
+   *     barrier
+   */
+  public record Following(
+      SeenFiles seen,
+      Ledger ledger,
+      FileAnswers answers,
+      SharedListing listings,
+      LongSupplier barrierCameAt) {}
 
   final Store folder;
   final FolderLister lister;
@@ -63,9 +80,8 @@ public final class FolderSource implements Source {
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
-  private @Nullable SeenFiles seenFiles;
-  private @Nullable ForgottenFiles forgottenFiles;
-  private volatile @Nullable FolderLedger ledger;
+  private @Nullable Following following;
+  private volatile @Nullable FolderWatch watch;
   private final @Nullable Encoding encoding;
   final ByteWriter framedLines = new ByteWriter();
   final BlockShare blocks = new BlockShare();
@@ -99,31 +115,24 @@ public final class FolderSource implements Source {
   }
 
   /** A task that follows the folder calls this before it opens a file. */
-  public void noteIn(SeenFiles seen) {
-    seenFiles = seen;
+  public void followWith(Following means) {
+    following = means;
   }
 
-  /** And this, which its intake then restores. */
-  public void forgetInto(ForgottenFiles forgotten) {
-    forgottenFiles = forgotten;
-  }
-
-  ForgottenFiles forgotten() {
-    return requireNonNull(forgottenFiles);
-  }
-
-  /** Starts to keep account of a followed folder. See {@link FolderLedger#FolderLedger}. */
-  FolderLedger follow(Predicate<String> owns, List<FileRead> positions, List<FileRead> deleted) {
-    requireNonNull(seenFiles)
-        .startFrom(Stream.concat(positions.stream(), deleted.stream()).toList(), everLost);
-    var made = new FolderLedger(this, seenFiles, owns, positions, deleted);
-    ledger = made;
+  /** Starts to keep account of a followed folder. See {@link FolderWatch#FolderWatch}. */
+  FolderWatch follow(Share share, List<FileRead> positions, List<TaskSnapshot> restored)
+      throws IOException {
+    Following means = requireNonNull(following);
+    var deleted = restored.stream().flatMap(task -> task.deleted().stream());
+    means.seen.startFrom(Stream.concat(positions.stream(), deleted).toList(), everLost);
+    var made = new FolderWatch(this, means, share, positions, restored);
+    watch = made;
     return made;
   }
 
   @Override
   public Optional<String> holdUp() {
-    FolderLedger account = ledger;
+    FolderWatch account = watch;
     String notice = account == null ? null : account.notice();
     var first = holdUps.firstEntry();
     return Optional.ofNullable(first == null ? notice : first.getValue());
@@ -182,7 +191,7 @@ public final class FolderSource implements Source {
     }
     if (name.matches(".*[?&][\\w.]+=.*")) {
       throw new IllegalArgumentException(
-          "%s is not an option of an input folder; give follow, files, lost, rate or idle"
+          "%s is not an option of an input folder; give follow, files, lost, repeats, rate or idle"
               .formatted(name.substring(name.indexOf('?') + 1)));
     }
   }
@@ -192,7 +201,7 @@ public final class FolderSource implements Source {
     unfinished++;
     if (follow) {
       refuseIfFollowedAndCompressed(partition.name());
-      return requireNonNull(ledger).open(partition.name(), from);
+      return requireNonNull(watch).open(partition.name(), from);
     }
     // The planned start's note is about the file's end.
     Cursor start = from.offset() == 0 ? Cursor.START : from;
@@ -300,9 +309,12 @@ public final class FolderSource implements Source {
 
   @Override
   public void close() throws IOException {
-    FolderLedger account = ledger;
+    FolderWatch account = watch;
     if (account != null) {
       account.close();
+    }
+    if (following != null) {
+      following.ledger.close();
     }
     closeFiles();
     folder.close();

@@ -3,8 +3,8 @@ package dev.reprise.connect.source;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
-import dev.reprise.connect.forgotten.FileEnd;
-import dev.reprise.connect.forgotten.Milestones;
+import dev.reprise.connect.ledger.FileEnd;
+import dev.reprise.connect.ledger.Trail;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
-/** A file that may grow. What has become of it is for the {@link FolderLedger} to say. */
+/** A file that may grow. What has become of it is for the {@link FolderWatch} to say. */
 final class FollowedFile extends FileReader {
   /**
    * A file that is remote, or has been quiet this long, is read only when the listing shows a
@@ -40,14 +40,14 @@ final class FollowedFile extends FileReader {
   private static final int PIECE_BYTES = 1 << 20;
   private static final ReadSoFar NOTHING = ReadSoFar.of(Cursor.START);
 
-  private final FolderLedger ledger;
+  private final FolderWatch watch;
 
   /** Where the rest of a line may be passed over, by the operator's word, or -1. */
   private final long givenUpAt;
 
   volatile boolean gone;
 
-  /** How the file was last listed, and in which of the ledger's rounds. */
+  /** How the file was last listed, and in which of the watch's rounds. */
   @Nullable Entry listed;
 
   long listedInRound;
@@ -66,12 +66,12 @@ final class FollowedFile extends FileReader {
   /** When the file last gave a record, or had no part of one left. */
   private long wholeAt = System.nanoTime();
 
-  FollowedFile(FolderSource source, FolderLedger ledger, String name, Cursor from) {
+  FollowedFile(FolderSource source, FolderWatch watch, String name, Cursor from) {
     super(source, name, from);
-    this.ledger = ledger;
+    this.watch = watch;
     this.before = read;
     this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
-    if (givenUpAt >= 0 || ledger.seen.wasBegun(name)) {
+    if (givenUpAt >= 0 || watch.seen.wasBegun(name)) {
       forgetEnd();
     }
   }
@@ -81,7 +81,7 @@ final class FollowedFile extends FileReader {
   }
 
   /** With nothing read, only its end can show that the name is now another file's. */
-  private boolean isReplaced() throws IOException {
+  boolean isReplaced() throws IOException {
     return !gaveRecords() && read.traits().end().isMissingFrom(folder, name);
   }
 
@@ -98,15 +98,22 @@ final class FollowedFile extends FileReader {
   void owe() {
     if (read.all()) {
       read = read.with(0, false);
-      ledger.seen.saw(name, read);
+      watch.seen.saw(name, read);
     }
   }
 
   @Override
   public Status read(int maxLines, Source.Receiver into) throws IOException {
     long now = System.nanoTime();
-    if (gone || ledger.waitsFor(name) || ledger.cameAfterBarrier(name)) {
+    if (gone || watch.waitsFor(name) || watch.cameAfterBarrier(name)) {
       return absent();
+    }
+    Status held = watch.arrivals.statusOf(name);
+    if (held != null) {
+      lengthSeen = read.all() ? 0 : read.traits().length();
+      Status status = noteHoldUp(held, now);
+      lengthSeen = -1;
+      return status;
     }
     if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {
       return noteHoldUp(Status.CAUGHT_UP, now);
@@ -117,7 +124,7 @@ final class FollowedFile extends FileReader {
     boolean replaced = false;
     try {
       if (isReplaced()) {
-        ledger.lookNow(); // It may find the old file under another name.
+        watch.lookNow(); // It may find the old file under another name.
         if (gone) {
           return Status.GONE;
         } else if (isReplaced()) {
@@ -127,15 +134,15 @@ final class FollowedFile extends FileReader {
       }
       status = readLines(maxLines, into);
     } catch (NoSuchFileException _) {
-      ledger.lookNow();
+      watch.lookNow();
       return absent();
     } catch (IOException e) {
-      ledger.lookNow(); // It may know where the file went.
+      watch.lookNow(); // It may know where the file went.
       if (gone) {
         return Status.GONE;
       }
       if (replaced) {
-        ledger.seen.await();
+        watch.seen.await();
       } else {
         failed(e);
       }
@@ -149,7 +156,7 @@ final class FollowedFile extends FileReader {
       grewAt = wholeAt = now;
     }
     if (read.offset() > before.offset() || (before.all() && !read.all())) {
-      ledger.seen.saw(name, read);
+      watch.seen.saw(name, read);
     }
     return noteHoldUp(status, now);
   }
@@ -159,16 +166,16 @@ final class FollowedFile extends FileReader {
     if (!gaveRecords() && !mayBeMended) {
       mayBeMended = true;
       forgetEnd();
-      ledger.seen.failedAt(name);
+      watch.seen.failedAt(name);
     }
   }
 
   /** The task is failing at the last read, and must not outrun its note of this file. */
   void failed(Exception failure) {
     try {
-      ledger.seen.takeBack(name, before);
+      watch.seen.takeBack(name, before);
       allowMending();
-      ledger.seen.await();
+      watch.seen.await();
     } catch (IOException e) {
       failure.addSuppressed(e);
     }
@@ -198,22 +205,30 @@ final class FollowedFile extends FileReader {
         isText() && read.tailBytes() > 0 && buffer[START - 1] != '\n'
             ? passEndOfLine(buffer, got)
             : pass(buffer, got, toTheEnd && source.remote && isText(), maxLines, into);
-    read = withChecksums(from, read, buffer, framed == null ? null : framed.framing);
+    read = withChecksums(from, read, buffer, framed == null ? null : framed.framing, true);
     return end;
   }
 
-  /** Notes at the later of two places the checksums of the buffer's bytes, which lie between. */
+  /**
+   * Notes at the later of two places the checksums of the buffer's bytes, which lie between.
+   *
+   * @param endsRecord whether a record ends at the later place
+   */
   private ReadSoFar withChecksums(
-      ReadSoFar earlier, ReadSoFar later, byte[] buffer, @Nullable Framing framing)
+      ReadSoFar earlier,
+      ReadSoFar later,
+      byte[] buffer,
+      @Nullable Framing framing,
+      boolean endsRecord)
       throws IOException {
     long from = earlier.offset();
     int before = earlier.crc32c();
     int end = (int) (later.offset() - from);
     FileTraits traits = later.traits();
-    // A line may come in parts. The milestones show whether any bytes have been left out.
+    // A line may come in parts. The trail shows whether any bytes have been left out.
     long begun = from - traits.startsEnd();
     boolean inNextStart =
-        begun == 0 || (isText() && begun < Records.MAX_BYTES && traits.milestones().next() > from);
+        begun == 0 || (isText() && begun < Records.MAX_BYTES && traits.trail().covered() == from);
     for (int lines = 1;
         end > 0 && traits.starts().size() < FileTraits.STARTS && inNextStart;
         lines++) {
@@ -229,19 +244,22 @@ final class FollowedFile extends FileReader {
     if (later.offset() == header && later.from() == 0 && traits.startsEnd() < header) {
       traits = traits.plus(new FileTraits.Start(header, later.crc32c()));
     }
-    Milestones milestones = traits.milestones();
-    if (framing != null && !framing.isLines() && !framing.hasBlocks()) {
-      var records = new Bytes(buffer, START, START + end);
-      milestones = milestones.plusRecords(from, before, records, framing);
+    Trail trail = traits.trail();
+    if (trail.covered() == from && end > 0) {
+      trail = trail.plus(before, new Bytes(buffer, START, START + end), framing);
+      if (endsRecord && isText() && !Trail.isLineEnd(buffer[START + end - 1])) {
+        trail = trail.withLineEnded(later.crc32c());
+      }
     }
-    return later.with(traits.with(milestones.plus(from, before, buffer, START, end, isText())));
+    return later.with(traits.with(trail));
   }
 
-  /** Whether its start was read with no checksums taken, as releases up to 0.3.0 read it. */
+  /**
+   * Whether its trail leaves bytes out: those that an earlier release read, or a record that was
+   * too long.
+   */
   boolean lacksChecksums() {
-    return read.offset() > 0
-        && read.from() == 0
-        && read.traits().milestones().equals(Milestones.NONE);
+    return read.from() == 0 && read.traits().trail().covered() != read.offset();
   }
 
   /**
@@ -253,17 +271,19 @@ final class FollowedFile extends FileReader {
   int recoverChecksums() {
     ReadSoFar from = readAgain;
     int length = (int) Math.min(PIECE_BYTES, read.offset() - from.offset());
-    byte[] buffer = new byte[START + length];
+    byte[] buffer = new byte[START + length + Trail.LOOKAHEAD_BYTES];
     Framing framing = source.framing();
     try {
-      if (folder.read(name, from.offset(), ByteBuffer.wrap(buffer, START, length)) < length) {
+      var into = ByteBuffer.wrap(buffer, START, buffer.length - START);
+      if (folder.read(name, from.offset(), into) < length) {
         return 0;
       }
       if (from.offset() == 0 && framing != null && framing.hasBlocks()) {
         framing.readHeader(new Bytes(buffer, START, START + length), true);
         length = framing.bytesBeforeBlocks() > 0 ? framing.bytesBeforeBlocks() : length;
       }
-      readAgain = withChecksums(from, from.plus(buffer, START, length), buffer, framing);
+      ReadSoFar to = from.plus(buffer, START, length);
+      readAgain = withChecksums(from, to, buffer, framing, to.offset() == read.offset());
     } catch (IOException _) {
       return 0; // What has become of the file is for the listing and the reader to find.
     }
@@ -288,6 +308,9 @@ final class FollowedFile extends FileReader {
       throw source.missing(
           name,
           "has changed: line %d was its last and was read, and now goes on".formatted(linesRead));
+    }
+    if (!ends) {
+      read = read.with(read.traits().with(Trail.NONE)); // Its last mark is at no line's end now.
     }
     passingOver &= end == 0;
     read = read.plus(buffer, START, end > 0 ? end : got);
@@ -314,7 +337,7 @@ final class FollowedFile extends FileReader {
 
   /** Goes by the last look or the last listing, whichever is later, if that is recent. */
   private boolean seemsUnchanged(long now) {
-    FolderListing listing = ledger.listing();
+    FolderListing listing = watch.listing();
     if (listing.nanos - lookedAt < 0) {
       return now - lookedAt < FRESH_NANOS;
     }
@@ -327,7 +350,7 @@ final class FollowedFile extends FileReader {
     try {
       checkAll(PATROL_PAUSE_NANOS);
     } catch (IOException e) {
-      // The ledger deals with a missing file, and another may since have taken its name.
+      // The watch deals with a missing file, and another may since have taken its name.
       if (!gone && !(e instanceof NoSuchFileException)) {
         throw e;
       }

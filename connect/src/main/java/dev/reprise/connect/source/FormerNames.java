@@ -1,9 +1,11 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A task does not know how far the others have read since the attempt began. So when one of
  * their files turns up under a name of its own, it fails. The next attempt knows every committed
  * position, and goes on if none of that file was committed.
+ *
+ * <p>The files that are listed are on the heap, and those that have left are in the ledger.
  */
 final class FormerNames {
   /** {@code committed} is null unless some of the file had been when the attempt began. */
@@ -25,7 +29,8 @@ final class FormerNames {
 
   private final FolderSource source;
   private final Predicate<String> owns;
-  private final Function<String, @Nullable ReadSoFar> ownReading;
+  private final Ledger ledger;
+  private final Function<String, @Nullable ReadSoFar> openReading;
   private final Map<FileId, Former> byId = new HashMap<>();
 
   /**
@@ -34,14 +39,17 @@ final class FormerNames {
   private final Map<Long, Former> byInode = new HashMap<>();
 
   private long barriers;
+  private boolean hasListed;
 
   FormerNames(
       FolderSource source,
       Predicate<String> owns,
-      Function<String, @Nullable ReadSoFar> ownReading) {
+      Ledger ledger,
+      Function<String, @Nullable ReadSoFar> openReading) {
     this.source = source;
     this.owns = owns;
-    this.ownReading = ownReading;
+    this.ledger = ledger;
+    this.openReading = openReading;
   }
 
   void restore(FileRead file) {
@@ -52,6 +60,42 @@ final class FormerNames {
         byInode.put(read.traits().id().number(), new Former(file.name(), read, 0));
       }
     }
+  }
+
+  /** Learns what any task had committed of the files that the attempt's first listing shows. */
+  void recall(FolderListing first) throws IOException {
+    List<String> unknown =
+        first.inputs.entrySet().stream()
+            .filter(it -> owns.test(it.getKey()))
+            .map(it -> it.getValue().id())
+            .filter(id -> id.isKnown() && !byId.containsKey(id))
+            .map(FileId::key)
+            .toList();
+    for (FileRead file : ledger.committedReadings(unknown)) {
+      ReadSoFar read = ReadSoFar.of(file);
+      var former = new Former(file.name(), read, 0);
+      // A file that was given up under one name and read under another has a row for each.
+      if (!byId.containsKey(read.traits().id()) || stillHas(former, read.traits().id(), first)) {
+        byId.put(read.traits().id(), former);
+      }
+    }
+  }
+
+  /** Records how far one of the task's own files was read before it went. */
+  void left(FileRead file) {
+    FileId id = ReadSoFar.of(file).traits().id();
+    if (id.isKnown() && !source.remote) {
+      ledger.noteReading(id.key(), file);
+    }
+  }
+
+  private @Nullable ReadSoFar ownReading(String name, FileId id) throws IOException {
+    ReadSoFar open = openReading.apply(name);
+    if (open != null && open.traits().id().equals(id)) {
+      return open;
+    }
+    FileRead left = ledger.readingOf(id.key());
+    return left == null ? null : ReadSoFar.of(left);
   }
 
   void barrier() {
@@ -91,11 +135,14 @@ final class FormerNames {
           checkAgreed(own.name, first);
         }
         if (!byId.containsKey(id)) {
-          byId.put(
-              id, isSecondName(own.name, first) ? new Former(first.name, null, barriers) : own);
+          // For the first listing, recall has said exactly which files were read.
+          String left = hasListed && owns.test(own.name) ? ledger.nameOf(id.key()) : null;
+          String name = left != null ? left : isSecondName(own.name, first) ? first.name : own.name;
+          byId.put(id, new Former(name, null, barriers));
         }
       }
     }
+    hasListed = true;
   }
 
   private boolean isSecondName(String name, Former first) throws IOException {
@@ -119,7 +166,8 @@ final class FormerNames {
     if (stillHas(former, entry.id(), listing)) {
       return source.lister.areOneFile(name, former.name) ? former.name : null;
     }
-    ReadSoFar read = owns.test(former.name) ? ownReading.apply(former.name) : former.committed;
+    ReadSoFar read =
+        owns.test(former.name) ? ownReading(former.name, entry.id()) : former.committed;
     boolean wasRead =
         read == null
             ? !owns.test(former.name)
@@ -132,18 +180,26 @@ final class FormerNames {
     return null;
   }
 
-  /** Follows the renames that did no harm, and forgets the files that nobody remembers. */
-  void settle(FolderListing listing, Predicate<String> isRemembered) {
+  /** Follows the renames that did no harm, and moves the files that have left to the ledger. */
+  void settle(FolderListing listing) throws IOException {
     listing.inputs.forEach((name, entry) -> {
       Former former = byId.get(entry.id());
       if (former != null && !stillHas(former, entry.id(), listing)) {
         byId.put(entry.id(), new Former(name, null, barriers));
       }
     });
-    byId.entrySet()
-        .removeIf(it ->
-            !stillHas(it.getValue(), it.getKey(), listing)
-                && !isRemembered.test(it.getValue().name));
+    for (var files = byId.entrySet().iterator(); files.hasNext(); ) {
+      var file = files.next();
+      FileId id = file.getKey();
+      String name = file.getValue().name;
+      Entry now = listing.inputs.get(name);
+      if (now == null || now.id().number() != id.number()) {
+        ledger.noteName(id.key(), name);
+      }
+      if (now == null || !now.id().equals(id)) {
+        files.remove();
+      }
+    }
   }
 
   private static boolean stillHas(Former former, FileId id, FolderListing listing) {

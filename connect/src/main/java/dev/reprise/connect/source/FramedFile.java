@@ -38,7 +38,8 @@ final class FramedFile {
     }
   }
 
-  private boolean readHeader(long length) throws IOException {
+  /** Returns whether the file has all of its header. */
+  boolean readHeader(long length) throws IOException {
     for (int ask = 4 << 10; !headerRead; ask *= 4) {
       var start = ByteBuffer.allocate((int) Math.min(ask, length));
       int got = folder.read(name, 0, start);

@@ -135,7 +135,7 @@ public final class ReadInFolder {
     FileRead first = deleted.getFirst();
     return first.standsForForgotten()
         || (ReadSoFar.of(first).traits().equals(FileTraits.NONE)
-            && deleted.size() >= Math.max(8, DeletedFiles.KEPT_BY_AN_INPUT / tasks));
+            && deleted.size() >= Math.max(8, RecentlyDeleted.KEPT_BY_AN_INPUT / tasks));
   }
 
   static Stream<FileRead> deleted(TaskSnapshot task) {

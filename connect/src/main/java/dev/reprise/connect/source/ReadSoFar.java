@@ -1,7 +1,8 @@
 package dev.reprise.connect.source;
 
 import dev.reprise.api.connect.Source.Cursor;
-import dev.reprise.connect.forgotten.Milestones;
+import dev.reprise.connect.ledger.FileGeneration;
+import dev.reprise.connect.ledger.Trail;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
@@ -51,11 +52,19 @@ record ReadSoFar(
         note[4],
         note[5] > 0,
         Math.max(0, -note[5]),
-        FileTraits.of(note, 6, parts.length == 1 ? Milestones.NONE : Milestones.parse(parts[1])));
+        FileTraits.of(note, 6, Trail.inNote(cursor.note())));
   }
 
   static ReadSoFar of(FileRead file) {
     return of(new Cursor(file.offset(), file.note()));
+  }
+
+  static ReadSoFar of(FileGeneration read) {
+    return of(new Cursor(read.length(), read.note()));
+  }
+
+  FileGeneration generation(long lines, boolean gaveRecords) {
+    return new FileGeneration(offset, crc32c, lines, cursor().note(), gaveRecords);
   }
 
   Cursor cursor() {

@@ -2,7 +2,7 @@ package dev.reprise.connect.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.connect.forgotten.FileEnd;
+import dev.reprise.connect.ledger.FileEnd;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;

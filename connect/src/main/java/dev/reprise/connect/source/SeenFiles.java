@@ -219,6 +219,11 @@ public final class SeenFiles {
         .anyMatch(it -> it.offset() == 0 || !(read.leadsTo(it) || it.leadsTo(read)));
   }
 
+  /** Whether one of those attempts found a file of that name of which it had read nothing. */
+  boolean foundUnread(String file) {
+    return rolledBack.getOrDefault(file, List.of()).stream().anyMatch(it -> it.offset() == 0);
+  }
+
   Stream<ReadSoFar> expected() {
     return rolledBack.values().stream().flatMap(List::stream);
   }

@@ -1,15 +1,15 @@
 package dev.reprise.connect.source;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
+import dev.reprise.connect.ledger.Share;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -21,18 +21,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One task's share of a source of any kind. It decides which partitions are the task's, and when
  * each is idle, and turns all that into causes, so that it is recorded.
  *
- * <p>A planned partition goes to a task by its place in the plan, and one that is found later by
- * its name. So tasks agree without a word, and a position follows its name through a rescale.
+ * <p>A position follows its name through a rescale, to the task whose {@link Share} has that.
  */
 public final class SourceIntake {
   private static final long NEVER = Long.MAX_VALUE;
@@ -61,12 +63,12 @@ public final class SourceIntake {
   private final boolean bounded;
   private final long idleNanos;
   private final Consumer<LogEntry.Lines> causes;
-  private final Map<String, Integer> planned = new HashMap<>();
+  private final Share names;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
   private final Set<String> own = new HashSet<>();
   private final List<Position> start = new ArrayList<>();
   private final Chunk chunk = new Chunk();
-  private final @Nullable FolderLedger ledger;
+  private final @Nullable FolderWatch watch;
   private final Map<String, Cursor> restoredCursors = new HashMap<>();
 
   /** The partition that woke all the others, until any has given a record with a time. */
@@ -100,7 +102,7 @@ public final class SourceIntake {
     this.idleNanos = idle == null || bounded ? NEVER : idle.toNanos();
     this.causes = causes;
     List<Plan.Partition> plan = self.operator().partitions();
-    plan.forEach(partition -> planned.put(partition.name(), planned.size()));
+    names = new Share(self);
     nextNumber = everyones = plan.size();
     Map<String, Position> saved = new TreeMap<>();
     // Once an unbounded source has run, a planned partition that has no position is gone.
@@ -113,10 +115,10 @@ public final class SourceIntake {
     }
     restored.forEach(
         task -> task.positions().forEach(at -> saved.put(at.nameIn(self.operator()), at)));
-    ledger =
+    watch =
         !bounded && source instanceof FolderSource folder ? follow(folder, saved, restored) : null;
     for (var each : saved.entrySet()) {
-      if (owns(each.getKey())) {
+      if (names.has(each.getKey())) {
         Position at = each.getValue();
         resume(each.getKey(), at);
         if (!restored.isEmpty()) {
@@ -129,31 +131,33 @@ public final class SourceIntake {
     }
   }
 
-  private FolderLedger follow(
+  private FolderWatch follow(
       FolderSource folder, Map<String, Position> saved, List<TaskSnapshot> restored)
       throws IOException {
-    Set<Integer> ownPlanned =
-        planned.keySet().stream().filter(this::owns).map(String::hashCode).collect(toSet());
-    folder.forgotten().restore(restored, hash -> ownsKey(hash) || ownPlanned.contains(hash));
+    // In release 0.4.0, a file that waited was no partition.
+    restored.stream()
+        .flatMap(task -> task.deleted().stream())
+        .filter(FileRead::waits)
+        .forEach(it ->
+            saved.put(
+                it.name(), new Position(0, it.name(), 0, it.note(), 0, Long.MIN_VALUE, false)));
+    Set<String> asked =
+        restored.stream()
+            .flatMap(task -> task.questions().stream())
+            .map(LedgerSnapshot.Question::file)
+            .collect(Collectors.toSet());
     List<FileRead> known = new ArrayList<>();
     saved.forEach((name, at) -> {
-      if (at.offset() > 0 || planned.containsKey(name)) {
-        known.add(new FileRead(name, at.offset(), cursor(0, at.note()).note(), at.lines(), 0));
+      var file = new FileRead(name, at.offset(), cursor(0, at.note()).note(), at.lines(), 0);
+      ReadSoFar read = ReadSoFar.of(file);
+      boolean waited = asked.contains(name) || (read.all() && read.traits().length() > 0);
+      if (at.offset() > 0 || waited || names.placeInPlan(name) != null) {
+        known.add(file);
       }
     });
-    var made =
-        folder.follow(
-            this::owns, known, restored.stream().flatMap(task -> task.deleted().stream()).toList());
+    var made = folder.follow(names, known, restored);
     restored.forEach(task -> task.readAgain().forEach(made.seen::expect));
     return made;
-  }
-
-  private boolean owns(String name) {
-    return ownsKey(planned.getOrDefault(name, name.hashCode()));
-  }
-
-  private boolean ownsKey(int key) {
-    return Math.floorMod(key, self.operator().parallelism()) == self.index();
   }
 
   /** Whatever came while the pipeline was down is news, so no partition starts idle. */
@@ -172,7 +176,7 @@ public final class SourceIntake {
   }
 
   private int number(String name) {
-    Integer place = planned.get(name);
+    Integer place = names.placeInPlan(name);
     return place != null ? place : nextNumber++;
   }
 
@@ -220,15 +224,15 @@ public final class SourceIntake {
 
   /** Opens the task's new partitions, which hold the watermark until they are read. */
   public void discover() throws IOException {
-    if (ledger != null) {
-      ledger.update();
-      settle(ledger);
+    if (watch != null) {
+      watch.update();
+      settle(watch);
       return;
     }
-    List<String> names = source.discover();
-    everyones = names.isEmpty() ? everyones : names.size();
-    for (String name : names) {
-      if (!own.contains(name) && owns(name)) {
+    List<String> found = source.discover();
+    everyones = found.isEmpty() ? everyones : found.size();
+    for (String name : found) {
+      if (!own.contains(name) && names.has(name)) {
         add(name, Cursor.START, 0);
       }
     }
@@ -236,28 +240,38 @@ public final class SourceIntake {
 
   /** Ask this of a barrier that is due, until it says no. The task may read on meanwhile. */
   public boolean barrierMustWait() throws IOException {
-    return ledger != null && ledger.barrierMustWait();
+    return watch != null && watch.barrierMustWait();
   }
 
   /** Throws if a commit of the present positions could double or lose a followed file's records. */
   public void beforeBarrier() throws IOException {
-    if (ledger != null) {
-      ledger.beforeBarrier();
-      settle(ledger);
+    if (watch != null) {
+      watch.beforeBarrier();
+      settle(watch);
     }
   }
 
   /** New files are opened first, so that they hold the watermark in place of those that went. */
-  private void settle(FolderLedger folder) throws IOException {
+  private void settle(FolderWatch folder) throws IOException {
     Set<String> gone = folder.takeGone();
     List<Lane> leaving =
         gone.isEmpty()
             ? List.of()
             : lanes.values().stream().filter(lane -> gone.contains(lane.name)).toList();
     List<FileRead> found = folder.admit();
+    Map<String, Long> linesPassed = new HashMap<>();
     for (FileRead file : found) {
-      if (!gone.contains(file.name())) {
+      if (!own.contains(file.name())) {
         add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
+      } else if (!gone.contains(file.name())) {
+        linesPassed.put(file.name(), file.lines());
+      }
+    }
+    for (Lane lane : linesPassed.isEmpty() ? List.<Lane>of() : lanes.values()) {
+      Long lines = linesPassed.get(lane.name);
+      if (lines != null) {
+        counted(lane.number, lines);
+        note(lane, lane.idle ? Then.IDLE : Then.MORE);
       }
     }
     leaving.forEach(lane -> note(lane, Then.GONE));
@@ -464,7 +478,14 @@ public final class SourceIntake {
 
   /** The deleted files that the epoch's snapshot is to remember. */
   public List<FileRead> deletedFiles() {
-    return ledger == null ? List.of() : ledger.save();
+    return watch == null ? List.of() : watch.save();
+  }
+
+  /** Ends an epoch in a followed folder's ledger. The result completes once that is durable. */
+  public CompletableFuture<Optional<LedgerSnapshot>> snapshotLedger(long epoch) {
+    return watch == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : watch.snapshotLedger(epoch).thenApply(Optional::of);
   }
 
   /** Where each partition stands now, by name. */

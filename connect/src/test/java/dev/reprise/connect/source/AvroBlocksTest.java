@@ -176,7 +176,7 @@ class AvroBlocksTest {
         Files.write(file, Arrays.copyOf(whole, length));
         run.readAll().commit().start(1);
       }
-      run.commit();
+      run.commit().answer("daily", false).commit();
       Files.delete(file);
       run.commit();
       comeAndGo(run, daily(padding, records, 2), 1000);

@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.Share;
+import dev.reprise.state.StateEngine;
 import dev.reprise.store.DirectoryStore;
-import dev.reprise.store.MemoryStore;
-import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -24,9 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,12 +38,7 @@ class FollowedFolderTest {
   @TempDir Path root;
   private Path in;
   private Followers run;
-  private final MemoryStore bucket = new MemoryStore();
-  private final Map<String, Long> times = new ConcurrentHashMap<>();
-  private final AtomicInteger requests = new AtomicInteger();
-
-  /** Whether equal objects get different versions, as in a bucket that encrypts with KMS. */
-  private volatile boolean encrypts;
+  private final TestBucket bucket = new TestBucket();
 
   @BeforeEach
   void follow() throws IOException {
@@ -188,7 +178,7 @@ class FollowedFolderTest {
     run.start(3).readAll().commit();
 
     assertThat(run.committed).containsExactlyInAnyOrderElementsOf(lines(0, count + 100));
-    assertThat(run.problem()).matches(count < 500 ? "" : ".*have been forgotten.*touch it.*");
+    assertThat(run.problem()).isEmpty();
   }
 
   private static String nameOfTaskZero(String folder, int file) {
@@ -209,7 +199,7 @@ class FollowedFolderTest {
       Files.writeString(file, Files.exists(file) ? Files.readString(file) + piece : piece);
       assertThat(run.start(1).readAll().commit().committed).hasSize(10);
     }
-    assertThat(run.problem()).contains("a in " + in, "starts like it");
+    assertThat(run.problem()).contains("a in " + in, "may be the start of");
     Files.write(file, lines(104, 7), APPEND);
     Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(9)));
     assertThat(run.readAll().commit().committed).isEqualTo(lines(100, 11));
@@ -255,7 +245,7 @@ class FollowedFolderTest {
       (length % 2 == 0 ? run : run.start(1)).readAll().commit();
     }
     put("a", whole, false);
-    run.readAll().commit();
+    run.readAll().commit().answer("a", false).commit();
     delete("a");
     assertThat(run.start(1).readAll().commit().committed.size()).isEqualTo(400_000);
   }
@@ -350,27 +340,27 @@ class FollowedFolderTest {
   }
 
   @Test
-  void anExactCopyThatGoesUnreadIsStillNamed() throws IOException {
+  void anExactCopyThatGoesUnreadStopsTheInputUntilItIsCalledARepeat() throws IOException {
     put("a", "1\n", false);
     run.start(1).readAll().commit();
     delete("a");
     put("a", "1\n", false);
     Files.setLastModifiedTime(in.resolve("a"), FileTime.from(Instant.now().plusSeconds(9)));
     run.readAll().commit();
-    delete("a");
-    assertThat(run.commit().problem()).contains("a in " + in, "went unread");
+    assertThatThrownBy(() -> delete("a")).hasMessageContaining("while it waited");
+    assertThat(run.answer("a", false).readAll().commit().committed).containsExactly("1");
   }
 
   @ParameterizedTest
   @CsvSource({
-    "0, 0 7, false, true",
-    "new, 7, true, true",
-    "0, 0, false, false",
-    "0, 0, true, false"
+    "0, 0 7, false, false",
+    "new, 7, true, false",
+    "0, 0, false, true",
+    "0, 0, true, true"
   })
-  void aFileThatWaitsForAForgottenOneMayGoOnlyIfItIsItsCopy(
-      String name, String rows, boolean old, boolean stops) throws IOException {
-    int count = DeletedFiles.KEPT_BY_AN_INPUT + 10;
+  void aFileIsJudgedAlikeHoweverManyOthersWentSinceItsNamesake(
+      String name, String rows, boolean old, boolean asks) throws IOException {
+    int count = RecentlyDeleted.KEPT_BY_AN_INPUT + 10;
     for (int n = 0; n < count; n++) {
       Path file = Files.write(in.resolve("" + n), lines(n, 1));
       Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000 + n));
@@ -386,13 +376,15 @@ class FollowedFolderTest {
     if (old) {
       Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
     }
-    assertThat(run.readAll().commit().committed).hasSize(count + 1);
+    assertThat(run.readAll().commit().committed)
+        .hasSize(count + (asks ? 1 : 2))
+        .containsOnlyOnce("0");
     Files.delete(file);
-    if (stops) {
+    if (asks) {
       assertThatThrownBy(run::commit).hasMessageContaining("lost=" + name);
       assertThatThrownBy(run.start(2)::commit).hasMessageContaining("lost=" + name);
     } else {
-      assertThat(run.commit().problem()).contains("went unread");
+      assertThat(run.commit().problem()).isEmpty();
     }
   }
 
@@ -497,9 +489,9 @@ class FollowedFolderTest {
       bucket.delete("old" + file);
       put("new" + file, (file + 100) + "\n");
     }
-    requests.set(0);
+    bucket.requests.set(0);
     run.commit();
-    assertThat(requests.get()).isLessThan(400);
+    assertThat(bucket.requests.get()).isLessThan(400);
   }
 
   @Test
@@ -613,7 +605,7 @@ class FollowedFolderTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aRenamingIsWaitedForThoughTheCopyHasAnotherETag(int parallelism) throws IOException {
-    encrypts = true;
+    bucket.encrypts = true;
     put("a", "0\n");
     run.start(parallelism).readAll().commit();
     put("b", "0\n");
@@ -657,11 +649,11 @@ class FollowedFolderTest {
 
   /** It keeps its time if its bucket has versions, and its deletion is undone. */
   @Test
-  void aForgottenObjectThatComesBackWithItsOldTimeWaitsAndASlowUploadDoesNot() throws IOException {
+  void anObjectWhoseDeletionIsUndoneIsKnownAndASlowUploadIsRead() throws IOException {
     long now = System.currentTimeMillis();
-    int count = DeletedFiles.KEPT_BY_AN_INPUT + 10;
+    int count = RecentlyDeleted.KEPT_BY_AN_INPUT + 10;
     for (int n = 0; n < count; n++) {
-      times.put("" + n, n == 0 ? now - Duration.ofDays(2).toMillis() : now);
+      bucket.times.put("" + n, n == 0 ? now - Duration.ofDays(2).toMillis() : now);
       put("" + n, n + "\n");
     }
     run.start(1).readAll().commit();
@@ -670,22 +662,22 @@ class FollowedFolderTest {
     }
     run.commit();
     for (int n = count; n < count + 5; n++) {
-      times.put("" + n, now);
+      bucket.times.put("" + n, now);
       put("" + n, n + "\n");
     }
     run.readAll().commit();
 
     put("0", "0\n");
-    times.put("begun long ago", now - Duration.ofHours(20).toMillis());
+    bucket.times.put("begun long ago", now - Duration.ofHours(20).toMillis());
     put("begun long ago", "-1\n");
     assertThat(run.start(2).readAll().commit().committed).containsOnlyOnce("0", "-1");
-    assertThat(run.problem()).contains("0 in ", "was read and deleted");
+    assertThat(run.problem()).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aFileThatIsWrittenAgainLongAfterItWasDeletedIsNotReadAgain(boolean onS3) throws IOException {
-    int count = DeletedFiles.KEPT_BY_AN_INPUT + 100;
+    int count = RecentlyDeleted.KEPT_BY_AN_INPUT + 100;
     for (int round = 0; round < 3; round++) {
       for (int n = round * count; n < (round + 1) * count; n++) {
         put("" + n, n + "\n", onS3);
@@ -702,8 +694,8 @@ class FollowedFolderTest {
     }
     for (int parallelism : List.of(0, 4)) {
       (parallelism == 0 ? run : run.start(parallelism)).readAll().commit();
-      assertThat(run.committed).hasSize(3 * count + 1).endsWith("-2");
-      assertThat(run.problem()).contains("was read and deleted", "another name");
+      assertThat(run.committed).hasSize(3 * count + 2).contains("-1", "-2").doesNotHaveDuplicates();
+      assertThat(run.questions()).hasSize(count - 2);
     }
   }
 
@@ -787,8 +779,11 @@ class FollowedFolderTest {
   @Test
   void aHardLinkIsKnownThoughItsFilesIdChanges() throws IOException {
     Files.createLink(in.resolve("a"), Files.write(in.resolve("b"), lines(0, 3)));
-    try (var source = (FolderSource) new Connectors("p", null).source("in", run.url)) {
-      var names = new FormerNames(source, _ -> true, _ -> null);
+    try (var source = (FolderSource) new Connectors("p", null).source("in", run.url);
+        var engine = new StateEngine(run.store, null, 64 << 20, 0);
+        var ledger = new Ledger(engine, null, _ -> "unused")) {
+      ledger.restore(List.of(), new Share(run.start(1).plan.tasks().getFirst()));
+      var names = new FormerNames(source, _ -> true, ledger, _ -> null);
       for (int change = 0; change < 4; change++) {
         var listing = new FolderListing(false);
         listing.inputs.put("b", new FolderListing.Entry(change, new FileId(7, change), 0));
@@ -798,7 +793,7 @@ class FollowedFolderTest {
         }
         names.learn(listing);
         assertThat(change == 0 ? "b" : names.check("a", link, listing)).isEqualTo("b");
-        names.settle(listing, _ -> false);
+        names.settle(listing);
       }
     }
   }
@@ -834,41 +829,9 @@ class FollowedFolderTest {
     }
   }
 
-  private String version(String name) throws IOException {
-    return (encrypts ? name : "") + new String(bucket.read(name), UTF_8);
-  }
-
-  /** Makes the input a bucket, in which an object's version goes by its bytes, as on S3. */
+  /** Makes the input a bucket. */
   private void put(String name, String text) throws IOException {
-    bucket.put(name, ByteBuffer.wrap(text.getBytes(UTF_8)));
-    run.objects =
-        () ->
-            (Store)
-                Proxy.newProxyInstance(
-                    Store.class.getClassLoader(),
-                    new Class<?>[] {Store.class},
-                    (_, method, arguments) -> {
-                      requests.incrementAndGet();
-                      try {
-                        if (method.getName().equals("listVersions")) {
-                          List<Store.Versioned> all = new ArrayList<>();
-                          for (Store.Listed it : bucket.list("", "")) {
-                            String version = version(it.name());
-                            all.add(
-                                new Store.Versioned(
-                                    it.name(),
-                                    it.length(),
-                                    version,
-                                    times.getOrDefault(it.name(), 0L)));
-                          }
-                          return all;
-                        }
-                        return method.getName().equals("version")
-                            ? version((String) arguments[0])
-                            : method.invoke(bucket, arguments);
-                      } catch (InvocationTargetException e) {
-                        throw e.getCause();
-                      }
-                    });
+    bucket.put(name, text);
+    run.objects = bucket::open;
   }
 }

@@ -6,14 +6,17 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
-import dev.reprise.connect.forgotten.ForgottenFiles;
+import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.state.StateEngine;
 import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.LedgerSnapshot.Question;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -22,11 +25,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** The tasks that follow one folder, each of which takes a step only when a test says so. */
@@ -49,6 +54,13 @@ final class Followers implements AutoCloseable {
   Step whileABarrierWaits = () -> {};
 
   final Store store = new MemoryStore();
+  private final AtomicInteger runs = new AtomicInteger();
+  private StateEngine engine;
+  private SharedListing listings;
+
+  /** When all tasks were sent one barrier. Otherwise each look has a barrier of its own. */
+  Long barrierCameAt;
+
   Plan plan;
   private long attempt;
   private long committedAttempt;
@@ -64,6 +76,8 @@ final class Followers implements AutoCloseable {
   Followers start(int parallelism) throws IOException {
     close();
     attempt++;
+    engine = new StateEngine(store, null, 64 << 20, 0);
+    listings = new SharedListing();
     renamed = new RenamedFiles(Set.of("in"), snapshots);
     plan =
         Dataflow.of(it -> it.read("in", Long.class).untimed().writeTo("out"), Map.of())
@@ -120,10 +134,11 @@ final class Followers implements AutoCloseable {
                     it.events(),
                     0,
                     false,
-                    it.deleted(),
+                    ReadInFolder.deleted(it).map(Followers::withoutTraits).toList(),
                     null,
                     null,
                     0,
+                    null,
                     null,
                     null))
             .toList();
@@ -131,9 +146,43 @@ final class Followers implements AutoCloseable {
   }
 
   private static Position withoutTraits(Position at) {
-    ReadSoFar read = ReadSoFar.of(new Source.Cursor(at.offset(), at.note()));
-    String note = read.with(FileTraits.NONE).cursor().note();
-    return new Position(at.partition(), at.name(), at.offset(), note, at.lines(), 0, false);
+    return new Position(
+        at.partition(),
+        at.name(),
+        at.offset(),
+        withoutTraits(at.offset(), at.note()),
+        at.lines(),
+        0,
+        false);
+  }
+
+  private static FileRead withoutTraits(FileRead file) {
+    return new FileRead(
+        file.name(),
+        file.offset(),
+        withoutTraits(file.offset(), file.note()),
+        file.lines(),
+        file.goneMillis());
+  }
+
+  private static String withoutTraits(long offset, String note) {
+    return ReadSoFar.of(new Source.Cursor(offset, note)).with(FileTraits.NONE).cursor().note();
+  }
+
+  /** The questions of the last commit, by their files. */
+  Map<String, Question> questions() {
+    Map<String, Question> all = new TreeMap<>();
+    snapshots.forEach(task -> task.ledger().questions().forEach(it -> all.put(it.file(), it)));
+    return all;
+  }
+
+  /** Does what `reprise answer` does, but leaves every earlier answer in the URL. */
+  Followers answer(String file, boolean isNew) throws IOException {
+    Set<String> fresh = new HashSet<>(FolderUrl.answers(url).fresh());
+    Set<String> repeats = new HashSet<>(FolderUrl.answers(url).repeats());
+    (isNew ? fresh : repeats).add(questions().get(file).id());
+    url = FolderUrl.withAnswered(url, fresh, repeats);
+    return start(tasks.size());
   }
 
   /** What `status` would show. */
@@ -147,11 +196,16 @@ final class Followers implements AutoCloseable {
       task.source.close();
     }
     tasks.clear();
+    if (engine != null) {
+      engine.close();
+      engine = null;
+    }
   }
 
   final class Task {
     private final int index;
-    private final FolderSource source;
+    final FolderSource source;
+    final Ledger ledger;
     private final SeenFiles seen;
     final SourceIntake intake;
     private final Map<Integer, Position> positions = new TreeMap<>();
@@ -179,10 +233,18 @@ final class Followers implements AutoCloseable {
                       Layout.Kind.SEEN,
                       "" + notes++));
       seen.recall(store, "p", committedAttempt, epoch);
-      source.noteIn(seen);
-      source.forgetInto(
-          new ForgottenFiles(
-              store, (_, name, content) -> put(name, content), () -> "digests-" + notes++));
+      ledger =
+          new Ledger(
+              engine,
+              (_, name, content) -> put(name, content),
+              _ -> "ledger-" + runs.getAndIncrement());
+      source.followWith(
+          new FolderSource.Following(
+              seen,
+              ledger,
+              FolderUrl.answers(url),
+              listings,
+              () -> barrierCameAt != null ? barrierCameAt : System.nanoTime()));
       intake = new SourceIntake(source, self, snapshots, idle, this::apply);
       intake.start().forEach(at -> positions.put(at.partition(), at));
     }
@@ -259,8 +321,9 @@ final class Followers implements AutoCloseable {
                 null,
                 null,
                 0,
-                source.forgotten().save().join(),
-                null);
+                null,
+                null,
+                intake.snapshotLedger(epoch).join().orElseThrow());
         closed = output;
         output = new ArrayList<>();
       }

@@ -69,6 +69,7 @@ class ReturnedFileTest {
       throws IOException {
     use(format);
     for (int same = 0; same < (format.equals("delimited") ? 32 : 14); same++) {
+      file = in.resolve("daily-" + same);
       comeAndGo(header() + records(0, 900), begunBy030);
       comeAndGo("", false);
       comeAndGo(header(), false);
@@ -83,7 +84,7 @@ class ReturnedFileTest {
     use("delimited");
     comeAndGo(records(0, 9), false);
     Files.writeString(file, records(0, 2));
-    assertThat(run.readAll().commit().problem()).contains("daily", "starts like it");
+    assertThat(run.readAll().commit().problem()).contains("daily", "may be the start of");
     assertThatThrownBy(this::delete).hasMessageContaining("while it waited");
   }
 

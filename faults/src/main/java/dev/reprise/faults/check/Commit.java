@@ -30,8 +30,8 @@ public record Commit(String pipeline, Epoch epoch, List<TaskSnapshot> snapshots)
 
   public List<StoredObject> runs() {
     return snapshots.stream()
-        .flatMap(
-            task -> Stream.concat(task.runs().stream().map(Run::object), task.forgotten().stream()))
+        .flatMap(task ->
+            Stream.concat(task.runs().stream().map(Run::object), task.ledgerObjects().stream()))
         .toList();
   }
 

@@ -277,7 +277,8 @@ final class SourceRun extends TaskRun {
             this.last == Long.MIN_VALUE ? null : this.last,
             0,
             was.forgotten(),
-            null));
+            null,
+            was.ledger()));
   }
 
   @Override

@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param events the records and timers that it handled in this epoch
  * @param late the records that missed a window in this epoch
  * @param drained whether its input has ended and its timers have fired
- * @param deleted the followed files that a source remembers, in case they come back
+ * @param deleted the latest files to leave a followed folder
  * @param readAgain in a snapshot that a pipeline went back to, what the source had read since
  * @param lastWatermark the highest that any of a source's partitions has had short of its end
  * @param droppedTimers the clock timers that the end of input has left unfired. The first task
  *     counts those of its operator's earlier attempts too
- * @param forgotten the digests of the followed files that are no longer among {@code deleted}
+ * @param forgotten release 0.4.0's digests of followed files, which the ledger takes over
  * @param idleUpTo null unless its input is idle, and then the time after which it still owes
  *     results
+ * @param ledger all that was read of a followed folder. Releases up to 0.4.0 kept none
  */
 public record TaskSnapshot(
     String operator,
@@ -44,7 +45,8 @@ public record TaskSnapshot(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lastWatermark,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedTimers,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<StoredObject> forgotten,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long idleUpTo) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long idleUpTo,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LedgerSnapshot ledger) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
@@ -64,7 +66,7 @@ public record TaskSnapshot(
       boolean drained) {
     this(
         operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
-        null, 0, null, null);
+        null, 0, null, null, null);
   }
 
   @Override
@@ -80,6 +82,16 @@ public record TaskSnapshot(
   @Override
   public List<StoredObject> forgotten() {
     return requireNonNull(forgotten);
+  }
+
+  /** The objects that say what it has read of a followed folder. */
+  public List<StoredObject> ledgerObjects() {
+    return ledger == null ? forgotten() : ledger.runs().stream().map(Run::object).toList();
+  }
+
+  /** About the followed files that wait for an answer. */
+  public List<LedgerSnapshot.Question> questions() {
+    return ledger == null ? List.of() : ledger.questions();
   }
 
   public TaskSnapshot withFiles(List<FileRead> nowDeleted, List<FileRead> nowReadAgain) {
@@ -98,7 +110,8 @@ public record TaskSnapshot(
         lastWatermark,
         droppedTimers,
         forgotten,
-        idleUpTo);
+        idleUpTo,
+        ledger);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -119,7 +132,8 @@ public record TaskSnapshot(
         lastWatermark,
         droppedTimers,
         forgotten,
-        idleUpTo);
+        idleUpTo,
+        ledger);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
@@ -138,7 +152,8 @@ public record TaskSnapshot(
         lastWatermark,
         droppedTimers,
         forgotten,
-        idleUpTo);
+        idleUpTo,
+        ledger);
   }
 
   /** The same state in copies of its objects, as of an epoch in which the task did nothing. */
@@ -158,14 +173,15 @@ public record TaskSnapshot(
         lastWatermark,
         0,
         forgotten().stream().map(copy).toList(),
-        null);
+        null,
+        ledger == null ? null : ledger.in(copy));
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */
   public static Set<StoredObject> runs(List<TaskSnapshot> snapshots) {
     Set<StoredObject> objects = new LinkedHashSet<>();
     snapshots.forEach(snapshot -> snapshot.runs().forEach(run -> objects.add(run.object())));
-    snapshots.forEach(snapshot -> objects.addAll(snapshot.forgotten()));
+    snapshots.forEach(snapshot -> objects.addAll(snapshot.ledgerObjects()));
     return objects;
   }
 }

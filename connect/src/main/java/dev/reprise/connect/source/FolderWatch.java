@@ -3,11 +3,17 @@ package dev.reprise.connect.source;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source.Cursor;
-import dev.reprise.connect.forgotten.FileEnd;
+import dev.reprise.connect.ledger.FileEnd;
+import dev.reprise.connect.ledger.FileGeneration;
+import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.Share;
+import dev.reprise.connect.ledger.Trail;
 import dev.reprise.connect.source.FolderListing.Directory;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.LedgerSnapshot;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -20,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -35,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * being read twice: the task of the new name knows the file by its id, and the task of the old name
  * lists the folder afresh before it lets a barrier pass.
  */
-final class FolderLedger {
+final class FolderWatch {
   /** How long after its copy is first listed the original of a renamed object may take to go. */
   private static final Duration RENAMING = Duration.ofSeconds(5);
 
@@ -49,10 +56,11 @@ final class FolderLedger {
   private record Due(long round, ToLongFunction<String> alike, OptionalLong waitUntil) {}
 
   final SeenFiles seen;
+  final Arrivals arrivals;
   private final FolderSource source;
   private final Predicate<String> owns;
-  private final DeletedFiles deleted;
-  private final WaitingFiles waiting;
+  private final FolderSource.Following means;
+  private final RecentlyDeleted deleted;
   private final FormerNames formerNames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
   private final List<String> gone = new ArrayList<>();
@@ -73,6 +81,11 @@ final class FolderLedger {
   /** Only the background's thread uses it. */
   private long nextDeepAt = System.nanoTime();
 
+  /**
+   * When its last round ended. A listing that another task has begun since will do for the next.
+   */
+  private long roundEndedAt = System.nanoTime();
+
   private Map<String, Listed> inputs = new HashMap<>();
 
   /** Which directory had the folder's name when it last held a file. */
@@ -86,26 +99,38 @@ final class FolderLedger {
   private long roundAtBarrier;
 
   /**
-   * @param positions those of all the input's tasks, for the files that were planned or begun
-   * @param goneBefore the deleted files of all its tasks
+   * @param positions those of all the input's tasks, for the files that were planned, begun or made
+   *     to wait
+   * @param restored the snapshots of all its tasks
    */
-  FolderLedger(
+  FolderWatch(
       FolderSource source,
-      SeenFiles seen,
-      Predicate<String> owns,
+      FolderSource.Following means,
+      Share share,
       List<FileRead> positions,
-      List<FileRead> goneBefore) {
+      List<TaskSnapshot> restored)
+      throws IOException {
     this.source = source;
-    this.seen = seen;
-    this.owns = owns;
-    this.deleted = new DeletedFiles(source, owns, goneBefore);
-    this.waiting =
-        new WaitingFiles(
-            source,
-            seen,
-            goneBefore.stream().filter(it -> it.waits() && owns.test(it.name())).toList());
-    this.formerNames = new FormerNames(source, owns, this::readOf);
-    goneBefore.forEach(formerNames::restore);
+    this.means = means;
+    this.seen = means.seen();
+    this.owns = share::has;
+    Ledger ledger = means.ledger();
+    ledger.restore(restored, share);
+    this.deleted =
+        new RecentlyDeleted(
+            source, owns, restored.stream().flatMap(task -> task.deleted().stream()).toList());
+    var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
+    this.arrivals = new Arrivals(source, ledger, means.answers(), asked, deleted.namelessUntil());
+    this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
+    for (TaskSnapshot task : restored) {
+      for (FileRead file : ReadInFolder.deleted(task).toList()) {
+        formerNames.restore(file);
+        if (task.ledger() == null && owns.test(file.name())) { // Releases up to 0.4.0 kept none.
+          arrivals.left(file.name(), ReadSoFar.of(file), file.lines());
+          formerNames.left(file);
+        }
+      }
+    }
     for (FileRead file : positions) {
       formerNames.restore(file);
       FileTraits traits = ReadSoFar.of(file).traits();
@@ -117,7 +142,7 @@ final class FolderLedger {
 
   private @Nullable ReadSoFar readOf(String name) {
     FollowedFile file = open.get(name);
-    return file != null ? file.read : deleted.readOf(name);
+    return file == null ? null : file.read;
   }
 
   FolderListing listing() {
@@ -134,13 +159,16 @@ final class FolderLedger {
     return away || (!listing.unusable.isEmpty() && listing.hides(name));
   }
 
-  FollowedFile open(String name, Cursor from) {
+  FollowedFile open(String name, Cursor from) throws IOException {
     var file = new FollowedFile(source, this, name, from);
     file.listedInRound = round;
     open.put(name, file);
     toPatrol.add(file);
     if (started && from.offset() == 0) {
       seen.saw(name, file.read);
+      file.listed = arrivals.owesNothing(name) ? entry(name) : null;
+    } else if (from.offset() == 0) {
+      arrivals.restore(file);
     }
     return file;
   }
@@ -148,9 +176,9 @@ final class FolderLedger {
   /** Judges the newest listing that was made in the background, or else the first. */
   void update() throws IOException {
     lister.rethrow();
-    FolderListing made = newest;
+    FolderListing made = source.remote ? means.listings().newest() : newest;
     if (!started) {
-      lookNow();
+      judge(listAfter(listing.nanos, false));
     } else if (made != null && made.nanos - listing.nanos > 0) {
       judge(made);
     }
@@ -158,7 +186,14 @@ final class FolderLedger {
   }
 
   void lookNow() throws IOException {
-    judge(source.lister.list(false, sought));
+    judge(listAfter(System.nanoTime(), false));
+  }
+
+  /** A listing that began after that time. Each task seeks its own files in a directory. */
+  private FolderListing listAfter(long nanos, boolean deep) throws IOException {
+    return source.remote
+        ? means.listings().after(nanos, source.lister)
+        : source.lister.list(deep, sought);
   }
 
   /**
@@ -167,7 +202,8 @@ final class FolderLedger {
    */
   boolean barrierMustWait() throws IOException {
     if (due == null) {
-      lookNow();
+      long cameAt = means.barrierCameAt().getAsLong();
+      judge(listAfter(cameAt - listing.nanos > 0 ? cameAt : listing.nanos, false));
       due = new Due(round, RenamedFiles.alike(listing, source.remote), renamingsEnd());
       return due.waitUntil.isPresent();
     }
@@ -223,10 +259,9 @@ final class FolderLedger {
     listing = made;
     if (!isAway(made)
         && ((!started && !source.remote && seen.expectsAny(owns))
-            || waiting.anyHasLeft(made)
             || open.values().stream().anyMatch(file -> hasLeft(file, made)))) {
       seek();
-      listing = source.lister.list(true, sought);
+      listing = listAfter(made.nanos, true);
     }
     away = isAway(listing);
     if (away) {
@@ -311,9 +346,12 @@ final class FolderLedger {
         retire(file, now);
       }
     }
-    waiting.check(listing);
+
     if (!started) {
       new OwedFiles(source, listing, open).check(seen, owns);
+    }
+    if (round == 1) {
+      formerNames.recall(listing);
     }
     formerNames.learn(listing);
     for (FollowedFile file : round == 1 ? List.copyOf(open.values()) : List.<FollowedFile>of()) {
@@ -327,12 +365,19 @@ final class FolderLedger {
     deleted.listed(listing, name -> !before.containsKey(name));
   }
 
-  private void retire(FollowedFile file, long nowMillis) {
+  private void retire(FollowedFile file, long nowMillis) throws IOException {
     file.gone = true;
     open.remove(file.name);
     gone.add(file.name);
     seen.gone(file.name);
-    deleted.add(file.name, file.read, file.linesRead, nowMillis);
+    ReadSoFar read = file.read;
+    arrivals.left(file.name, read, file.linesRead);
+    if (read.offset() > 0) {
+      String brief = read.with(read.traits().with(Trail.NONE)).cursor().note();
+      var left = new FileRead(file.name, read.offset(), brief, file.linesRead, nowMillis);
+      deleted.add(left);
+      formerNames.left(left);
+    }
     source.holdUps.remove(file.name);
     source.ended();
   }
@@ -344,8 +389,7 @@ final class FolderLedger {
       long after =
           source.remote ? Math.min(file.listedInRound, roundAtBarrier) : file.listedInRound;
       Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
-      if (!new FileFate(file, listing, recent, cameSince)
-          .stays(seen.tookForNew(file.name, file.read))) {
+      if (!new FileFate(file, listing, recent, cameSince).stays(seen, arrivals.asks(file.name))) {
         return false;
       }
       file.listed = now;
@@ -368,7 +412,7 @@ final class FolderLedger {
             was.alike(),
             was.end(),
             was.starts(),
-            was.milestones()));
+            was.trail()));
   }
 
   /** Notes how the unread files end, since they may be replaced before their turn comes. */
@@ -400,7 +444,10 @@ final class FolderLedger {
     return names;
   }
 
-  /** The task's new files, each with the place at which the caller must now open it. */
+  /**
+   * The task's new files, each with the place at which the caller must now open it. One that is
+   * open already has waited, and has now been moved on to that place.
+   */
   List<FileRead> admit() throws IOException {
     List<FileRead> found = new ArrayList<>();
     if (admitted || away) {
@@ -410,6 +457,12 @@ final class FolderLedger {
     recoverChecksums();
     notices.clear();
     notices.putAll(listing.unusable);
+    for (String name : arrivals.names()) {
+      FollowedFile file = open.get(name);
+      if (file != null && !waitsFor(name) && !arrivals.wasJudgedAs(name, entry(name))) {
+        judgeAgain(file, found);
+      }
+    }
     List<String> names =
         listing.inputs.keySet().stream()
             .filter(it -> !open.containsKey(it) && owns.test(it))
@@ -423,16 +476,46 @@ final class FolderLedger {
       try {
         admit(name, entry(name), ids.next(), found);
       } catch (NoSuchFileException _) {
-        // It has gone since it was listed.
+        arrivals.drop(name); // It has gone since it was listed.
       }
     }
-    deleted.makeRoom(listing);
+
     seek();
     source.forgetLost(); // All that was missing has been judged by now.
-    formerNames.settle(listing, deleted::has);
+    formerNames.settle(listing);
     deleted.addNotices(listing, notices);
-    notice = notices.values().stream().findFirst().orElse(waiting.notice());
+    arrivals.addNotices(notices);
+    String question = arrivals.firstQuestion();
+    notice = question != null ? question : notices.values().stream().findFirst().orElse(null);
     return found;
+  }
+
+  /** Judges a file that waits and has changed, or that this attempt has yet to judge. */
+  private void judgeAgain(FollowedFile file, List<FileRead> found) throws IOException {
+    String name = file.name;
+    try {
+      if (file.isReplaced()) {
+        if (!arrivals.owesNothing(name)) {
+          seen.await();
+          throw FileFate.replaced(source, name);
+        }
+        file.forgetEnd();
+        arrivals.left(name, file.read, 0);
+      }
+      FileGeneration from = arrivals.judge(name, entry(name));
+      if (from == null) {
+        file.read = file.read.with(0, arrivals.owesNothing(name));
+        return;
+      }
+      deleted.taken(name, from.length() > 0);
+      if (from.length() > 0) {
+        FileRead start = startAt(name, from, entry(name), file.id());
+        file.read = ReadSoFar.of(start);
+        found.add(start);
+      }
+    } catch (NoSuchFileException _) {
+      // It has gone since it was listed, which the next listing will show.
+    }
   }
 
   /** Spends a little of each listing's turn on the files that lack checksums, shortest first. */
@@ -473,33 +556,40 @@ final class FolderLedger {
               .formatted(name, source.folder.url(), twin));
       return;
     }
-    FileRead from = deleted.startOf(name, entry);
-    ReturnedFile held = from == null ? deleted.heldAs(name) : ReturnedFile.EMPTY;
-    if (held == ReturnedFile.EMPTY) {
-      waiting.remove(name);
-    } else {
+    FileGeneration from = arrivals.judge(name, entry);
+    if (from == null) {
       ReadSoFar unread = described(ReadSoFar.of(Cursor.START), entry, id);
-      waiting.add(name, entry, unread, held == ReturnedFile.COPY);
-    }
-    if (from != null) {
-      ReadSoFar read = described(ReadSoFar.of(from), entry, id);
-      String note = read.with(0, entry.length() == from.offset()).cursor().note();
-      found.add(new FileRead(name, from.offset(), note, from.lines(), 0));
-      if (from.offset() > 0 && entry.length() > from.offset()) {
-        seen.saw(name, read);
-      }
+      found.add(
+          new FileRead(name, 0, unread.with(0, arrivals.owesNothing(name)).cursor().note(), 0, 0));
+    } else {
+      deleted.taken(name, from.length() > 0);
+      found.add(startAt(name, from, entry, id));
     }
   }
 
-  /** The deleted files that the next snapshot is to remember, and then those that wait. */
+  private FileRead startAt(String name, FileGeneration from, Entry entry, FileId id) {
+    ReadSoFar read =
+        described(ReadSoFar.of(from), entry, id).with(0, entry.length() == from.length());
+    if (from.length() > 0 && !read.all()) {
+      seen.saw(name, read);
+    }
+    return new FileRead(name, from.length(), read.cursor().note(), from.lines(), 0);
+  }
+
+  /** The deleted files that the next snapshot is to name. */
   List<FileRead> save() {
-    return Stream.concat(deleted.save().stream(), waiting.save()).toList();
+    return deleted.save();
+  }
+
+  CompletableFuture<LedgerSnapshot> snapshotLedger(long epoch) {
+    return means.ledger().snapshot(epoch, arrivals.questions());
   }
 
   private void listInBackground() throws IOException {
     long start = System.nanoTime();
     boolean deep = start - nextDeepAt >= 0;
-    newest = source.lister.list(deep, sought);
+    newest = listAfter(roundEndedAt, deep);
+    roundEndedAt = System.nanoTime();
     nextDeepAt = deep ? start + (System.nanoTime() - start) * 30 : nextDeepAt;
   }
 

@@ -1,4 +1,4 @@
-package dev.reprise.connect.forgotten;
+package dev.reprise.connect.ledger;
 
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;

@@ -1,0 +1,292 @@
+package dev.reprise.connect.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.record.Keys;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.SnapshotReader;
+import dev.reprise.state.StateEngine;
+import dev.reprise.state.StateSpec;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.LedgerSnapshot;
+import dev.reprise.store.manifest.LedgerSnapshot.Question;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.upload.Uploads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's record of every file that has left a followed folder. Nothing is ever dropped from it.
+ * It is keyed state, so it lives in the store, and rolls back with the positions.
+ *
+ * <p>A key is {@code KIND/DETAIL/NAME}, and a value is JSON.
+ *
+ * <pre>
+ * n//NAME            the {@link Use} of a name
+ * g/MARKS+PAGE/NAME  earlier generations of a name, whose trails start with those marks
+ * d/HASH/            the {@link Digest}s that release 0.4.0 left for names with that hash
+ * r/ID/              how far a file with that id was read, under one of this task's names
+ * i/ID/              the name that a file with that id last had, whichever task's it was
+ * </pre>
+ *
+ * <p>The earlier generations of a name form a trie. Each is under the fewest of its marks that
+ * still have room, so a file is compared only with a few, however often its name has been used.
+ */
+public final class Ledger implements AutoCloseable {
+  private static final int PAGE_ROWS = 8;
+
+  /**
+   * What has become of a name.
+   *
+   * @param departures how many files of the name have gone
+   * @param last what was last read under it, unless that file is being read on
+   * @param dismissed the question whose answer was that the present file has nothing new
+   */
+  public record Use(long departures, @Nullable FileGeneration last, @Nullable String dismissed) {}
+
+  /** {@code more} says that yet others may share all the marks that the file has. */
+  public record Earlier(List<FileGeneration> generations, boolean more) {}
+
+  /** Gives a file's trail, with at least so many marks if it has them. */
+  public interface Marks {
+    Trail atLeast(int count) throws IOException;
+  }
+
+  private final StateEngine engine;
+  private final Uploads uploads;
+  private final LongFunction<String> names;
+  private List<SnapshotReader> committed = List.of();
+  private @Nullable KeyedState state;
+  private String shareId = "";
+
+  /** {@code names} gives a new name for an object of an epoch's state. */
+  public Ledger(StateEngine engine, Uploads uploads, LongFunction<String> names) {
+    this.engine = engine;
+    this.uploads = uploads;
+    this.names = names;
+  }
+
+  /** Takes its share from the snapshots of all the input's tasks, however many there were. */
+  public void restore(List<TaskSnapshot> snapshots, Share share) throws IOException {
+    shareId = share.id();
+    List<LedgerSnapshot> all =
+        snapshots.stream().map(TaskSnapshot::ledger).filter(Objects::nonNull).toList();
+    committed =
+        all.stream()
+            .filter(it -> !it.runs().isEmpty())
+            .map(it -> new SnapshotReader(engine.store(), 1, it.runs()))
+            .toList();
+    var own = all.stream().filter(it -> it.share().equals(shareId)).findAny();
+    List<Run> runs = own.map(LedgerSnapshot::runs).orElse(List.of());
+    state = engine.open(new StateSpec(1, 0, 0, runs, uploads, names));
+    for (SnapshotReader other : own.isPresent() ? List.<SnapshotReader>of() : committed) {
+      for (Cell cell : other) {
+        byte[] value = requireNonNull(cell.value());
+        if (isOwn(new String(cell.key(), UTF_8).split("/", 3), value, share)) {
+          select(cell.key()).write(value, 0, value.length);
+        }
+      }
+    }
+    for (StoredObject page :
+        snapshots.stream().flatMap(task -> task.forgotten().stream()).distinct().toList()) {
+      for (Digest digest : Digest.inPage(Checked.read(engine.store(), page))) {
+        if (share.mayHave(digest.nameHash())) {
+          add(digest);
+        }
+      }
+    }
+  }
+
+  private static boolean isOwn(String[] key, byte[] value, Share share) throws IOException {
+    return switch (key[0]) {
+      case "d" -> share.mayHave(Integer.parseInt(key[1]));
+      case "r" -> share.has(Json.parse(value, FileRead.class).name());
+      case "i" -> true;
+      default -> share.has(key[2]);
+    };
+  }
+
+  private void add(Digest digest) throws IOException {
+    byte[] key = key('d', digest.nameHash(), "");
+    put(
+        key,
+        Stream.concat(list(key, Digest[].class).stream(), Stream.of(digest)).distinct().toList());
+  }
+
+  public List<Digest> digests(String name) throws IOException {
+    return list(key('d', name.hashCode(), ""), Digest[].class);
+  }
+
+  public Use use(String name) throws IOException {
+    return requireNonNullElse(get(key('n', "", name), Use.class), new Use(0, null, null));
+  }
+
+  /** Records that a file has gone, and what was read of it, if anything was. */
+  public void left(String name, @Nullable FileGeneration read) throws IOException {
+    Use was = use(name);
+    if (read != null && was.last != null && was.last.gaveRecords()) {
+      addEarlier(name, was.last);
+    }
+    put(key('n', "", name), new Use(was.departures + 1, read == null ? was.last : read, null));
+  }
+
+  /** Records that the last generation is being read on, so that it will leave again. */
+  public void resumed(String name) throws IOException {
+    put(key('n', "", name), new Use(use(name).departures, null, null));
+  }
+
+  public void dismiss(String name, String question) throws IOException {
+    Use was = use(name);
+    put(key('n', "", name), new Use(was.departures, was.last, question));
+  }
+
+  private void addEarlier(String name, FileGeneration read) throws IOException {
+    Trail trail = Trail.inNote(read.note());
+    for (int depth = 0, page = 0; ; ) {
+      byte[] key = key('g', trail.first(depth) + "+" + page, name);
+      List<FileGeneration> rows = list(key, FileGeneration[].class);
+      if (rows.stream()
+          .anyMatch(it -> it.length() == read.length() && it.crc32c() == read.crc32c())) {
+        return;
+      } else if (rows.size() < PAGE_ROWS) {
+        put(key, Stream.concat(rows.stream(), Stream.of(read)).toList());
+        return;
+      } else if (depth < trail.count()) {
+        depth++;
+      } else {
+        page++;
+      }
+    }
+  }
+
+  /** The generations before the last, less many whose trails contradict the file's. */
+  public Earlier earlier(String name, Marks file) throws IOException {
+    List<FileGeneration> found = new ArrayList<>();
+    for (int depth = 0; ; depth++) {
+      Trail trail = file.atLeast(depth);
+      if (trail.count() < depth) {
+        return new Earlier(found, true);
+      }
+      int pages = 0;
+      List<FileGeneration> rows;
+      do {
+        rows = list(key('g', trail.first(depth) + "+" + pages++, name), FileGeneration[].class);
+        found.addAll(rows);
+      } while (rows.size() == PAGE_ROWS);
+      if (pages == 1) {
+        return new Earlier(found, false);
+      }
+    }
+  }
+
+  public void noteName(String fileId, String name) throws IOException {
+    if (!name.equals(nameOf(fileId))) {
+      put(key('i', fileId, ""), name);
+    }
+  }
+
+  public @Nullable String nameOf(String fileId) throws IOException {
+    return get(key('i', fileId, ""), String.class);
+  }
+
+  public void noteReading(String fileId, FileRead read) {
+    put(key('r', fileId, ""), read);
+  }
+
+  public @Nullable FileRead readingOf(String fileId) throws IOException {
+    return get(key('r', fileId, ""), FileRead.class);
+  }
+
+  /**
+   * What any task had committed of these files when the attempt began. Ask early in the attempt,
+   * since a later commit lets those tasks' objects be collected.
+   */
+  public List<FileRead> committedReadings(List<String> fileIds) throws IOException {
+    List<byte[]> keys = fileIds.stream().map(id -> key('r', id, "")).toList();
+    List<FileRead> found = new ArrayList<>();
+    for (SnapshotReader task : committed) {
+      for (Cell cell : task.getAll(keys)) {
+        found.add(Json.parse(requireNonNull(cell.value()), FileRead.class));
+      }
+    }
+    committed = List.of();
+    return found;
+  }
+
+  /** Tests whether a file of a name had left the folder, by these snapshots of its tasks. */
+  public static Predicate<String> names(Store store, List<TaskSnapshot> snapshots) {
+    var runs =
+        snapshots.stream()
+            .flatMap(it -> Stream.ofNullable(it.ledger()))
+            .flatMap(it -> it.runs().stream());
+    var rows = new SnapshotReader(store, 1, runs.toList());
+    return name -> {
+      try {
+        return rows.get(key('n', "", name)) != null
+            || rows.get(key('d', name.hashCode(), "")) != null
+            || snapshots.stream().anyMatch(it -> it.ledger() == null);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
+
+  /** Ends an epoch. The result completes once the rows so far are durable. */
+  public CompletableFuture<LedgerSnapshot> snapshot(long epoch, List<Question> questions) {
+    return requireNonNull(state)
+        .snapshot(epoch)
+        .thenApply(runs -> new LedgerSnapshot(shareId, runs, questions));
+  }
+
+  private static byte[] key(char kind, Object detail, String name) {
+    return (kind + "/" + detail + "/" + name).getBytes(UTF_8);
+  }
+
+  private KeyedState select(byte[] key) {
+    KeyedState rows = requireNonNull(state);
+    rows.select(key, 0, key.length, Keys.hash(key, 0, key.length));
+    return rows;
+  }
+
+  private <T> @Nullable T get(byte[] key, Class<T> type) throws IOException {
+    var value = new ByteReader();
+    return select(key).read(value)
+        ? Json.parse(Arrays.copyOf(value.array(), value.remaining()), type)
+        : null;
+  }
+
+  private <T> List<T> list(byte[] key, Class<T[]> type) throws IOException {
+    T[] rows = get(key, type);
+    return rows == null ? List.of() : List.of(rows);
+  }
+
+  private void put(byte[] key, Object value) {
+    byte[] json = Json.bytes(value);
+    select(key).write(json, 0, json.length);
+  }
+
+  @Override
+  public void close() {
+    if (state != null) {
+      state.close();
+    }
+  }
+}

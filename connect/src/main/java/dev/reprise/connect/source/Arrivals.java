@@ -1,0 +1,298 @@
+package dev.reprise.connect.source;
+
+import dev.reprise.api.connect.Source.Status;
+import dev.reprise.connect.ledger.FileGeneration;
+import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.source.FolderListing.Entry;
+import dev.reprise.store.manifest.LedgerSnapshot.Question;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides where to start each file that comes to one task's names.
+ *
+ * <p>A file is its name. Bytes that extend what was last read under that name are growth. A file
+ * that provably differs from everything ever read under its name is new. Any other waits, and asks
+ * whether it is new or a repeat. While it waits it is a partition of which nothing has been read,
+ * so it holds the watermark, and its deletion stops the input. No timeout answers a question.
+ */
+final class Arrivals {
+  private static final Logger LOG = LoggerFactory.getLogger(Arrivals.class);
+
+  /** How long a file is named that was written again and read on. */
+  private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private static final String READ_ON =
+      "was read, deleted and written again with more after the same bytes, so it is read on from"
+          + " where it was left. If its first records are new too, put them in a file of another"
+          + " name; if they always are, add repeats=new to the input's options";
+
+  /** Where a new file starts. */
+  private static final FileGeneration NEW = new FileGeneration(0, 0, 0, "", false);
+
+  /** A file that is not being read. */
+  private static final class Waiting {
+    /** How it was listed when it was last judged. */
+    @Nullable Entry listed;
+
+    @Nullable FileScan scan;
+    @Nullable Question question;
+
+    /** Whether it has no record, or part of one, that could be new. */
+    boolean owesNothing;
+  }
+
+  private final FolderSource source;
+  private final Ledger ledger;
+  private final FileAnswers answers;
+  private final Map<String, Waiting> waiting = new TreeMap<>();
+
+  /** The questions of the last commit, by their files. */
+  private final Map<String, Question> committed;
+
+  /** As {@link RecentlyDeleted#namelessUntil}. */
+  private final long namelessUntil;
+
+  /** When each file that had been written again was read on. */
+  private final Map<String, Long> readOnAt = new HashMap<>();
+
+  Arrivals(
+      FolderSource source,
+      Ledger ledger,
+      FileAnswers answers,
+      List<Question> committed,
+      long namelessUntil) {
+    this.namelessUntil = namelessUntil;
+    this.source = source;
+    this.ledger = ledger;
+    this.answers = answers;
+    this.committed = committed.stream().collect(Collectors.toMap(Question::file, it -> it));
+  }
+
+  /** Holds back a file of which the last commit had read nothing, until it is judged again. */
+  void restore(FollowedFile file) throws IOException {
+    Ledger.Use use = ledger.use(file.name);
+    if (use.departures() == 0
+        && ledger.digests(file.name).isEmpty()
+        && !mayBeNameless(file.read.traits().modifiedMillis(), use)) {
+      return;
+    }
+    var held = new Waiting();
+    Question asked = committed.get(file.name);
+    held.question = asked;
+    held.owesNothing =
+        file.read.all()
+            || (asked != null
+                && asked.shared() == asked.length()
+                && answers.repeats().contains(asked.id()));
+    file.read = file.read.with(0, held.owesNothing);
+    waiting.put(file.name, held);
+  }
+
+  List<String> names() {
+    return List.copyOf(waiting.keySet());
+  }
+
+  /** What a read of the file says while it waits, or null if it may be read. */
+  @Nullable Status statusOf(String name) {
+    Waiting file = waiting.get(name);
+    if (file == null) {
+      return null;
+    }
+    return file.listed == null || file.question != null ? Status.WAITING : Status.CAUGHT_UP;
+  }
+
+  boolean owesNothing(String name) {
+    Waiting file = waiting.get(name);
+    return file != null && file.owesNothing;
+  }
+
+  boolean wasJudgedAs(String name, Entry entry) {
+    Waiting file = waiting.get(name);
+    return file != null && entry.equals(file.listed);
+  }
+
+  /** Whether the file asks, or did at the last commit and has not been judged since. */
+  boolean asks(String name) {
+    Waiting file = waiting.get(name);
+    return file != null && file.question != null;
+  }
+
+  /** Whether it could be a file that release 0.4.0 read under another name, and forgot. */
+  private boolean mayBeNameless(long modifiedMillis, Ledger.Use use) {
+    return namelessUntil > 0 && modifiedMillis <= namelessUntil && use.last() == null;
+  }
+
+  /** Lets go of a file that went before it was opened. */
+  void drop(String name) {
+    waiting.remove(name);
+  }
+
+  /** Records a file that has gone. */
+  void left(String name, ReadSoFar read, long lines) throws IOException {
+    waiting.remove(name);
+    readOnAt.remove(name);
+    boolean gaveRecords = lines > (source.hasHeaders() ? 1 : 0);
+    ledger.left(name, read.offset() == 0 ? null : read.generation(lines, gaveRecords));
+  }
+
+  /** Returns what counts as read of the file already, or null if it must wait. */
+  @Nullable FileGeneration judge(String name, Entry entry) throws IOException {
+    Waiting before = waiting.put(name, new Waiting());
+    FileScan scan = before == null ? null : grownScan(before, entry);
+    Ledger.Use use = ledger.use(name);
+    Likeness likeness = scan == null ? null : Likeness.of(scan, use.last(), ledger);
+    // The bytes of an earlier look may have been overwritten, so they only ever prolong a wait.
+    if (scan == null || likeness == null || !likeness.mayBePart()) {
+      scan = new FileScan(source, name, entry.length());
+      likeness = Likeness.of(scan, use.last(), ledger);
+    }
+    var file = new Waiting();
+    file.listed = entry;
+    file.scan = scan;
+    FileGeneration start =
+        likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
+            ? NEW
+            : startOf(scan, entry, likeness, use, file);
+    if (start == null) {
+      waiting.put(name, file);
+      if (file.question != null && (before == null || before.question == null)) {
+        LOG.warn("{}", sentence(file.question, 1));
+      }
+    } else {
+      waiting.remove(name);
+      if (start.equals(use.last())) {
+        ledger.resumed(name);
+      }
+    }
+    return start;
+  }
+
+  /** A slow copy is read once, and not again at each listing. */
+  private @Nullable FileScan grownScan(Waiting before, Entry now) {
+    if (source.remote
+        || before.scan == null
+        || before.listed == null
+        || before.listed.id().number() != now.id().number()
+        || before.listed.length() >= now.length()) {
+      return null;
+    }
+    before.scan.grownTo(now.length());
+    return before.scan;
+  }
+
+  private @Nullable FileGeneration startOf(
+      FileScan scan, Entry entry, Likeness likeness, Ledger.Use use, Waiting file)
+      throws IOException {
+    FileGeneration extended = likeness.extended();
+    FileGeneration last = use.last();
+    if (last != null && extended != null && isSameFile(last, scan, entry)) {
+      return last;
+    }
+    if (answers.alwaysNew()) {
+      return NEW;
+    }
+    // Release 0.1.0 took no checksum of what it read, so nothing shows that a file extends that.
+    if (last != null
+        && last.equals(extended)
+        && entry.length() > last.length()
+        && !likeness.mayBePart()
+        && ReadSoFar.of(last).from() == 0) {
+      LOG.warn("{} in {} {}", scan.name, source.folder.url(), READ_ON);
+      readOnAt.put(scan.name, System.nanoTime());
+      return last;
+    }
+    if (extended == null && !scan.hasRecords()) {
+      file.owesNothing = scan.isBare();
+      return null;
+    }
+    Question question = question(scan, likeness, use);
+    if (answers.fresh().contains(question.id())) {
+      return NEW;
+    }
+    if (!answers.repeats().contains(question.id()) && !question.id().equals(use.dismissed())) {
+      file.question = question;
+      return null;
+    }
+    if (!likeness.mayBePart()) {
+      return extended;
+    }
+    // More of the earlier file may yet come, so this one is judged again if it grows.
+    ledger.dismiss(scan.name, question.id());
+    file.owesNothing = true;
+    return null;
+  }
+
+  /** Whether it is the very file that was read, which was only away, and may have grown. */
+  private boolean isSameFile(FileGeneration last, FileScan scan, Entry entry) throws IOException {
+    FileTraits was = ReadSoFar.of(last).traits();
+    boolean untouched = was.modifiedMillis() != 0 && was.modifiedMillis() == entry.modifiedMillis();
+    // The time is that of the last listing, after which a file may have grown.
+    boolean same =
+        source.remote
+            ? untouched && was.id().equals(entry.version())
+            : was.id().equals(entry.id()) && (untouched || entry.length() > was.length());
+    return same
+        && was.id().isKnown()
+        && last.length() <= entry.length()
+        && Likeness.startsWith(ReadSoFar.of(last), scan);
+  }
+
+  private static Question question(FileScan scan, Likeness likeness, Ledger.Use use)
+      throws IOException {
+    FileGeneration extended = likeness.extended();
+    boolean part = extended == null || likeness.mayBePart();
+    long shared = part ? scan.length() : Objects.requireNonNull(extended).length();
+    String reason;
+    if (likeness.provesNew()) {
+      reason = "is no newer than files whose ids release 0.4.0 forgot, and may be one renamed";
+    } else if (part) {
+      reason = "may be the start of a longer file of that name that was read";
+    } else if (shared == scan.length()) {
+      reason = "has just the bytes of an earlier file of that name";
+    } else {
+      reason = "starts with all the bytes of an earlier file of that name";
+    }
+    int crc32c = part ? scan.crc32c() : Objects.requireNonNull(extended).crc32c();
+    String facts = use.departures() + " " + shared + " " + crc32c + " " + scan.name;
+    String id = HexFormat.of().toHexDigits(FileId.hash(facts));
+    return new Question(scan.name, scan.length(), shared, id, reason);
+  }
+
+  List<Question> questions() {
+    return waiting.values().stream().map(it -> it.question).filter(Objects::nonNull).toList();
+  }
+
+  /** Asks the first question. */
+  @Nullable String firstQuestion() {
+    List<Question> all = questions();
+    return all.isEmpty() ? null : sentence(all.getFirst(), all.size());
+  }
+
+  private String sentence(Question first, int count) {
+    return "%s in %s %s, so it waits%s. Say with `reprise answer` whether its records are new or a repeat. If such files are always new, add repeats=new to the input's options"
+        .formatted(
+            first.file(),
+            source.folder.url(),
+            first.reason(),
+            count == 1 ? "" : ", as do at least " + (count - 1) + " more");
+  }
+
+  /** Adds a sentence for each file that was lately written again and read on. */
+  void addNotices(Map<String, String> notices) {
+    readOnAt.values().removeIf(at -> System.nanoTime() - at > NAMED_NANOS);
+    for (String name : readOnAt.keySet()) {
+      notices.put(name, name + " in " + source.folder.url() + " " + READ_ON);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+# One ledger of followed files
+
+## The problem
+
+Release 0.4.0 had four ways to decide whether a file had come back. It knew the last 500 deleted files in full, but only the last of each name. It kept 16 bytes of each earlier one,
+on the heap. It held back unknown files by their age. And it called a file "the same" if its time of writing came before the time at which its namesake was found missing.
+Four cases, each found by a model that was testing fixes, showed the gaps:
+
+| Case | What happened |
+|---|---|
+| Monday's file is put back after Tuesday's had its name | It was read twice. |
+| A file is copied back slowly after 500 others have gone | It was read twice. |
+| A file that went under 0.3.0 is copied back slowly | It was read twice. |
+| A new object differs from the last only in a row with no line feed | It waited for ever. |
+
+Two [earlier](bugs/digest-is-ignored-once-the-name-is-reused.md) [fixes](bugs/forgotten-file-copied-back-is-read-twice.md) were undone, because a file that waited could be deleted unread, and nobody could say that it was new.
+
+## The contract
+
+A file is its name. Bytes that extend what was last read under that name are growth. A file that provably differs from everything ever read under its name is new.
+Any other file waits, holds the watermark, and asks whether it is new or a repeat. A copy under another name is new input.
+
+## Options
+
+Only those marked as chosen or tried were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where the rows live | Pages of our own format, as the digests had | They would need an index, a cache and merging, all of which keyed state has. |
+| | Keyed state, with names given to tasks by key group | Planned files go to tasks by their place in the plan, so that four files keep four tasks busy. Hashing would lose that. |
+| | Keyed state with one key group for each task | Chosen. A restart reads nothing ahead. At a rescale, each task scans all rows and copies its own. |
+| A name with a million generations | An index by the first record after any header | Files that share a first record would still share one row. |
+| | A trie of the trails' marks, eight rows to a node | Chosen. With 3,000 generations that share two records, a file meets fewer than 30. |
+| A file that waits | A list beside the partitions, as in 0.4.0 | It held no watermark, and had its own checks for deletion, replacement and renaming. |
+| | A partition of which nothing has been read | Chosen. The checks of any unread file cover it. |
+| An answer | A new kind of manifest entry, sent to running tasks | It saves a restart, but is a change of protocol for a rare event. |
+| | An option of the input in a new version, as `lost=` is | Chosen. It names a hash of the name, the bytes in doubt and the count of that name's departures, so it can't answer a later file. |
+| An equal file that was only away | Believe an equal time of writing | `cp -p` of a template has that too. |
+| | Believe the inode, time of birth and time of writing together; on S3 the ETag and `Last-Modified` | Chosen. Times are only tested for equality. Amazon dates an upload in parts by its start, which broke the old test of order. |
+| A file that returns under another name | Only the old name's task looks for its id | The new name's task could read and commit it after the other had passed the barrier. |
+| | Every task keeps the last name of every id | Chosen. It costs one short row for each task and file, in directories only. |
+
+A trail has a mark of 18 bits for the header and for each of the first 64 records, and then one every sixteenth. Marks that collide only make a file ask.
+
+## What went wrong on the way
+
+`LedgerModelTest` holds the code to a model that keeps every record. Its first run failed 12 of 36 seeds, and its second 8. It showed that a file with only a header was owed like a real one.
+It showed that after a restart, a file that waited counted as newly come, and so passed for the new name of an equal file that had been deleted. And it showed a gap in the model:
+a file that was called a repeat, and then grows past an earlier file with just those bytes, is read on with no second question.
+
+A mark was first the top 18 bits of a CRC32C. Among 3,000 objects that differ in one number, 280 pairs then collided, and one new object asked. A multiplication first leaves 20 pairs, where chance gives 17.
+
+## What stays
+
+Each commit still names the latest 500 deleted files. A step back and a restore learn from those lists what they must find again, and refuse if a list has dropped something. No read depends on them.
+
+Rows from earlier releases have no trail, so they answer "unknown" more often. Under the name of a file that 0.3.0 deleted, or that 0.4.0 forgot, every shorter file asks.
+Release 0.4.0 also forgot those files' ids, so an unknown file that is no newer than they were asks too. That time no longer moves.
+
+A file that is deleted and written again with the same start between two listings was never seen to go. It counts as the same file.
+
+## A slow rename on S3 can't be told from two batches
+
+Take two producers. The first renames `a` to `b`, which S3 offers only as a copy and a deletion. The second writes two equal batches, `a` and `b`, and its cleaner deletes `a` once its records are published.
+Both send `PUT a`, `PUT b` and `DELETE a`, with the same bytes at the same times, so every request of a reader gets the same reply in both. Whatever it does in one, it does in the other.
+The first is owed the records once, and the second twice. A reader could instead ask about `b` and publish nothing. But it would have to ask before `a` goes, which may be never,
+and so about every object that equals another. Then a copy under another name would not be new input. A reader that publishes `b` after any finite wait doubles a rename that takes longer.
+
+So the wait of 5 s stays. It only ever refuses. That an object is put under its final name, or renamed within 5 s, is an assumption of the guarantees.
+`FollowedFolderTest.aBarrierWaitsOnlyForANewCopy` holds the second producer's side.
+
+## Listing a bucket
+
+Each task listed the whole prefix every second or two, and at each barrier. The tasks of one node now share their listings: one that began after the barrier reached the node serves them all.
+So the requests grow with the nodes and not with the tasks. One listing for the whole cluster needs a source with a coordinator, which is a change of protocol and was not built.

@@ -1,0 +1,29 @@
+package dev.reprise.store.manifest;
+
+import dev.reprise.store.StoredObject;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * One task's ledger of a followed folder: all that it has ever read under its names.
+ *
+ * @param share stands for which names were the task's. A task with another share copies its rows
+ * @param runs keyed state with a single key group, newest first
+ * @param questions about the files that wait for an answer
+ */
+public record LedgerSnapshot(String share, List<Run> runs, List<Question> questions) {
+  /**
+   * Asks whether a file's records are new, or a repeat of ones that were read under its name.
+   *
+   * @param shared how many of its first bytes are in doubt. Any that follow are new
+   * @param id binds an answer to this arrival of the name, and to the bytes that are in doubt
+   * @param reason goes on from the file's name to say why nothing else can tell
+   */
+  public record Question(String file, long length, long shared, String id, String reason) {}
+
+  /** The same ledger in copies of its objects. */
+  LedgerSnapshot in(UnaryOperator<StoredObject> copy) {
+    return new LedgerSnapshot(
+        share, runs.stream().map(run -> run.in(copy.apply(run.object()))).toList(), questions);
+  }
+}
