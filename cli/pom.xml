@@ -140,12 +140,11 @@
         <version>3.8.1</version>
         <executions>
           <execution>
-            <phase>process-test-classes</phase>
+            <phase>pre-integration-test</phase>
             <goals>
               <goal>unpack</goal>
             </goals>
             <configuration>
-              <skip>${skipTests}</skip>
               <outputDirectory>${project.build.directory}/other-versions</outputDirectory>
               <artifactItems>
                 <artifactItem>
@@ -181,22 +180,12 @@
       <!-- Tests named *IT run the packaged command. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <!-- In other locales, Java garbles the arguments of a command that are not ASCII. -->
             <LC_ALL>C.UTF-8</LC_ALL>
           </environmentVariables>
         </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

@@ -42,9 +42,7 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <reprise.home>${project.basedir}/..</reprise.home>
           </systemPropertyVariables>
@@ -52,14 +50,6 @@
             <REPRISE_JAVA_OPTS>-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1</REPRISE_JAVA_OPTS>
           </environmentVariables>
         </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

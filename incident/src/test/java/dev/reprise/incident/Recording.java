@@ -16,6 +16,7 @@ import dev.reprise.replay.sample.Mailed;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.runtime.Quiescence;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
@@ -245,11 +246,9 @@ public final class Recording implements AutoCloseable {
     return this;
   }
 
-  /** Waits until the tasks have handled nothing for a moment. */
+  /** Waits until the tasks have handled all that has been fed. */
   Recording pause() throws InterruptedException {
-    for (long seen = -1; seen != events(); Thread.sleep(10)) {
-      seen = events();
-    }
+    Quiescence.await(deployment, this::failed);
     return this;
   }
 
@@ -258,13 +257,9 @@ public final class Recording implements AutoCloseable {
     return this;
   }
 
-  /** Waits for the tasks to go quiet, then commits and lists the epoch. */
+  /** Commits and lists the epoch, once it has an event and the tasks have run out of work. */
   public Recording commit() throws Exception {
-    for (long seen = -1; seen != events() || seen - read <= 0; ) {
-      seen = events();
-      Thread.sleep(150); // Longer than a followed file's longest poll.
-    }
-    return cut();
+    return awaitEvents(1).pause().cut();
   }
 
   /** Commits and lists the epoch once the tasks have handled this many more events. */
@@ -284,13 +279,13 @@ public final class Recording implements AutoCloseable {
 
   /** Waits until the tasks have handled this many events in the epoch. */
   public Recording awaitEvents(long count) throws InterruptedException {
-    while (events() - read < count) {
+    while (events() - read < count && !failed()) {
       Thread.sleep(2);
     }
     return this;
   }
 
-  /** Waits until the source has handled this many lines. A slow lookup can look like quiet. */
+  /** Waits until the source has handled this many lines. */
   public Recording awaitLines(long count) throws InterruptedException {
     while (deployment.gauges().stream()
         .noneMatch(it -> it.operator().equals("in") && it.events() >= count)) {
@@ -351,6 +346,10 @@ public final class Recording implements AutoCloseable {
                 failed.event(),
                 failed.crash())));
     return this;
+  }
+
+  private boolean failed() {
+    return reports.stream().anyMatch(Report.Failed.class::isInstance);
   }
 
   private Report next() throws InterruptedException {

@@ -102,6 +102,9 @@ final class SourceRunner extends TaskRunner {
 
   private boolean discovered;
 
+  /** Whether the last step ended a round of the partitions. */
+  private boolean readAll;
+
   private final IdleWatermark idleWatermark;
 
   private volatile boolean hasPartitions;
@@ -284,6 +287,7 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   long step(long now) throws IOException {
+    readAll = false;
     seenFiles.write(now);
     long onceIdle = idleWatermark.after(task);
     if (idle()) {
@@ -357,7 +361,13 @@ final class SourceRunner extends TaskRunner {
     if (allowed > 0) {
       ranOutAt = now;
     }
-    return wait == 0 ? schedule.end(now) : wait;
+    readAll = wait == 0;
+    return readAll ? schedule.end(now) : wait;
+  }
+
+  @Override
+  boolean waitsToRead() {
+    return !ended && !readAll;
   }
 
   /** Returns whether there was anything to tell. */

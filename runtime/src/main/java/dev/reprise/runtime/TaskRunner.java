@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** When the task last ran out of work and then found more, or {@link #IDLE}. */
   private volatile long busySince = IDLE;
+
+  /** How often the task has found that it has nothing to read, to fire or to send. */
+  final AtomicLong rests = new AtomicLong();
 
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   Shipper shipper;
@@ -139,6 +143,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** While it is idle, the time after which it may still emit though no input comes. */
   long owedAfter() {
     return Long.MAX_VALUE;
+  }
+
+  /** Whether its last step stopped short of looking at all its input. */
+  boolean waitsToRead() {
+    return false;
   }
 
   abstract List<Position> positions();
@@ -213,6 +222,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         long linger = shipper.flushIfIdle(now);
         if (linger > 0) {
           busySince = IDLE;
+          if (linger == Long.MAX_VALUE && !waitsToRead()) {
+            rests.incrementAndGet();
+          }
           park(Math.min(sleep, linger));
           turnStart = now = System.nanoTime();
         }

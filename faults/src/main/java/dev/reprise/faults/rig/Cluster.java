@@ -2,6 +2,7 @@ package dev.reprise.faults.rig;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.fixtures.FreePorts;
 import dev.reprise.fixtures.Minio;
 import dev.reprise.fixtures.Throttle;
 import dev.reprise.store.Store;
@@ -83,7 +84,7 @@ public final class Cluster implements AutoCloseable {
     for (int node = 0; node < shape.nodes(); node++) {
       String address =
           network == null
-              ? "127.0.0.1:" + Machine.freePort()
+              ? "127.0.0.1:" + FreePorts.take()
               : network.address(node).getHostAddress() + ":" + PORT;
       List<String> wrapper = new ArrayList<>(network == null ? List.of() : network.enter(node));
       wrapper.addAll(shape.wrapper());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.faults.rig.Machine;
+import dev.reprise.fixtures.FreePorts;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -50,9 +51,9 @@ public final class Brokers implements AutoCloseable {
   private final class Server {
     final String name = "broker-" + servers.size();
     final int id = servers.size() + 1;
-    final String address = "127.0.0.1:" + Machine.freePort();
-    final String secureAddress = "127.0.0.1:" + Machine.freePort();
-    final String controllerAddress = "127.0.0.1:" + Machine.freePort();
+    final String address = "127.0.0.1:" + FreePorts.take();
+    final String secureAddress = "127.0.0.1:" + FreePorts.take();
+    final String controllerAddress = "127.0.0.1:" + FreePorts.take();
     volatile @Nullable Process process;
 
     Server() throws IOException {}
@@ -87,7 +88,7 @@ public final class Brokers implements AutoCloseable {
     Map<String, String> settings = new HashMap<>();
     String quorum;
     if (apart) {
-      String address = "127.0.0.1:" + Machine.freePort();
+      String address = "127.0.0.1:" + FreePorts.take();
       quorum = "0@" + address;
       settings.put(
           "controller",
