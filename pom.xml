@@ -60,7 +60,6 @@
     <protobuf.version>4.36.2</protobuf.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <checks.fork>true</checks.fork>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone>
     <!-- A failed test keeps its folder. A folder that can't be deleted is only logged, since a node stops within a few seconds even if a write has not ended. -->
     <junit.parameters>
@@ -223,7 +222,7 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <fork>${checks.fork}</fork>
+              <fork>true</fork>
               <annotationProcessorPaths>
                 <path>
                   <groupId>com.google.errorprone</groupId>

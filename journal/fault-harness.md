@@ -56,7 +56,7 @@ The full run of 530 faults, at 8d7bb77, found no further bug. It ran six cluster
   The wait is deliberate, to tell that from an outage of the store.
 
 The same 530 faults were run once more at 42249b9, twelve clusters at a time on 16 cores, and passed.
-[docs/guarantees.md](../docs/guarantees.md) has those figures, with recovery times and separate machines from the same
+[docs/reference/guarantees.md](../docs/reference/guarantees.md) has those figures, with recovery times and separate machines from the same
 commit. 26 of the ledgers' 68 gaps were shed. One pass does not show that the stray gap above is cured.
 
 ## Can the checks fail?

@@ -2,7 +2,7 @@
 
 This release brought late captures, publishing from the nodes, resting leaders, moves off sick nodes and new log formats. The harness was
 read against the promises before it was run. Every failure turned out to be the harness's own, and none the product's.
-[Guarantees](../docs/guarantees.md#results) has the final figures.
+[Guarantees](earlier-figures.md#faults) has the final figures.
 
 ## An early campaign, three rounds to a machine
 

@@ -1,6 +1,6 @@
 # The figures of 0.3.0
 
-These are the runs behind [Performance](../docs/performance.md), which has the commands and the machine. They were taken on 49cf4eb7, against release 0.2.0,
+These are the runs behind [Performance](../docs/reference/performance.md), which has the commands and the machine. They were taken on 49cf4eb7, against release 0.2.0,
 which is 2a39dcf. Rates are thousands of events a second, in the order of the rounds, and `*` marks a run with gaps. Every finished run's output was right.
 Comparisons that run their rounds at once alternate the order from lane to lane.
 

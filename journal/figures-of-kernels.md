@@ -1,6 +1,6 @@
 # parcel-eta's throughput with kernels
 
-These are the runs behind the throughput in [Performance](../docs/performance.md#throughput), taken on 6ae8a8cf in one series of 16 minutes. The machine had 32 Zen 3 virtual cores,
+These are the runs behind the throughput in [Performance](earlier-figures.md#throughput), taken on 6ae8a8cf in one series of 16 minutes. The machine had 32 Zen 3 virtual cores,
 and most of its memory had been touched first. Every run had `--drain` and epochs of 10 s, and every run that is listed passed the checker. `*` marks two gaps.
 
 Each lane ran its engines in another order. A lane's disk in memory was remade between Reprise and the peers, since three disks and three heaps of 16 GiB don't fit beside 44 GB of

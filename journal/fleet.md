@@ -1,6 +1,6 @@
 # What broke in a fleet
 
-[The figures](../docs/fleet.md) are in the manual. [Placement](placement.md), [isolation](isolation.md) and
+[The figures](../docs/internals/benchmarks.md#a-fleet-of-pipelines) are in the manual. [Placement](placement.md), [isolation](isolation.md) and
 [TLS and shards](tls-and-shards.md) have their own entries.
 
 ## The benchmark

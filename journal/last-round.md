@@ -11,7 +11,7 @@ This page is the state of the round, which is for correctness alone. **This is l
 - **Thirteen were caused by this round's fixes.** `late-cache-is-copied-without-its-lock`, `cache-in-a-static-final-map-is-torn` and [three of ties in a result](bugs/table-hides-a-results-tie.md) give wrong answers. `late-table-is-copied-for-each-record`, `timers-before-a-window-hold-the-epoch`, `logging-dry-run-sink-stops` and `upgrade-from-0.3.0-stops-a-moved-output` stall or stop.
   Landing 5's fixes added four that refuse or stop and lose nothing: `total-with-io-refuses-other-operators`, `unchanged-total-is-refused`, `second-fork-in-a-moved-folder-stops` and `repair-cannot-pass-an-outage-of-0.3.0`. Those fixes stay, since the bugs that they mend were worse.
 - Nine fixes were undone, as each caused something as bad or worse: ed3461db, b1d4c39b, 553bb5df, d20b1399, 925a78a6, 38e2e4f2, most of 1d6b21aa, the memory of forks in 3b0fa417, and the scan of a sink's jar in 374def77. So was the search of static fields in 9e15e62a.
-- **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's,** as measured in landing 3. [Performance](../docs/performance.md#what-the-fixes-of-040-cost) has every run.
+- **The fixes cost a quarter of parcel-eta's speed, and three quarters of order-ledger's,** as measured in landing 3. [Performance](earlier-figures.md#what-the-fixes-of-040-cost) has every run.
   On 3M events and shared cores, order-ledger took 60 s of CPU, 23 and 26 s in a build without the copies at forks, and 20 s on 0.3.0. With kernels on it took 92 s. Nothing was tuned.
 
 | The open cases of class A | Which |

@@ -1,6 +1,6 @@
 # One pipeline on many machines
 
-[The manual](../docs/scaling.md) has the current figures. This entry has every run, and what was changed because of them. We could get only 15 machines, so
+[The manual](../docs/reference/performance.md) has the current figures. This entry has every run, and what was changed because of them. We could get only 15 machines, so
 16 and 32 workers, the fleet's ceiling on 60 nodes and the run of 1,000 nodes were not made. Why a node did half as much at 1,000 as at 15 is still not known.
 
 ## An input that can be checked

@@ -38,7 +38,7 @@ object as before would have saved about 90, and no decoding.
 
 ## Second design: no objects
 
-[Kernels](../docs/architecture.md#kernels) took only flat records. 46ca1c15 gives them three more sorts of value.
+[Kernels](kernels.md) took only flat records. 46ca1c15 gives them three more sorts of value.
 
 - **What is nested stays canonical bytes.** A field is found only if the function reads it, and a record, optional or list that is only passed on is copied. That is right only if decoding and encoding it
   would run no code of the user's. So each nested record's constructor and accessors must be the compiler's own.

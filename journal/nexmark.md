@@ -4,7 +4,7 @@
 
 Every gain in speed had been made on parcel-eta: one record type, string keys, and a large state. Six Nexmark queries were to show whether the
 gains were general. The aim was a geometric mean of twice Flink, with none slower. The first result, at 51da459, was 1.86 in elapsed time and 1.97 in CPU.
-[The present one](../docs/nexmark.md) is 2.02 and 2.18.
+[The present one](../docs/reference/performance.md) is 2.02 and 2.18.
 
 ## Sealed types had missed the generated JSON code
 

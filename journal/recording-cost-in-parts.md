@@ -78,7 +78,7 @@ at once, `--limit 1` saved nothing. Most of the time is three JVMs starting, and
 ## Whole runs, at 3d5efdda
 
 The target asks for five pairs of each row, alone on a machine. No such machines were to be had, so thirty pairs were queued on ten lanes of one quiet Zen 3 machine, with MinIO RELEASE.2025-01-20.
-Each node had one core, so that an input which fits in memory lasts a minute. [Performance](../docs/performance.md#the-cost-of-recording) has the command. Odd rounds ran the recorded side first.
+Each node had one core, so that an input which fits in memory lasts a minute. [Performance](earlier-figures.md#the-cost-of-recording) has the command. Odd rounds ran the recorded side first.
 The series was cut off after 850 s. These are all the runs that ended, in thousands of scans a second. Each was right, and none had a gap.
 
 | Store, tasks | Recorded | Unrecorded | Cost, by round | Log bytes |

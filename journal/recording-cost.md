@@ -42,7 +42,7 @@ Sampling at 1,000 Hz locked on to the kernel's tick, it seems, and showed up to 
 | Tasks' anchored segments are staggered, and rare entries have a path of their own (380e87e) | `-Xlog:deoptimization` showed the first anchors, millions of scans in, and the first barrier's entries throwing compiled handlers away. Not timed alone. |
 | Logs may pass a quick checkpoint | [Reverted](upload-back-off.md#letting-logs-pass-a-quick-checkpoint) |
 
-The table in [Performance](../docs/performance.md#the-cost-of-recording) did not improve. At d3e3b72 it had 13, 9, 22 and 14%, and at bc20694 16, 19, 26 and 22%. The two
+The table in [Performance](earlier-figures.md#the-cost-of-recording) did not improve. At d3e3b72 it had 13, 9, 22 and 14%, and at bc20694 16, 19, 26 and 22%. The two
 don't compare well: the second ran both stores' series at once, to fit the time on the quiet machine, which was a mistake, and three of its
 rows have the extra barrier. Keyed operators alone now cost about what their bytes suggest, 15% against 26%.
 

@@ -1,6 +1,6 @@
 # Checking 0.2.0's promises
 
-The figures are in docs/guarantees.md. This is what the check found on the way.
+The figures are in docs/reference/guarantees.md. This is what the check found on the way.
 
 ## One duplicate in Kafka
 

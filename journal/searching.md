@@ -7,7 +7,7 @@ epochs ahead and scans many small epochs as one batch, while a large epoch still
 
 No new index was built. One over fields or words would be written on the path whose cost matters most, and a key or a whole line already
 has filters. So text and fields cost a read of the output, and `--at` is the answer on a busy pipeline. [Finding and
-tracing](../docs/tracing.md#how-long-a-search-takes) has the figures.
+tracing](../docs/reference/tracing.md#how-long-a-search-takes) has the figures.
 
 On MinIO the time is that of the requests, not the bytes. Two things were wrong at first:
 

@@ -19,7 +19,7 @@ and an upgrade from `String` would pass its check and fail later.
 
 ## Cost
 
-ns to write a value and read it back, from `bench/types/run`, one run on a shared machine, so only large differences mean anything. [The manual](../docs/types.md#speed) has the current figures.
+ns to write a value and read it back, from `bench/types/run`, one run on a shared machine, so only large differences mean anything. [The manual](earlier-figures.md#types) has the current figures.
 
 | Value | Reprise | Flink |
 |---|---|---|

@@ -126,7 +126,7 @@ CPU-seconds, checked, with 88% of timers prompt, but lost the source's log in th
 ### Again, for 0.2.0
 
 The runs above gave Reprise a disk cache of 512 MB, so most of its reads opened a file in the store, while RocksDB had all of its state at hand. That was a fifth of our CPU at 64 MB. With
-`--disk 2g` and 128 MB, which is a tenth of the state, it is 3.3 to 3.8 times Flink at 256 MB ([the figures](../docs/state.md#beside-flink-on-rocksdb)). Flink was faster too, at 142,000 to 150,000.
+`--disk 2g` and 128 MB, which is a tenth of the state, it is 3.3 to 3.8 times Flink at 256 MB ([the figures](earlier-figures.md#beside-flink-on-rocksdb)). Flink was faster too, at 142,000 to 150,000.
 Three earlier rounds, at 1a53ce2, gave 3.1 to 3.4 times with no gaps.
 
 Five times is out of this design's reach. In a profile at 128 MB, 29% of the CPU is reading blocks from the kernel's cache, and 17% probing filters. Larger batches of timers would share few reads:

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
-/** Holds the code to the shape that docs/architecture.md describes. */
+/** Holds the code to the shape that docs/internals/architecture.md describes. */
 class LayeringTest {
   private static final Properties IMPORTS = imports();
 

@@ -1,6 +1,6 @@
 package dev.reprise.faults.check;
 
-/** What the harness holds the product to. docs/guarantees.md explains each. */
+/** What the harness holds the product to. docs/reference/guarantees.md explains each. */
 public enum Promise {
   /** Output is what the input gives, with nothing lost, duplicated or changed. */
   EXACTLY_ONCE,

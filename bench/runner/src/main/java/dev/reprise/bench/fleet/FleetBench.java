@@ -16,7 +16,9 @@ import picocli.CommandLine.ScopeType;
 /** The steps of a fleet's run. Each needs only the store, so the nodes may be anywhere. */
 @Command(
     name = "bench/fleet",
-    description = "Run a long-tailed mix of pipelines on a cluster that is up. See docs/fleet.md.",
+    description =
+        "Run a long-tailed mix of pipelines on a cluster that is up. See"
+            + " docs/internals/benchmarks.md.",
     subcommands = {
       Mix.class,
       Capture.class,

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "bench/machines run",
-    description = "Time one pipeline on several machines. See docs/scaling.md.",
+    description = "Time one pipeline on several machines. See docs/internals/benchmarks.md.",
     showDefaultValues = true,
     mixinStandardHelpOptions = true)
 public final class MachineBench implements Callable<Integer> {
