@@ -46,6 +46,11 @@ final class KeyedRunner extends TaskRunner {
   /** Whether records have gone ahead of timers since then. */
   private boolean overtaken;
 
+  /**
+   * Whether the last step took a batch out of a barrier's way, so that the next may follow at once.
+   */
+  private boolean makingWay;
+
   /** How many records and timers may have set a clock timer since those were last fired. */
   private long eventsSinceRing;
 
@@ -112,9 +117,10 @@ final class KeyedRunner extends TaskRunner {
   long step(long now) {
     boolean firing = driver.mustFire();
     boolean awaitsTables = task.timersDue() && !firing;
-    if (firing) {
+    if (firing && !makingWay) {
       fireSlice();
     }
+    makingWay = false;
     if (!driver.mustFire()) {
       caughtUpAt = now;
       overtaken = false;
@@ -130,6 +136,7 @@ final class KeyedRunner extends TaskRunner {
     }
     if (!driver.waitsForTimers(hurried)) {
       handle(arrival, hurried);
+      makingWay = hurried && overtaken;
     }
     return 0;
   }

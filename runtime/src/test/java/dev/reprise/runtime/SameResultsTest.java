@@ -64,6 +64,7 @@ class SameResultsTest {
       Flow<Event> kept = keep("kept", events.keyBy(Event::key));
       tick("ticks", events.keyBy(Event::key).reading(table));
       tick("merged", events.union(kept).keyBy(Event::key).inTimeOrder("late"));
+      watch("stepped", events.operator("step").operator("again").keyBy(Event::key));
       flush(pipeline, events.keyBy(Event::key));
       gather(events, kept);
       see(
@@ -156,8 +157,9 @@ class SameResultsTest {
       return results;
     }
 
+    /** An operator with several tasks keeps only each key's own results in order. */
     private static String keyOf(Event event, String operator) {
-      return operator.equals("alerts") ? event.key() : "" + event.time() % 3;
+      return List.of("alerts", "stepped").contains(operator) ? event.key() : "" + event.time() % 3;
     }
 
     private Flow<Event> keep(String name, KeyedFlow<String, Event> keyed) {

@@ -264,10 +264,12 @@ final class Attempt {
         : heldInput();
   }
 
+  /** What holds a source comes first, since it may also be why an operator waits. */
   private @Nullable String heldInput() {
     return phase != Phase.RUNNING
         ? null
         : gauges().stream()
+            .sorted(Comparator.comparing(it -> !version.plan().isSource(it.operator())))
             .map(OperatorGauge::held)
             .filter(Objects::nonNull)
             .findFirst()

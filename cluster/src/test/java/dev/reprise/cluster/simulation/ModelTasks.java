@@ -14,6 +14,7 @@ import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.StoreFull;
@@ -129,6 +130,13 @@ final class ModelTasks implements Deployment {
   @Override
   public void inject(Barrier barrier) {
     Violation.check(barrier.epoch() == epoch, "barriers come in order", barrier);
+    // Each keyed task's snapshot names its epoch as the time after which it owes results.
+    Violation.check(
+        epoch == assignment.firstEpoch()
+            || barrier.standings().values().stream()
+                .anyMatch(it -> it.state() == Standing.State.IDLE && it.owedAfter() == epoch - 1),
+        "a barrier says how the epoch before its own ended",
+        barrier);
     ledger.barrier(barrier.epoch());
     align(barrier);
   }
@@ -251,7 +259,22 @@ final class ModelTasks implements Deployment {
     }
     boolean drained = read.stream().allMatch(position -> position.lines() == lines);
     return new TaskSnapshot(
-        task.operator().name(), task.index(), 0, read, List.copyOf(own), staged, 1, 0, drained);
+        task.operator().name(),
+        task.index(),
+        0,
+        read,
+        List.copyOf(own),
+        staged,
+        1,
+        0,
+        drained,
+        null,
+        null,
+        null,
+        0,
+        null,
+        isSource(task) ? null : epoch,
+        null);
   }
 
   private void copyEarly(Plan.Task task, List<StagedPart> before, StagedPart part, byte[] bytes) {

@@ -40,6 +40,8 @@ import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -340,10 +342,12 @@ public final class KeyedTask implements Task {
   /** Fires the due timers of these records' keys ahead of the others. Null if they have none. */
   LogEntry.@Nullable DueKeys overdue(Bytes records) {
     var keys = new ByteWriter();
+    Set<Bytes> seen = new HashSet<>();
     for (var all = new Records().reset(records.array(), records.from(), records.to());
         all.next(); ) {
       long wake = wakeOf(all);
-      if (wake != NO_WAKE && wake <= slot.watermark) {
+      var key = new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength());
+      if (wake != NO_WAKE && wake <= slot.watermark && seen.add(key)) {
         Records.begin(keys, all.array(), all.keyOffset(), all.keyLength(), wake);
       }
     }

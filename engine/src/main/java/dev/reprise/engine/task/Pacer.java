@@ -93,8 +93,9 @@ public final class Pacer {
     boolean more =
         !stamps.isEmpty() && rewind(whole) && (stamp() > task.watermark() || passPiece(task));
     var piece = new Bytes(records.array(), from, more ? cursor.start() : records.to());
-    LogEntry.DueKeys overdue =
-        overtaking && use.hasTimers() && !visited ? task.overdue(Rows.canonical(piece)) : null;
+    boolean visits =
+        overtaking && use.hasTimers() && !visited && !task.tables().isFedBy(whole.channel());
+    LogEntry.DueKeys overdue = visits ? overdue(task, piece) : null;
     visited = overdue != null;
     if (visited) {
       return overdue;
@@ -109,6 +110,13 @@ public final class Pacer {
     long watermark = Math.max(task.watermark(), stamp());
     long said = Math.min(whole.channelWatermark(), watermark);
     return new LogEntry.Input(whole.channel(), said, watermark, piece);
+  }
+
+  /** Fires the due timers of a piece's keys ahead of the others. Null if they have none. */
+  private LogEntry.@Nullable DueKeys overdue(KeyedTask task, Bytes piece) {
+    rows.load(piece);
+    task.prefetch(rows);
+    return task.overdue(Rows.canonical(piece));
   }
 
   /** Moves to the first record that has not been given out, and says whether there is one. */
