@@ -14,3 +14,12 @@
 - **Not changed.** A source that waits for a slow operator reads in bursts, so its rate over the last 2 to 4 s is often truly 0.
 - **In a browser**, only the first was run: see [false-no-event.md](false-no-event.md).
 - **Cost.** A pipeline that starts with a backlog, or whose leader changes during one, has no amount and no time to catch up until it has kept up once. Keeping the usual lag in the manifest would bring those back for the second case.
+
+## It could still be far too small
+
+The check of the console, a model, saw "by 32 s" beside a lag of 475 s, in one restart of three. One calm reading of an operator with a long queue had become its usual lag.
+
+Only a source knows that it has read all there is. So an operator now goes by its sources' usual lag until it has been calm for 10 s. Using only the sources' was dropped, since an operator whose watermark trails by design would then look behind by that much.
+An amount under a second is not shown, because records are known to be waiting. `KeepingUpTest` has a test of each.
+
+An operator that has a long queue and is under 99% busy still counts as keeping up.

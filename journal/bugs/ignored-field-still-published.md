@@ -33,3 +33,12 @@ We gave the two lines `{"locker":1,"combination":"a"}` and `{"locker":2}` to a s
 
 So leaving it out would stop a running pipeline too, and one that may have another owner. Where the field may be null, that reader would go on with a wrong value, and a published line can't be taken back. A CSV header and an Avro or Parquet schema
 would change in the middle of an output as well. A node can't see who reads an output, so each of the three choices breaks somebody: publishing, leaving out and stopping. It keeps to what the pipeline has always done, and `status` asks the owner. Nothing was built.
+
+## It now waits for its owner
+
+Of the three choices, only a stop does nothing that can't be undone, so we took it and gave it a way on that needs no build. Each task checks its own outputs as it opens (`IgnoredFields`).
+The owner either upgrades to code without the field, or names the output in `reprise.publish-ignored`.
+
+Holding only the publishing was dropped on paper. The epochs that committed meanwhile would have the field in their staged lines, so an owner who wants it hidden would have to lose them. An at-least-once sink would not be held at all.
+
+`OldPipelineTest.anIgnoredFieldIsPublishedOnlyOnceItsOwnerSaysSo` replaces the case. The cost is that such a pipeline is down from the upgrade of its nodes until its owner chooses.

@@ -1,7 +1,9 @@
-# What is nearly a store's URL becomes a folder (open)
+# A store's mistyped URL became a local folder
 
-- **Found by** a tester of fixes, a model, in landing 5.
-- **How it shows.** A node with the store `s3:/data/store` runs on its own disk.
-- **Cause.** [The check of inputs and outputs](odd-scheme-becomes-a-folder.md) does not cover the store.
-- **Not mended.** No code was tried, as there was no time left for a fix and its tester.
-- **Test.** [The case](../../faults/known/admin/near-url-of-a-store-becomes-a-folder.sh), which is expected to fail.
+**Found by** the independent check of upkeep, a model.
+
+**How it showed.** A node started on `s3:/data/store`, in a folder called `s3:`.
+
+**Cause.** Four classes each had a pattern for URLs, and only the one for inputs and outputs refused near misses.
+
+**Fix.** All four use `Url`, which `UrlTest` covers. It also refuses `s3//bucket`. A relative path that starts so needs `./`.

@@ -162,7 +162,7 @@ final class ForeignUnits {
     return unitOf(number) != null;
   }
 
-  private static @Nullable ChronoUnit unitOf(Schema number) {
+  static @Nullable ChronoUnit unitOf(Schema number) {
     String type = typeOf(number);
     return type.equals("date") || type.equals(DEBEZIUM + "Date")
         ? ChronoUnit.DAYS

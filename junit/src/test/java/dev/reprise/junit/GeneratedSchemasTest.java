@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Format;
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Kind;
@@ -116,5 +117,28 @@ class GeneratedSchemasTest {
         .containsOnly(new BigDecimal("1250.00"));
     assertThatThrownBy(() -> read(BigDecimal.ONE, HELD, RULES_OF_0_4_0))
         .hasMessageContaining("has no constant HELD");
+  }
+
+  private static <S> PipelineDefinition keeping(Class<S> type, S value) {
+    return pipeline ->
+        pipeline
+            .read("in", String.class)
+            .untimed()
+            .keyBy(it -> it)
+            .process("last", type, String.class, (_, state, _) -> state.set(value))
+            .writeTo("out");
+  }
+
+  @Test
+  void anUpgradeCannotChangeTheScaleOfStoredDigits() {
+    Shipment kept = read(BigDecimal.ONE, SENT, Rule.CURRENT);
+    var finer = new dev.reprise.junit.generated.finer.Shipment();
+    try (var test = TestPipeline.of(() -> keeping(Shipment.class, kept))) {
+      test.send("in", "a").upgrade(() -> keeping(Shipment.class, kept));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() ->
+              test.upgrade(() -> keeping(dev.reprise.junit.generated.finer.Shipment.class, finer)))
+          .withMessageContaining("Shipment.fee was stored with a scale of 2");
+    }
   }
 }

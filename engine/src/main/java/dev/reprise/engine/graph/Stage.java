@@ -139,4 +139,9 @@ public final class Stage {
         Rule.CURRENT,
         keyed == null ? null : TypeChecks.unsignedIn(keyed));
   }
+
+  /** The types of all that its snapshots may hold. */
+  public List<Class<?>> storedTypes() {
+    return logic instanceof Logic.Keyed keyed ? TypeChecks.storedIn(keyed) : List.of();
+  }
 }

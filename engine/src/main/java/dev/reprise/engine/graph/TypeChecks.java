@@ -46,25 +46,41 @@ final class TypeChecks {
 
   /** As {@code Plan.Operator} has them. */
   static @Nullable List<String> unsignedIn(Logic.Keyed logic) {
-    Stream<Class<?>> keysOfFields =
-        logic instanceof Logic.Processed<?, ?, ?, ?> it
-            ? it.fields().stream()
-                .flatMap(field ->
-                    field instanceof StateField.OfMap<?, ?> map
-                        ? Stream.of(map.keyType())
-                        : Stream.empty())
-            : Stream.empty();
     List<String> places =
         Stream.of(
                 Stream.of(logic.keyType()),
                 logic.input().classes().stream(),
                 stateTypes(logic),
-                keysOfFields)
+                keysOfFields(logic))
             .<Class<?>>flatMap(types -> types)
             .flatMap(ProtobufClasses::unsignedIn)
             .distinct()
             .toList();
     return places.isEmpty() ? null : places;
+  }
+
+  /** The types of all that a snapshot may hold, records that wait included. */
+  static List<Class<?>> storedIn(Logic.Keyed logic) {
+    boolean holdsInput =
+        logic instanceof Joined
+            || (logic instanceof Logic.Processed<?, ?, ?, ?> it && it.outOfOrder() != null);
+    return Stream.of(
+            Stream.of(logic.keyType()),
+            logic.input().classes().stream().filter(_ -> holdsInput),
+            stateTypes(logic),
+            keysOfFields(logic))
+        .<Class<?>>flatMap(types -> types)
+        .toList();
+  }
+
+  private static Stream<Class<?>> keysOfFields(Logic.Keyed logic) {
+    return logic instanceof Logic.Processed<?, ?, ?, ?> it
+        ? it.fields().stream()
+            .flatMap(field ->
+                field instanceof StateField.OfMap<?, ?> map
+                    ? Stream.of(map.keyType())
+                    : Stream.empty())
+        : Stream.empty();
   }
 
   private static Stream<Class<?>> stateTypes(Logic.Keyed logic) {

@@ -8,6 +8,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.formats.GeneratedUnits;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -176,6 +177,10 @@ public final class StateMeaningCheck {
     } catch (IllegalArgumentException e) {
       return refuse(name, e.getMessage() + " Keep its type");
     }
+    String rescaled = changeOfUnit(name);
+    if (rescaled != null) {
+      return refuse(name, rescaled + ". Keep the old class for the state");
+    }
     return lacksTimerFunction(changed, name)
             && operator.kind() == Plan.Kind.PROCESS
             && hadTimerFunction(name)
@@ -184,6 +189,20 @@ public final class StateMeaningCheck {
             "the new code has no timer function, so it would fail on a timer that is still set."
                 + " Keep one, which may do nothing, until none is")
         : null;
+  }
+
+  private @Nullable String changeOfUnit(String name) {
+    List<Class<?>> types = changed.stage(name).storedTypes();
+    if (GeneratedUnits.in(types).isEmpty()) {
+      return null;
+    }
+    Dataflow old;
+    try {
+      old = Dataflow.of(was.definition.get(), was.parameters, was.plan);
+    } catch (RuntimeException | LinkageError _) {
+      return "its old code can't be defined, so the scales and units in its state are unknown";
+    }
+    return GeneratedUnits.change(old.stage(name).storedTypes(), types);
   }
 
   private boolean hadTimerFunction(String name) {

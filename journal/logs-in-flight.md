@@ -1,0 +1,33 @@
+# Capping the bytes of logs in flight
+
+## The problem
+
+When the link to the store narrows, uploads of logs are aborted, but [what the network has accepted](bugs/capture-delays-records.md) still shares the link with checkpoints. A node could start 8 to 32 objects at once, of any size, on a link that it had not tried since the last epoch.
+
+## No sender can bound the delay
+
+Assume that logs and checkpoints share a link, that the link can't be told to drop or hold back bytes that it has accepted, and that its rate may fall without notice.
+
+A system that records must at some time hand the link B bytes of logs, with B above 0. Let the rate fall to r just then, and let the link serve bytes in order. The sender saw the same past as on a link that stays wide, so it can't have acted otherwise.
+The next checkpoint is sent within one epoch E, and waits at least B/r − E longer than it would with no logs. That passes any bound once r is small enough.
+
+The proof has a limit. If r must still carry state and output, it has a floor, and a small enough B does bound the delay. In the open case r is 200 kB/s and the bound is 4 s, so three nodes could each have about 270 kB in flight.
+So that one script could be passed, though the promise can't be kept in general.
+
+## Options
+
+These figures are computed, not measured.
+
+| Option | In flight on a node after a pause | Cost |
+|---|---|---|
+| As before | 8 to 32 objects, usually of up to 8 MiB | |
+| One object of 256 KiB at a time | 256 KiB | 32 times the requests, and 5 MB/s of logs at 50 ms a request, where a busy node makes far more |
+| A small socket buffer | No less, since a proxy's buffers accept the rest | |
+| Slow start | Under 1 MiB, plus one object | A burst of 8 large objects takes 4 rounds of requests, where it took 1 |
+
+We chose slow start. After an abort, or a second in which no log was sent, another upload starts only while under 1 MiB is in flight. Each byte that lands allows one more. Urgent logs of a bounded input are exempt, as they are from every other wait.
+`UploadQueueTest.logsInFlightGrowOnlyAsTheyLand` covers it.
+
+## What remains
+
+[The case](../faults/known/load/accepted-logs-delay-records.sh) has one object of about 3 MB on each node, so the cap does not touch it, and it stays open. A stream of logs that never pauses is limited only by the number of uploads, as before.
