@@ -93,16 +93,7 @@ class LastCursorsTest {
     rig.start(NAME, 2);
     world.queues.flakiness = 0.7;
     rig.time.run(seconds * 1_000L);
-    SimulatedNode replaced = rig.leader(NAME);
-    boolean[] joined = {false};
-    world.queues.written =
-        (name, _) -> {
-          if (name.startsWith("members/") && !joined[0]) {
-            joined[0] = true;
-            replaced.pause();
-          }
-        };
-    rig.timeUntil(() -> joined[0]);
+    Host replaced = rig.pauseBeforeAFence();
     rig.time.run(30_000);
     world.queues.flakiness = 0;
     assertThat(rig.status(new Request.Switch(NAME, true, 0)).state()).isEqualTo(State.STOPPED);

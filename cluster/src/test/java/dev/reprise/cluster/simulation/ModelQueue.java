@@ -31,6 +31,7 @@ final class ModelQueue implements CursorWriter {
   @Override
   public void committed(Map<String, Cursor> cursors, Leadership leadership) throws IOException {
     if (member == 0) {
+      remote.host.world.aboutToFence.accept(remote.host);
       member =
           remote.call(
               members,

@@ -8,6 +8,7 @@ import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /** A healthy simulated cluster, for tests that each stage one situation. */
@@ -55,6 +56,19 @@ final class Rig {
 
   List<SimulatedNode> except(SimulatedNode node) {
     return world.nodes.stream().filter(other -> !other.equals(node)).toList();
+  }
+
+  /** Runs until some node is about to fence other writers, and pauses it there. */
+  Host pauseBeforeAFence() {
+    var paused = new AtomicReference<Host>();
+    world.aboutToFence =
+        host -> {
+          if (paused.compareAndSet(null, host)) {
+            host.pause();
+          }
+        };
+    timeUntil(() -> paused.get() != null);
+    return paused.get();
   }
 
   long wall() {

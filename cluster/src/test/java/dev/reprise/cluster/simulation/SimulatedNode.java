@@ -111,6 +111,9 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public LoadedSink sink(Submission submission, String output, String url) {
+    if (world.sinksUseIntents) {
+      return new LoadedSink(new IntentSink(this, url), () -> {});
+    }
     return new LoadedSink(new ModelSink(this, submission.name(), url), () -> {});
   }
 

@@ -50,6 +50,12 @@ final class World {
   /** Whether such a sink keeps each epoch's time, by which it notices a restore. */
   boolean sinksCheck;
 
+  /** Whether sinks are {@link IntentSink}s. */
+  boolean sinksUseIntents;
+
+  /** Hears of each host that is about to fence a sink's producers or an input's cursor writers. */
+  Consumer<Host> aboutToFence = _ -> {};
+
   /** Calls to the sink in the first place block until this simulated time. */
   long sinkHangsUntil;
 

@@ -47,7 +47,7 @@ public final class ConnectorSink implements PartSink {
     if (atOnce) {
       write(output);
     } else if (!(loaded.sink() instanceof ParallelSink sink)) {
-      try (FetchedParts bytes = here.fetch(parts, () -> {})) {
+      try (FetchedParts bytes = here.fetch(parts, threads, () -> {})) {
         loaded.sink().publish(parts.forSink(bytes, receipt, () -> {}));
       }
       receipt.finish(parts);

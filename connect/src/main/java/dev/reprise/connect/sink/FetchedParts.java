@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +37,20 @@ final class FetchedParts implements Closeable {
   private static final int PIECE_BYTES = 256 << 10;
 
   final Store store;
+
+  /** Runs the reads of the store that can overlap. */
+  final Executor reads;
+
   private final KeptParts kept;
   private final Map<StoredObject, Long> offsets = new HashMap<>();
   private @Nullable FileChannel file;
 
   FetchedParts(Store store, KeptParts kept) {
+    this(store, kept, Runnable::run);
+  }
+
+  FetchedParts(Store store, KeptParts kept, Executor reads) {
+    this.reads = reads;
     this.store = store;
     this.kept = kept;
   }

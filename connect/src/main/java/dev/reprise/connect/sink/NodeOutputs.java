@@ -72,8 +72,8 @@ public final class NodeOutputs implements AutoCloseable {
   }
 
   /** The bytes for a call to a sink, which the caller closes once that has returned. */
-  FetchedParts fetch(CommittedParts parts, Runnable progress) throws IOException {
-    var fetched = new FetchedParts(store, kept);
+  FetchedParts fetch(CommittedParts parts, Executor threads, Runnable progress) throws IOException {
+    var fetched = new FetchedParts(store, kept, threads);
     try {
       // Reprise's own sink only appends, so a late call can destroy nothing.
       if (disk != null && !parts.to().url().startsWith("kafka:")) {
@@ -120,7 +120,7 @@ public final class NodeOutputs implements AutoCloseable {
     return switch (errand) {
       case PublishingErrand.Hide hide ->
           folders.use(hide.to(), (folder, _) -> hide(folder, hide, threads, progress));
-      case PublishingErrand.Send send -> sinks.send(send, opener, progress);
+      case PublishingErrand.Send send -> sinks.send(send, opener, threads, progress);
     };
   }
 

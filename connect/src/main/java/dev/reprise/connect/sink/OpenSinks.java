@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +35,11 @@ final class OpenSinks {
 
   /** Returns the errand's {@link Receipt#answer answer}. */
   Map<String, String> send(
-      PublishingErrand.Send errand, LoadedSink.Opener opener, Runnable progress)
+      PublishingErrand.Send errand, LoadedSink.Opener opener, Executor threads, Runnable progress)
       throws IOException {
     var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
     var receipt = new Receipt(errand.shares().epoch());
-    try (FetchedParts bytes = node.fetch(errand.shares(), progress)) {
+    try (FetchedParts bytes = node.fetch(errand.shares(), threads, progress)) {
       send(key, errand, errand.shares().forSink(bytes, receipt, progress), opener);
     }
     receipt.finish(errand.shares());

@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredIntents {
   private final Store store;
-  private final String pipeline;
+  private final Manifest manifest;
   private final long epoch;
   private final Instant committed;
   private final String folder;
 
   /** {@code staged} is the name of any of the epoch's staged parts. */
-  StoredIntents(Store store, String pipeline, long epoch, Instant committed, String staged) {
+  StoredIntents(Store store, Manifest manifest, long epoch, Instant committed, String staged) {
     this.store = store;
-    this.pipeline = pipeline;
+    this.manifest = manifest;
     this.epoch = epoch;
     this.committed = committed;
     folder = staged.substring(0, staged.lastIndexOf('/') + 1);
@@ -45,7 +45,7 @@ final class StoredIntents {
   @Nullable String last(String place) throws IOException {
     List<Store.Listed> all = store.list(prefix(place), "");
     // The manifest is read second, so it shows any publication that let a sweep shorten the list.
-    History history = new Manifest(store, pipeline).read();
+    History history = manifest.read();
     if (history.published() >= epoch
         || history
             .epoch(epoch)
