@@ -785,7 +785,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found or mended in landing 4 | | `iterator-is-shared` | mended, or narrowed to another case: [journal](bugs/iterator-is-shared.md) |
 | Found or mended in landing 4 | | `late-node-after-forgetting-skips-deleted-input` | mended, or narrowed to another case: [journal](bugs/late-node-after-forgetting-skips-deleted-input.md) |
 | Found or mended in landing 4 | | `late-node-asks-for-a-header-only-file` | mended, or narrowed to another case: [journal](bugs/late-node-asks-for-a-header-only-file.md) |
-| Found or mended in landing 4 | | `late-write-moves-the-group-back` | open: [case](../faults/known/brokers/late-write-moves-the-group-back.sh), [journal](bugs/late-write-moves-the-group-back.md) |
+| Found or mended in landing 4 | | `late-write-moves-the-group-back` | open then, and [mended since](kafka-group-membership.md), [journal](bugs/late-write-moves-the-group-back.md) |
 | Found or mended in landing 4 | | `overdue-timer-makes-windows-depend-on-speed` | open: [case](../faults/known/time-fixes/overdue-timer-makes-windows-depend-on-speed.sh), [journal](bugs/overdue-timer-makes-windows-depend-on-speed.md) |
 | Found or mended in landing 4 | | `race-decides-what-a-fork-shares` | mended, or narrowed to another case: [journal](bugs/race-decides-what-a-fork-shares.md) |
 | Found or mended in landing 4 | | `redirect-hides-earlier-gaps-from-find` | open: [case](../faults/known/admin/redirect-hides-earlier-gaps-from-find.sh), [journal](bugs/redirect-hides-earlier-gaps-from-find.md) |
@@ -810,7 +810,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found during the round | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
 | Found during the round | | `late-table-is-copied-for-each-record` | open: [case](../faults/known/value-fixes/late-table-is-copied-for-each-record.sh) |
 | Found during the round | | `made-key-hides-dropped-lines` | open: [case](../faults/known/value-fixes/made-key-hides-dropped-lines.sh) |
-| Found during the round | | `other-writers-batch-outgrows-the-quota` | open: [case](../faults/known/brokers/other-writers-batch-outgrows-the-quota.sh) |
+| Found during the round | | `other-writers-batch-outgrows-the-quota` | open then, and [mended since](kafka-intents.md) |
 | Found during the round | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
 | Found during the round | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
 | Found during the round | | `step-changes-state-through-a-list` | open: [case](../faults/known/value-fixes/step-changes-state-through-a-list.sh) |
@@ -827,8 +827,8 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `csv-object-with-an-unended-row-is-read-twice` | mended, or narrowed to another case: [journal](bugs/csv-object-with-an-unended-row-is-read-twice.md) |
 | Found in landing 5 | | `delimited-file-of-the-last-build-is-read-twice` | mended, or narrowed to another case: [journal](bugs/delimited-file-of-the-last-build-is-read-twice.md) |
 | Found in landing 5 | | `failed-call-hides-a-restore` | mended, or narrowed to another case: [journal](bugs/failed-call-hides-a-restore.md) |
-| Found in landing 5 | | `fast-broker-clock-doubles-an-epoch-of-0.3.0` | open: [case](../faults/known/brokers/fast-broker-clock-doubles-an-epoch-of-0.3.0.sh) |
-| Found in landing 5 | | `fast-broker-clock-repeats-compacted-records` | open: [case](../faults/known/brokers/fast-broker-clock-repeats-compacted-records.sh) |
+| Found in landing 5 | | `fast-broker-clock-doubles-an-epoch-of-0.3.0` | open then, and [mended since](kafka-intents.md) |
+| Found in landing 5 | | `fast-broker-clock-repeats-compacted-records` | open then, and [mended since](kafka-intents.md) |
 | Found in landing 5 | | `file-deleted-under-0.3.0-copied-back-is-read-twice` | open: since [fixed](file-ledger.md), [journal](bugs/file-deleted-under-0.3.0-copied-back-is-read-twice.md) |
 | Found in landing 5 | | `find-takes-lost-history-for-a-gap` | open: [case](../faults/known/restores/find-takes-lost-history-for-a-gap.sh), [journal](bugs/find-takes-lost-history-for-a-gap.md) |
 | Found in landing 5 | | `fork-after-restore-repeats-lost-fork` | mended, or narrowed to another case: [journal](bugs/fork-after-restore-repeats-lost-fork.md) |
@@ -837,7 +837,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `half-written-epoch-hides-a-restore` | open: [case](../faults/known/sinks/half-written-epoch-hides-a-restore.sh), [journal](bugs/half-written-epoch-hides-a-restore.md) |
 | Found in landing 5 | | `hold-up-shows-a-secret` | mended, or narrowed to another case: [journal](bugs/hold-up-shows-a-secret.md) |
 | Found in landing 5 | | `ignored-field-still-published` | open: [case](../faults/known/admitted/ignored-field-still-published.sh), [journal](bugs/ignored-field-still-published.md) |
-| Found in landing 5 | | `late-node-repeats-an-epoch-whose-note-is-swept` | open: [case](../faults/known/brokers/late-node-repeats-an-epoch-whose-note-is-swept.sh), [journal](bugs/late-node-repeats-an-epoch-whose-note-is-swept.md) |
+| Found in landing 5 | | `late-node-repeats-an-epoch-whose-note-is-swept` | open then, and [mended since](kafka-intents.md), [journal](bugs/late-node-repeats-an-epoch-whose-note-is-swept.md) |
 | Found in landing 5 | | `long-first-line-of-0.3.0-is-read-twice` | mended, or narrowed to another case: [journal](bugs/long-first-line-of-0.3.0-is-read-twice.md) |
 | Found in landing 5 | | `lookup-outage-makes-dead-letters` | mended, or narrowed to another case: [journal](bugs/lookup-outage-makes-dead-letters.md) |
 | Found in landing 5 | | `near-url-of-a-store-becomes-a-folder` | open: [case](../faults/known/admin/near-url-of-a-store-becomes-a-folder.sh), [journal](bugs/near-url-of-a-store-becomes-a-folder.md) |

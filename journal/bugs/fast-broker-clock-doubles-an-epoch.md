@@ -31,10 +31,10 @@ The test of age stays, as a second reason to stop. Taking it out would double an
 
 ## What is left
 
-**An epoch with no note** ([case](../../faults/known/brokers/fast-broker-clock-doubles-an-epoch-of-0.3.0.sh)). Release 0.3.0 wrote none. A full store takes none, and publishing must go on, since it frees the space. A backup may be older than the note.
+**An epoch with no note** (case). Release 0.3.0 wrote none. A full store takes none, and publishing must go on, since it frees the space. A backup may be older than the note.
 Such an epoch is still judged by its age. To refuse it instead would stop a healthy pipeline that is carried on from 0.3.0 with a new or quiet lane. The case shows the first of the three; the others follow from the code.
 
-**Compaction** ([case](../../faults/known/brokers/fast-broker-clock-repeats-compacted-records.sh)). The fixer found this by looking for the same mistake elsewhere. `Takeover.count` takes a gap in a partition for harmless until `delete.retention.ms` has passed on the node's clock, since until then a commit would still show.
+**Compaction** (case). The fixer found this by looking for the same mistake elsewhere. `Takeover.count` takes a gap in a partition for harmless until `delete.retention.ms` has passed on the node's clock, since until then a commit would still show.
 If later records replace all of a transaction's in a partition, and the broker's clock then jumps a day ahead, the commit goes too. Those records are sent again, over the newer values. No code was tried for this form:
 
 | Design | Why not |
@@ -42,3 +42,5 @@ If later records replace all of a transaction's in a partition, and the broker's
 | Doubt every gap, or every gap once a note says that a commit was asked for | With right clocks, a kill followed by ordinary compaction would stop an output that now carries on exactly. That is far likelier than the jump. |
 | Also read the broker's time from the abort that the takeover causes | It misses a clock that has been put right since. |
 | Let the marker's transaction leave a commit in each partition. Compaction should remove that one no later than those after it, so while it stands, none is gone. | This needs no clock, and is the thing to try next. It changes the marker's format, and makes its transaction one that Kafka can tear, which was too much for the last landing. |
+
+**After 0.4.0,** [stored intents](../kafka-intents.md) mended what was left, and tests replaced the cases.

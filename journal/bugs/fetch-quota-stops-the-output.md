@@ -25,3 +25,5 @@ Nothing is lost or doubled meanwhile, and the output goes on once the quota is r
 In the third landing we looked at stepping over such a batch, and wrote no code. An empty, throttled answer is also what a commit or an abort gets while the client is in debt, so the lane could step over an abort and take a later commit for its own.
 
 **Cost.** Each new producer sends its first large transaction, of 6 s at most by default, in batches of 16 KiB, and reads up to 512 KiB of it back. Not measured.
+
+**After 0.4.0,** [stored intents](../kafka-intents.md) mended what was left, and tests replaced the cases.

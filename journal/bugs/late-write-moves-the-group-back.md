@@ -1,6 +1,6 @@
 # A late write moved a consumer group back, and the next job read records again
 
-**Found by** the fixer of [woken-task-moves-the-group-back](woken-task-moves-the-group-back.md), a model, as what that fix left. **It is open:** [its case](../../faults/known/brokers/late-write-moves-the-group-back.sh) shows it. A fix, 553bb5df, was undone.
+**Found by** the fixer of [woken-task-moves-the-group-back](woken-task-moves-the-group-back.md), a model, as what that fix left. It stayed open in 0.4.0. A fix, 553bb5df, was undone.
 
 **How it showed.** A proxy held a task's write to its group, and the node was killed. The pipeline read on to offset 9 and was stopped. The write then arrived, and a job with `start=group` began before 9.
 
@@ -26,3 +26,5 @@ and of an earlier generation. An offset with no stamp was reset or is another pr
 - A second job on the group that went back, committed and then crashed again and again never earned the new generation, so the next job began at the old end (`crashing-rerun-leaves-the-old-end`).
 - Once an ACL refused the second group, its old end won (`refused-end-leaves-an-old-one`).
 - A replaced task's queued commit passed for proof that it was live, so the first bug still showed (`queued-commit-undoes-the-end`).
+
+**After 0.4.0,** [membership of the group](../kafka-group-membership.md) mended what was left, and tests replaced the cases.

@@ -15,3 +15,5 @@ The write is the same bytes whenever it arrives, and a broker refuses it only if
 **Tests.** `KafkaIT.aTaskThatWakesAfterItsSuccessorHasEndedLeavesTheGroupAlone` first failed with "expected: 9L but was: 5L". `OffsetWriterTest` was written with the fix.
 
 **Cost.** One more request for each task and commit, off the task's thread.
+
+**After 0.4.0,** [membership of the group](../kafka-group-membership.md) mended what was left, and tests replaced the cases.

@@ -1,0 +1,45 @@
+# Kafka output by stored intents
+
+## The problem
+
+A lane kept its progress only in Kafka, which forgets: markers expire, and compaction removes commits. The lane asked its own clock whether that could have happened yet.
+Three cases, each written by a model, showed it doubling records when a broker's clock ran ahead: an epoch of release 0.3.0, a compacted topic, and a node that woke after its
+note had been swept. A fourth showed a fetch quota stopping an output for good, because a commit could be confirmed only by reading past another writer's large batch.
+
+## The decision
+
+A lane stores an intent before each commit. It names the producer and, for each partition, the records that are already held, those that are open, and the offset after them.
+No intent proves that nothing was committed. For the last intent, the producer's first commit or abort after that offset decides. A commit counts even after a hole in the log,
+since no later commit was asked for. An abort after a hole may be a later fence's, so the output asks. The successor stores its verdict as a further intent, so an epoch that
+waits for days behind another output needs Kafka's memory only once.
+
+| Option | Verdict |
+|---|---|
+| Keep the marker's transaction, and add intents | Not built. It pays for both, and a lane that died between the two would still depend on the log. |
+| Intents in the store alone | Not built. A store that is restored in the middle of an epoch has lost them, and would double what 0.4.0 recovered from its marker. |
+| Intents, with a copy as plain offsets of the lane's group | Built. The copy costs one request. The higher number wins, so a stale copy does no harm while the store is whole. |
+| Read the manifest before every commit | Not built. Every lane would read every commit's snapshots, which grows with the square of a pipeline's width. |
+| Read it only at a takeover, after the fence and the list of intents | Built. Whoever commits for the lane later must fence this producer. A producer goes on to another epoch unchecked only if it committed records of the last, which shows that no later epoch had begun before its fence. |
+| Take a staged part's presence as proof that nothing was swept | Not built. A sweep deletes in no fixed order, and a power cut may bring an object back. |
+
+The answer to a question is still a reset of the lane's group. It now counts only if it follows the question, and it repeats only the transaction in doubt, in the partitions in doubt.
+
+## Epochs of earlier releases
+
+A commit now says that its release keeps intents. For an older epoch, the lane reads the marker as intent 0, and asks if the log has a hole that could hide more records.
+A missing marker is also what every new or quiet lane has, so asking at once would stop healthy upgrades. If the topic still has every offset, the lane therefore reads it for
+the share's ids, and goes on if it finds none. Otherwise it asks. Release 0.4.0's note of a begun epoch is no proof, since a full store dropped it.
+
+## Under a fetch quota
+
+If a quota holds back the read after a commit, the lane asks every in-sync replica for its producer's state. A commit closes the transaction in the same producer epoch, while
+a fence or a timeout raises it. A recovery does not use this: `kafka-transactions.sh abort` also keeps the epoch, and is the usual cure for a transaction that has hung.
+Reads now have their own connection, because a throttled fetch held up the next transaction's writes.
+
+## Tests
+
+`SinkModelIT` runs seeded deaths, torn commits, deleted records, deleted groups, lost intents and late nodes on a real broker. `ProducerTrailTest` deletes batches at random from
+5,000 logs. `IntentsTest` runs the protocol in the simulation, against the real manifest and collector.
+
+With the read of the manifest taken out, all 200 seeds of the simulation still passed. So a test now pauses a node just before its fence until the sweep is over,
+and that test fails without the read.
