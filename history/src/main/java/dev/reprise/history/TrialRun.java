@@ -4,7 +4,6 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.history.flow.CodeStopped;
 import dev.reprise.history.flow.PipelineRun;
 import dev.reprise.history.flow.RunFindings;
-import dev.reprise.history.flow.Wishes;
 import dev.reprise.history.lines.EarlierLines;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.replay.CannotVerify;
@@ -32,18 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the epochs of a {@link Trial}, and accounts for all that it leaves out. */
 final class TrialRun implements Closeable {
-  /** Each pass takes a wish one operator further back, and the last shows that none is left. */
-  private static final int MOST_PASSES = 20;
-
   private final String pipeline;
   private final @Nullable Path corrections;
   private final Progress progress;
   private final @Nullable PipelineCode code;
-  private final PipelineRun.Candidate candidate;
-  private final Wishes wishes = new Wishes();
   final Scratch scratch;
-  private LineChanges lines;
-  PipelineRun flow;
+  private final LineChanges lines;
+  final PipelineRun flow;
 
   private Archive archive;
   private long first = Long.MAX_VALUE;
@@ -70,8 +64,8 @@ final class TrialRun implements Closeable {
     this.code = bytes == null ? null : Code.of(bytes, scratch);
     this.lines = new LineChanges(scratch, corrections);
     StoredObject jar = bytes == null ? null : Checked.describe("code", ByteBuffer.wrap(bytes));
-    this.candidate = new PipelineRun.Candidate(code, jar, subject.answers());
-    this.flow = new PipelineRun(candidate, scratch, lines, wishes, progress);
+    var candidate = new PipelineRun.Candidate(code, jar, subject.answers());
+    this.flow = new PipelineRun(candidate, scratch, lines, progress);
   }
 
   /** Runs those of some epochs that are listed, which must come after any that it has run. */
@@ -86,25 +80,8 @@ final class TrialRun implements Closeable {
           "%s has no listed capture with any event in that range; see `reprise captures %s`"
               .formatted(pipeline, pipeline));
     }
-    run(archive, more);
-    for (int passes = 1; wishes.callForAnotherPass(); passes++) {
-      if (passes == MOST_PASSES) {
-        throw new CannotVerify(
-            "the captures don't show when this code's idle operators would have been moved on, even after %s passes over them. Take a shorter range"
-                .formatted(passes));
-      }
-      flow.close();
-      lines.close();
-      lines = new LineChanges(scratch, corrections);
-      flow = new PipelineRun(candidate, scratch, lines, wishes, progress);
-      stopped = null;
-      run(archive, listed);
-    }
-  }
-
-  private void run(Archive archive, List<Epoch> epochs) throws IOException, CannotVerify {
     try {
-      flow.run(archive, epochs);
+      flow.run(archive, more);
     } catch (CodeStopped e) {
       stopped = e;
       flow.halt();

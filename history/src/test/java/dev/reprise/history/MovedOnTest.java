@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
@@ -14,7 +13,6 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
-import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.sample.Bank;
 import java.nio.file.Files;
@@ -38,7 +36,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MovedOnTest {
   private static final List<String> OUTPUTS = List.of("posted", "turnover", "large", "running");
 
-  /** More operators than a trial has passes. */
   private static final int DEPTH = 22;
 
   /** Unites the windows or timers of a quiet input with a live input. */
@@ -154,18 +151,8 @@ class MovedOnTest {
   }
 
   @Test
-  void aTrialThatDoesNotSettleCannotVerify() throws Exception {
-    try (var production = start("production", parameters("shape=deep,least=700"), 1)) {
-      give(production, "in", "600");
-      for (int i = 0; i < DEPTH; i++) {
-        production.commitAfter(0);
-      }
-      give(production, "live", "9000");
-
-      assertThatThrownBy(() -> attempt(production, parameters("shape=deep")))
-          .isInstanceOf(CannotVerify.class)
-          .hasMessageContaining("20 passes");
-    }
+  void anOperatorIsMovedOnThroughAnyNumberOfOthers() throws Exception {
+    compare("shape=deep,least=700 > shape=deep", 2, "in 600", "live 0", "live 9000");
   }
 
   private void compare(String change, int width, String... lines) throws Exception {

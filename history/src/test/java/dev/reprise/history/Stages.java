@@ -95,6 +95,56 @@ public class Stages extends Bank {
                   Aggregate.count(),
                   (account, window, count) ->
                       new Payment(window.end(), account, name, 0, count.intValue()));
+      case "step" -> flow.operator(name);
+      case "spread" ->
+          flow.keyBy(Payment::account)
+              .window(Windows.tumbling(Duration.ofMillis(number)))
+              .spreading(it -> it.hashCode() % 2 == 0)
+              .aggregate(
+                  name,
+                  Payment.class,
+                  Aggregate.count(),
+                  (account, window, count) ->
+                      new Payment(window.end(), account, name, 0, count.intValue()));
+      case "session" ->
+          flow.keyBy(Payment::account)
+              .sessions(Duration.ofMillis(number))
+              .aggregate(
+                  name,
+                  Payment.class,
+                  Aggregate.count(),
+                  (account, window, count) ->
+                      new Payment(window.end(), account, name, 0, count.intValue()));
+      case "sorted" ->
+          flow.keyBy(Payment::account)
+              .inTimeOrder(_ -> {})
+              .process(
+                  name,
+                  Long.class,
+                  Payment.class,
+                  (it, state, out) ->
+                      out.emit(
+                          new Payment(
+                              state.time(),
+                              it.account(),
+                              name,
+                              0,
+                              state.set(state.orElse(0L) + 1).intValue())));
+      case "lapsing" ->
+          flow.keyBy(Payment::account)
+              .expireAfter(Duration.ofMillis(number))
+              .process(
+                  name,
+                  Long.class,
+                  Payment.class,
+                  (it, state, out) ->
+                      out.emit(
+                          new Payment(
+                              it.id(),
+                              it.account(),
+                              name,
+                              0,
+                              state.set(state.orElse(0L) + 1).intValue())));
       case "pairs" ->
           side(flow, 0)
               .join(side(flow, 1), Duration.ZERO, Duration.ofMillis(number))

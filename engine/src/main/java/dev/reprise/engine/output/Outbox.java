@@ -30,6 +30,7 @@ public final class Outbox {
   private final long[] outputs;
   private final TraceWriter trace;
   private final Stamps.@Nullable Writer[] stamps;
+  private @Nullable StampListener stampListener;
   private LongSupplier stamp = () -> Stamps.UNSTAMPED;
   private int fullBytes = Integer.MAX_VALUE;
   private int fullLineBytes = Integer.MAX_VALUE;
@@ -99,6 +100,16 @@ public final class Outbox {
         stamps[route] = new Stamps.Writer();
       }
     }
+  }
+
+  /** Hears the stamp of each record that is written to a channel. */
+  public interface StampListener {
+    void stamped(int route, long stamp);
+  }
+
+  /** Takes the place of {@link #keepStamps}, for a caller that cuts batches only later. */
+  public void reportStampsTo(StampListener listener) {
+    stampListener = listener;
   }
 
   /** The stamps of the records that were written to a route since this was last called. */
@@ -238,6 +249,8 @@ public final class Outbox {
     Stamps.Writer kept = stamps[route];
     if (kept != null && !kept.isIncomplete()) {
       kept.add(time, stamp.getAsLong());
+    } else if (stampListener != null) {
+      stampListener.stamped(route, stamp.getAsLong());
     }
     if (trace.on()) {
       trace.output(route);

@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -97,17 +96,9 @@ public final class TableCopies {
   }
 
   /**
-   * The channels of a task that must not hold its watermark back. An untimed table's stays at its
-   * lowest until its input ends, which only an operator that works in time order wants to wait for.
+   * The tables that must not hold a reader's watermark back. An untimed table's stays at its lowest
+   * until its input ends, which only an operator that works in time order wants to wait for.
    */
-  public static IntStream timeless(Dataflow dataflow, Plan plan, Plan.Task task) {
-    List<Plan.Operator> untimed = timeless(dataflow, plan, task.operator());
-    List<Plan.Channel> channels = untimed.isEmpty() ? List.of() : plan.channels(task);
-    return IntStream.range(0, channels.size())
-        .filter(channel -> untimed.contains(channels.get(channel).producer().operator()));
-  }
-
-  /** The tables that do not hold a reader's watermark back. */
   public static List<Plan.Operator> timeless(Dataflow dataflow, Plan plan, Plan.Operator reader) {
     if (dataflow.stage(reader.name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
         && it.outOfOrder() != null) {

@@ -21,6 +21,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.effects.RecordedOutside;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
@@ -47,7 +48,7 @@ class BeforeARecordTest {
   private final KeyedState state =
       engine.open(new StateSpec(1024, 0, 1023, List.of(), queue.open(), _ -> "run"));
   private KeyedTask task;
-  private InputPacer pacer;
+  private Pacer pacer;
 
   @AfterEach
   void close() {
@@ -78,7 +79,7 @@ class BeforeARecordTest {
     Dataflow dataflow = Dataflow.of(code, Map.of());
     Plan plan = dataflow.plan(1, Map.of());
     task = new KeyedTask(dataflow, plan, header(0), state);
-    pacer = new InputPacer(dataflow, plan, plan.operator("op"));
+    pacer = new Pacer(TimeUse.of(dataflow, plan, plan.operator("op")));
   }
 
   private static KeyedFlow<Long, Long> keyed(Pipeline pipeline) {
@@ -93,6 +94,12 @@ class BeforeARecordTest {
     records.writeZigzag(key);
     Records.finish(records, value);
     return new LogEntry.Input(0, watermark, watermark, Bytes.of(records));
+  }
+
+  private static Stamps stamp(long time, long watermark) {
+    var one = new Stamps.Writer();
+    one.add(time, watermark);
+    return one.take();
   }
 
   private List<String> handleAt(long clock, LogEntry.Input input) {
@@ -170,7 +177,8 @@ class BeforeARecordTest {
                 })
             .writeTo("out"));
     handleAt(0, record(1, 1, 99));
-    pacer.take(record(1, 100, 99), task, () -> true);
+    pacer.take(record(1, 100, 99), stamp(100, 99), task);
+    assertThat(pacer.followsTimers(true)).isFalse();
     LogEntry.Cause next = pacer.next(task, true);
 
     assertThat(next).isInstanceOf(LogEntry.Input.class);
@@ -211,10 +219,10 @@ class BeforeARecordTest {
       next(kind, results.keyBy(_ -> "all")).writeTo("out");
     });
     task.apply(record(1, 1, 99));
-    pacer.take(record(2, 100, 99), task, () -> true);
-    assertThat(pacer.next(task, true)).isNull();
+    pacer.take(record(2, 100, 99), stamp(100, 99), task);
+    assertThat(pacer.followsTimers(true)).isTrue();
 
     task.fireSlice(1);
-    assertThat(pacer.next(task, true)).isInstanceOf(LogEntry.Input.class);
+    assertThat(pacer.next(task, false)).isInstanceOf(LogEntry.Input.class);
   }
 }

@@ -5,7 +5,6 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
-import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -50,7 +49,7 @@ final class AddedInputs {
         follow(input, consumer, wiring, dataflow);
       } else if (sender.kind() == Plan.Kind.BROADCAST || consumer.kind() == Plan.Kind.BROADCAST) {
         missed.add(input);
-      } else if (WaitingConsumers.waits(dataflow, wiring.is, port)) {
+      } else if (dataflow.goesByWatermark(wiring.is, consumer.name(), false)) {
         consumers.computeIfAbsent(input, _ -> new HashSet<>()).add(consumer.name());
       }
     }

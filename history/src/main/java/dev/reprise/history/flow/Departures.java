@@ -3,12 +3,13 @@ package dev.reprise.history.flow;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.history.flow.Passage.Sent;
-import dev.reprise.history.flow.Passage.Stand;
+import dev.reprise.history.flow.Passage.Signal;
 import dev.reprise.history.lines.ChangedLines;
-import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
 import java.io.Closeable;
@@ -30,14 +31,22 @@ import org.jspecify.annotations.Nullable;
  * run.
  */
 final class Departures implements Closeable {
+  private static final long[] NO_STAMPS = {};
+
   /** One route, which production, the code or both have. */
   private static final class Departure {
     @Nullable Passages channel;
     @Nullable ChangedLines lines;
     boolean recorded;
 
-    /** Whether its consumer could tell the watermark between two of the task's records. */
-    boolean followsTimes;
+    /** The stamps of the records in {@link #is}, from one index to another. */
+    long[] stamps = NO_STAMPS;
+
+    int firstStamp;
+    int endOfStamps;
+
+    /** Whether records have gone since the last signal, which says that the task is awake. */
+    boolean hasSent;
 
     /** What is left of the step's bytes. Production's are there only for a sink. */
     Bytes was = Bytes.EMPTY;
@@ -72,22 +81,10 @@ final class Departures implements Closeable {
   private int passed;
 
   private boolean differed;
-  private Stand stand = Stand.awake(Long.MIN_VALUE, Long.MIN_VALUE);
+  private @Nullable Signal signal;
 
   /** The task's clock. */
   long clock;
-
-  /** How far the task's watermark is at least behind its records, or 0. */
-  long delay;
-
-  /** Whether the records' times alone decide that watermark. */
-  boolean alone;
-
-  /** The highest watermark that those times can imply. */
-  long reached = Long.MAX_VALUE;
-
-  /** Whether a real run would tell its consumers each watermark as it is reached. */
-  boolean tellsEach;
 
   /** Either task is null if only the other side has it. */
   Departures(EpochRun epoch, Plan.@Nullable Task was, Plan.@Nullable Task is) {
@@ -113,10 +110,6 @@ final class Departures implements Closeable {
           way.lines = epoch.lines(is, route.target(), recorded[number], number);
         } else if (wiring.runs(route.consumer().operator())) {
           way.channel = traffic.channel(is, number);
-          way.followsTimes =
-              is.operator().kind() == Plan.Kind.SOURCE
-                  || route.consumer().operator().kind() == Plan.Kind.PROCESS
-                  || route.consumer().operator().kind() == Plan.Kind.JOIN;
         }
       }
     }
@@ -275,54 +268,89 @@ final class Departures implements Closeable {
     if (way.lines != null) {
       way.lines.compare(was, replaced, is, count);
     } else if (way.channel != null) {
-      long time = replaced == 0 ? Event.first(is).time() : Long.MAX_VALUE;
-      long lag = way.followsTimes ? delay : 0;
-      boolean leads = alone && (!way.recorded || time - lag > Math.min(stand.was(), stand.is()));
-      way.channel.add(
-          new Sent(
-              replaced,
-              count,
-              is,
-              clock,
-              due(time - lag, leads && lag > 0),
-              leads ? lag : 0,
-              reached,
-              tellsEach && lag > 0),
-          holder);
+      way.channel.add(new Sent(replaced, count, is, takeStamps(way, count), clock), holder);
+      way.hasSent |= count > 0;
     }
   }
 
-  /** Production's watermarks of this step may have been sent before the record, up to its time. */
-  private long due(long time, boolean leads) {
-    long later = stand.was() == Long.MAX_VALUE ? Long.MAX_VALUE : stand.was() + 1;
-    // A task that fired its timers between added records is ahead of production's step.
-    long ahead = leads && reached != Long.MAX_VALUE ? reached : Long.MIN_VALUE;
-    return Math.max(later, Math.min(Math.max(step.result().watermark(), ahead), time));
+  /** Takes the stamp of a record that the task is writing. */
+  void stamp(int route, long stamp) {
+    Departure way = all.get(route);
+    if (way.channel != null) {
+      if (way.endOfStamps == way.stamps.length) {
+        way.stamps = Arrays.copyOf(way.stamps, 2 * way.endOfStamps + 16);
+      }
+      way.stamps[way.endOfStamps++] = stamp;
+    }
   }
 
-  /** Tells every channel the watermark that production had emitted by now, and the task's own. */
-  void stand(Stand next) throws IOException {
-    if (next.was() != stand.was()
-        || next.is() != stand.is()
-        || next.idle() != stand.idle()
-        || next.owedAfter() != stand.owedAfter()
-        || next.course() != stand.course()) {
-      stand = next;
-      for (Departure way : all) {
-        if (way.channel != null) {
-          way.channel.add(stand, holder);
-        }
+  private static long[] takeStamps(Departure way, int count) {
+    int from = way.firstStamp;
+    int to = Math.min(from + count, way.endOfStamps);
+    way.firstStamp = to;
+    if (to == way.endOfStamps) {
+      way.firstStamp = 0;
+      way.endOfStamps = 0;
+    }
+    for (int i = from; i < to; i++) {
+      if (way.stamps[i] != Stamps.UNSTAMPED) {
+        return Arrays.copyOfRange(way.stamps, from, to);
       }
     }
+    return NO_STAMPS;
   }
 
-  /** Tells every channel that production's sender may have said times which this one never had. */
-  void noteRetimed() {
+  /**
+   * Says that the task has input, unless its consumers know. {@code own} is as in {@link Signal}.
+   */
+  void sayAwake(boolean own) throws IOException {
+    if (signal == null) {
+      say(Long.MIN_VALUE, Long.MIN_VALUE, Idleness.AWAKE, own);
+    } else if (signal.idle()) {
+      say(signal.was(), signal.is(), Idleness.AWAKE, own);
+    }
+  }
+
+  /**
+   * Says how the task stands, as far as that is news. As on a node, a watermark goes ahead of
+   * idleness, and the {@code last} one ahead of the end.
+   */
+  void stand(long was, long is, long last, long idleness, boolean own) throws IOException {
+    long told = signal == null ? Long.MIN_VALUE : signal.is();
+    boolean idle = idleness != Idleness.AWAKE;
+    if (is == Long.MAX_VALUE && told < last) {
+      // The sender's log lacks production's last watermark, so this one is placed as its equal.
+      say(
+          Math.max(signal == null ? Long.MIN_VALUE : signal.was(), Math.min(was, last)),
+          last,
+          Idleness.AWAKE,
+          own);
+    }
+    if (is > told || (!idle && (signal == null || signal.idle() || was > signal.was()))) {
+      say(was, is, Idleness.AWAKE, own);
+    }
+    if (idle
+        && (signal == null
+            || signal.idleness() != idleness
+            || all.stream().anyMatch(it -> it.hasSent))) {
+      say(was, is, idleness, own);
+    }
+  }
+
+  private void say(long was, long is, long idleness, boolean own) throws IOException {
+    var next = new Signal(was, is, idleness, clock, own);
+    signal = next;
     for (Departure way : all) {
       if (way.channel != null) {
-        way.channel.noteRetimed();
+        way.channel.add(next, holder);
+        way.hasSent = false;
       }
     }
+  }
+
+  /** Goes on from what the task had said by the end of the epoch before. */
+  void carryOn(Departures before) {
+    signal = before.signal;
   }
 
   /** Whether any event so far was added or left out, or is known to have left another state. */

@@ -4,17 +4,26 @@ import dev.reprise.history.lines.ChangedLines;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.history.lines.RouteIds;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the tasks share while they run one epoch.
  *
  * @param changed takes each route's changed lines
  * @param handled hears of production's events as they are passed, and may throw to stop the task
+ * @param standings those that the barrier before it would carry, which are two epochs old
+ * @param recordedStandings those that it did carry in production
+ * @param ends takes how each task ends it
  */
 record EpochRun(
     Capture capture,
@@ -22,7 +31,42 @@ record EpochRun(
     Traffic traffic,
     LineChanges lineChanges,
     Queue<ChangedLines> changed,
-    LongConsumer handled) {
+    LongConsumer handled,
+    CompletableFuture<Map<String, Standing>> standings,
+    Map<String, Standing> recordedStandings,
+    Queue<TaskSnapshot> ends) {
+  /** Whether a task can be moved on, and so must not begin before the standings are known. */
+  static boolean goesByStandings(Plan.Task task) {
+    return task.operator().kind() != Plan.Kind.SOURCE
+        && !task.operator().ports().stream().allMatch(Plan.Port::sink);
+  }
+
+  Map<String, Standing> standingsFor(Plan.Task task) {
+    return goesByStandings(task) ? standings.join() : Map.of();
+  }
+
+  /** Notes what a task's snapshot would say of its time. */
+  void noteEnd(Plan.Task task, long watermark, @Nullable Long last, @Nullable Long idleUpTo) {
+    ends.add(
+        new TaskSnapshot(
+            task.operator().name(),
+            task.index(),
+            watermark,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            0,
+            false,
+            null,
+            null,
+            last,
+            0,
+            null,
+            idleUpTo,
+            null));
+  }
+
   /** Either number is {@link Wiring#NONE} if only the other side has the route. */
   ChangedLines lines(Plan.Task task, String output, int recordedRoute, int route) {
     ChangedLines lines =

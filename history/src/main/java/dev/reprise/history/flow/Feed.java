@@ -2,17 +2,15 @@ package dev.reprise.history.flow;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
+import dev.reprise.engine.output.Stamps;
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** The records that a task is given at once, each with the event of production's that it is. */
 final class Feed {
-  /** A watermark that comes before the record at an offset. */
-  record Mark(int offset, long watermark) {}
-
-  private final List<Mark> marks = new ArrayList<>();
+  private final Stamps.Writer stamps = new Stamps.Writer();
   private final ByteWriter joined = new ByteWriter();
   private Bytes records = Bytes.EMPTY;
   private long[] numbers = new long[256];
@@ -27,20 +25,24 @@ final class Feed {
   void clear() {
     records = Bytes.EMPTY;
     joined.clear();
-    marks.clear();
+    var _ = stamps.take();
     count = 0;
   }
 
-  /** Notes a watermark before the record at this offset among those that are appended next. */
-  void mark(int offset, long watermark) {
-    if (marks.isEmpty() || watermark > marks.getLast().watermark) {
-      marks.add(new Mark(records().length() + offset, watermark));
+  /** Takes the stamps of the records that are appended next, from {@code first} on, if any. */
+  void stamp(Bytes some, long[] all, int first) {
+    if (all.length == 0) {
+      stamps.add(0, Stamps.UNSTAMPED);
+      return;
+    }
+    int index = first;
+    for (var each = new Records().reset(some.array(), some.from(), some.to()); each.next(); ) {
+      stamps.add(each.time(), all[index++]);
     }
   }
 
-  /** In order. */
-  List<Mark> marks() {
-    return marks;
+  Stamps takeStamps() {
+    return stamps.take();
   }
 
   /** Appends records that are production's events from {@code first} on. */

@@ -6,28 +6,25 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
-import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
-import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
-import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
-import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.TaskStart;
-import dev.reprise.engine.task.WaitingConsumers;
-import dev.reprise.history.flow.Passage.Course;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.runtime.exchange.IdleTargets;
+import dev.reprise.runtime.exchange.Idleness;
+import dev.reprise.runtime.exchange.Inbox;
+import dev.reprise.runtime.exchange.KeyedDriver;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.state.KeyedState;
-import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -42,11 +39,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a keyed task what its senders now send, and fires its timers where production did.
+ * Runs a keyed task on what its senders now send, as production's own {@link KeyedDriver} decides.
  *
- * <p>Once the task's state has changed, it may have timers for which production's log has no place.
- * Those fire as they would in production: on event time as soon as the watermark allows, and on the
- * clock before the first batch that comes well after them.
+ * <p>The log supplies what a node leaves to chance: the order of arrivals, which the {@link
+ * Scheduler} follows, where input or a barrier cut in on due timers, and when the clock timers got
+ * their turn. An event that production had too keeps its number, and with that its clock, its
+ * random values and its answers. Production's own code needs no driver, since the log has all that
+ * its driver decided, by the rules of whichever release that was.
  */
 final class KeyedRun extends TaskRun {
 
@@ -60,26 +59,32 @@ final class KeyedRun extends TaskRun {
 
   private @Nullable KeyedState state;
   private @Nullable ClockTimerIndex clockTimers;
-  private @Nullable RecordedMerge merge;
-  private @Nullable InputPacer pacer;
+  private @Nullable Scheduler scheduler;
+
+  /** Null for production's own code. */
+  private @Nullable KeyedDriver driver;
+
   private @Nullable Capture capture;
-  private @Nullable Asking asking;
-  private @Nullable Readers readers;
-  private boolean goesFirst;
 
-  /** Whether production's log may say other things of what it owes, whatever its state. */
-  private boolean unguided;
+  /** The step whose readings the feed's records get, and how many of those have been played. */
+  private Step current = Step.watermarks(0, Long.MIN_VALUE, Long.MIN_VALUE);
 
-  private boolean moving;
+  private int fed;
+
+  /** Whether that step is one of production's. */
+  private boolean placed;
+
+  /** Whether production took that step while it had timers due. */
+  private boolean hurried;
+
+  /** Whether it may go just as far while it is idle as production's task could. */
+  private boolean hasRecordedTarget;
 
   /** Read only once the state has changed. */
   private @Nullable ClockVisits clockVisits;
 
   /** The number of production's next event. */
   private long nextEvent;
-
-  /** Whether production cut its batches more coarsely than the code needs. */
-  private boolean cutsFiner;
 
   /** The clock as the run began. Timers that were overdue then could not have fired sooner. */
   private long begun;
@@ -102,12 +107,8 @@ final class KeyedRun extends TaskRun {
     return (KeyedTask) player().task();
   }
 
-  private RecordedMerge merge() {
-    return requireNonNull(merge);
-  }
-
-  private Readers readers() {
-    return requireNonNull(readers);
+  private Scheduler scheduler() {
+    return requireNonNull(scheduler);
   }
 
   @Override
@@ -129,136 +130,169 @@ final class KeyedRun extends TaskRun {
 
   @Override
   void begin(EpochRun run, LogHeader production) throws IOException {
-    if (merge == null) {
-      Dataflow dataflow = player().dataflow();
-      Wiring wiring = setting.wiring();
-      from.tables().forEach(player()::load);
-      begun = departures().clock;
-      pacer =
-          production.hasOldRules() ? null : new InputPacer(dataflow, wiring.is, self.operator());
-      cutsFiner = pacer != null && cutsFiner(pacer, production);
-      asking = new Asking(setting.wishes(), dataflow, wiring.is, self);
-      goesFirst = WaitingConsumers.mustGoFirst(dataflow, self.operator());
-      readers =
-          new Readers(
-              WaitingConsumers.names(dataflow, wiring.is, self.operator()).stream()
-                  .flatMap(it -> wiring.is.tasks(it).stream())
-                  .toList(),
-              goesFirst,
-              setting.wishes());
-      unguided = setting.wishes().areUnguided() || production.rules() != setting.rules(production);
-      merge =
-          new RecordedMerge(
-              wiring,
-              dataflow,
-              self,
-              asking,
-              production.watermark(),
-              task().recordedWatermark(),
-              setting.isOtherCode() && pacer != null,
-              cutsFiner && requireNonNull(pacer).source() != null,
-              pacer != null && pacer.cuts());
-      if (cutsFiner) {
-        merge.noteFinerCuts();
-      }
-      if (pacer != null
-          && production.rules() != setting.rules(production)
-          && recorded != null
-          && recorded.operator().kind() == Plan.Kind.PROCESS) {
-        merge.noteUnmarked();
-      }
-      Dataflow ran = setting.production();
-      if (ran != null && recorded != null && !production.hasOldRules()) {
-        TableCopies.timeless(ran, wiring.was, recorded).forEach(merge::noteIgnored);
-      }
-      if (setting.rules(production) == LogHeader.RULES) {
-        WaitingConsumers.leadingChannels(dataflow, wiring.is, self).forEach(merge::noteLeading);
-      }
-      clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
+    boolean first = scheduler == null;
+    if (first) {
+      open(production);
     }
-    merge.beginEpoch(run.traffic(), departures().clock);
-    readers().beginEpoch(epoch());
     visits = 0;
     nextEvent = 0;
     capture = run.capture();
     clockVisits = null;
-    // One task's results are in order of time if its input is, and so imply its watermark.
-    departures().alone =
-        setting.isOtherCode() && pacer != null && self.operator().parallelism() == 1;
-    departures().delay = departures().alone ? 1 : 0;
-    departures().tellsEach = departures().alone && requireNonNull(pacer).tellsEachWatermark();
+    scheduler().beginEpoch(run.traffic(), departures().clock);
+    beginUnplaced();
+    if (driver != null) {
+      driver.drive(task(), clockTimers);
+      if (first && setting.resumes()) {
+        resume();
+      }
+      driver.beginEpoch(run.standingsFor(self));
+      hasRecordedTarget = driver.target() == recordedTarget(run.recordedStandings());
+      fire(Long.MIN_VALUE);
+    }
     ring(departures().clock);
   }
 
-  private boolean cutsFiner(InputPacer own, LogHeader log) {
-    Dataflow production = setting.production();
-    return production != null
-        && own.cuts()
-        && (recorded == null
-            || log.rules() != setting.rules(log)
-            || own.cutsFinerThan(
-                new InputPacer(production, setting.wiring().was, recorded.operator())));
+  private long recordedTarget(Map<String, Standing> standings) {
+    return recorded == null || standings.isEmpty()
+        ? Long.MIN_VALUE
+        : new IdleTargets(
+                requireNonNull(setting.production()),
+                setting.wiring().was,
+                standings,
+                departures().clock)
+            .of(recorded.operator());
+  }
+
+  private void open(LogHeader production) {
+    from.tables().forEach(player()::load);
+    begun = departures().clock;
+    clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
+    Wiring wiring = setting.wiring();
+    scheduler = new Scheduler(wiring, self, production, task().recordedWatermark(), this::receive);
+    if (setting.isOtherCode()) {
+      driver =
+          new KeyedDriver(
+              player().dataflow(), wiring.is, self, scheduler.inbox, task(), clockTimers);
+    }
+  }
+
+  private void resume() throws IOException {
+    departures().clock = Passage.EARLIER;
+    scheduler().resume(begun);
+    departures().clock = begun;
+    fire(Long.MIN_VALUE);
+    isEmitted = task().emittedWatermark();
+    standAsBefore();
   }
 
   @Override
   void step(Step step, long clock, Frame next) throws IOException {
     nextEvent = step.firstEvent();
+    if (!isMove(step)) {
+      moveOn();
+    }
     catchUp(clock);
     Departures out = departures();
     out.clock = clock;
-    out.begin(step);
+    begin(step, true);
     switch (step.cause()) {
-      case LogEntry.Input batch -> feed(step, merge().take(step, batch, clock, this::followsMove));
-      case LogEntry.Timers _ -> pairTimers(step, fired(play(step)));
+      case LogEntry.Input batch -> take(step, batch);
+      case LogEntry.Timers _ -> {
+        if (mayFire()) {
+          pairTimers(step, handled(play(step)));
+        }
+      }
       case LogEntry.DueKeys due -> visit(step, due);
       case LogEntry.Lines _ -> throw new Malformed("a keyed operator's log has a source's lines");
     }
     out.passUpTo(Long.MAX_VALUE);
     nextEvent += step.events();
     changed |= out.differed();
-
-    // Production had no timer left behind a watermark that it had just emitted.
-    boolean rose = step.result().watermark() > wasEmitted;
     wasEmitted = Math.max(wasEmitted, step.result().watermark());
-    settle(rose || (changed && !(next instanceof Step it && it.kind() == Event.Kind.TIMER)));
-    if (!(next instanceof Step it && it.kind() == Event.Kind.TIMER)) {
-      moveOn();
+    if (!(next instanceof Step it) || it.kind() == Event.Kind.TIMER) {
+      tell();
+    } else {
+      settle();
     }
   }
 
-  /** Whether it makes production's moves, which it does until a pass has cast doubt on them. */
-  private boolean followsMove() {
-    if (!unguided) {
-      setting.wishes().noteFollowed();
-    }
-    return !unguided;
+  private void begin(Step step, boolean isProductions) throws IOException {
+    current = step;
+    fed = 0;
+    placed = isProductions;
+    hurried = productionIsBehind();
+    departures().begin(step);
   }
 
-  /** Goes as far as its consumers would, if it is idle and they are waiting for what it owes. */
-  private void moveOn() throws IOException {
-    long wanted = readers().wanted();
-    if (wanted > task().watermark() && isIdle() && (goesFirst || wanted > owedAfter())) {
-      LogEntry.Input batch = merge().moveOn(wanted, departures().clock);
-      if (batch != null) {
-        feedUnplaced(batch);
+  private void beginUnplaced() throws IOException {
+    begin(
+        unrecorded(new LogEntry.Input(0, Long.MIN_VALUE, Long.MIN_VALUE, Bytes.EMPTY), List.of()),
+        false);
+  }
+
+  private void take(Step step, LogEntry.Input batch) throws IOException {
+    if (driver == null) {
+      var _ = scheduler().take(step, batch, departures().clock);
+      feed(
+          new LogEntry.Input(
+              batch.channel(),
+              batch.channelWatermark(),
+              batch.watermark(),
+              scheduler().feed.records()));
+    } else {
+      boolean moves = isMove(step);
+      scheduler().deliver(step, batch, departures().clock);
+      if (moves) {
+        var _ = receive();
       }
     }
   }
 
-  /** Handles all that is due before a time, and that production's log has no place for. */
-  private void catchUp(long clock) throws IOException {
-    for (long asked; (asked = readers().nextClock()) < clock; ) {
-      takeUnplaced(asked);
-      departures().clock = Math.max(departures().clock, asked);
-      readers().hearNext();
-      moveOn();
-    }
-    takeUnplaced(clock);
+  /** Whether production's watermark rose in a step with no input, as when it was moved on. */
+  private boolean isMove(Step step) {
+    return step.cause() instanceof LogEntry.Input it
+        && Idleness.is(it.channelWatermark())
+        && it.watermark() > scheduler().recordedWatermark();
   }
 
-  private void takeUnplaced(long clock) throws IOException {
-    for (LogEntry.Input batch; (batch = merge().takeUnplaced(clock)) != null; ) {
-      feedUnplaced(batch);
+  /**
+   * Lets the driver find its inbox empty, which is when it moves an idle task on for its readers.
+   */
+  private void moveOn() throws IOException {
+    if (driver != null
+        && driver.idle()
+        && !logHasItsMoves()
+        && !scheduler().hasInputOnItsWay(departures().clock)) {
+      beginUnplaced();
+      scheduler().feed.clear();
+      if (receive() != null) {
+        settle();
+      }
+    }
+  }
+
+  /** If production's task stood just as this one does and did not move, its inbox was not empty. */
+  private boolean logHasItsMoves() {
+    return hasRecordedTarget && !changed && scheduler().standsAsRecorded();
+  }
+
+  /** Handles all that is due before a time, and that production's log has no place for. */
+  private void catchUp(long clock) throws IOException {
+    for (ChannelCursor channel; (channel = scheduler().firstUnplaced(clock)) != null; ) {
+      long sentAt = requireNonNull(channel.peek()).clock();
+      ring(sentAt);
+      departures().clock = Math.max(departures().clock, sentAt);
+      beginUnplaced();
+      if (driver == null) {
+        scheduler().takeNext(channel);
+        feed(
+            new LogEntry.Input(
+                channel.number, Long.MIN_VALUE, Long.MIN_VALUE, scheduler().feed.records()));
+      } else {
+        scheduler().deliverNext(channel);
+      }
+      changed |= departures().differed();
+      settle();
       moveOn();
     }
     if (clock != Long.MAX_VALUE) {
@@ -266,19 +300,21 @@ final class KeyedRun extends TaskRun {
     }
   }
 
-  private void feedUnplaced(LogEntry.Input batch) throws IOException {
-    ring(merge().clock());
-    departures().clock = Math.max(departures().clock, merge().clock());
-    Step step = unrecorded(batch, List.of());
-    departures().begin(step);
-    moving = isIdle();
-    if (moving) {
-      stand();
+  /** Has the driver take a batch, and plays all that it gives out. */
+  private Inbox.@Nullable Arrival receive() throws IOException {
+    KeyedDriver own = requireNonNull(driver);
+    Inbox.Arrival arrival = own.poll();
+    if (!scheduler().inbox.idle()) {
+      departures().sayAwake(isOwn());
     }
-    feed(step, batch);
-    changed |= departures().differed();
-    settle(true);
-    moving = false;
+    while (own.hasMore()) {
+      switch (own.next(hurried)) {
+        case null -> fire(Long.MAX_VALUE);
+        case LogEntry.DueKeys overdue -> visitUnrecorded(overdue, departures().clock);
+        case LogEntry.Cause piece -> feed(piece);
+      }
+    }
+    return arrival;
   }
 
   private Step unrecorded(LogEntry.Cause cause, List<Long> numbers) {
@@ -291,99 +327,18 @@ final class KeyedRun extends TaskRun {
         0, 0, numbers, cause, new LogEntry.Result(wasEmitted, Trace.EMPTY, readings), List.of());
   }
 
-  /**
-   * Production cut ordered input wherever its own timers fell due. Other timers need other cuts.
-   */
-  private void feed(Step step, LogEntry.Input batch) throws IOException {
-    Feed feed = merge().feed;
-    if (pacer == null || !pacer.cuts() || feed.count() == 0) {
-      feed(step, batch, 0);
-      return;
-    }
-    if (hasProductionsCuts(step)) {
-      if (departures().alone) {
-        take(pacer, batch); // Only to learn whether it is in order.
-      }
-      feed(step, batch, 0);
-      return;
-    }
-    Bytes records = batch.records();
-    int from = records.from();
-    int done = 0;
-    for (Feed.Mark mark : feed.marks()) {
-      long watermark = Math.min(mark.watermark(), batch.watermark());
-      if (watermark > task().watermark()) {
-        var before = new Bytes(records.array(), from, records.from() + mark.offset());
-        done =
-            pace(
-                pacer,
-                step,
-                new LogEntry.Input(batch.channel(), watermark, watermark, before),
-                done);
-        from = before.to();
-      }
-    }
-    var rest = new Bytes(records.array(), from, records.to());
-    pace(
-        pacer,
-        step,
-        new LogEntry.Input(batch.channel(), batch.channelWatermark(), batch.watermark(), rest),
-        done);
-  }
-
-  private void take(InputPacer cutter, LogEntry.Input batch) {
-    cutter.take(batch, task(), () -> merge().isAlone(batch.channel()));
-    departures().tellsEach = cutter.tellsEachWatermark();
-  }
-
-  /** Plays some of the feed, of which {@code first} records are done, and returns how many are. */
-  private int pace(InputPacer cutter, Step step, LogEntry.Input batch, int first)
-      throws IOException {
-    int done = first;
-    for (take(cutter, batch); cutter.hasMore(); ) {
-      switch (cutter.next(task(), true)) {
-        case null -> fireAllDue(batch.channel());
-        case LogEntry.DueKeys overdue -> visitUnrecorded(overdue, departures().clock);
-        case LogEntry.Cause piece -> done += feed(step, piece, done);
-      }
-    }
-    return done;
-  }
-
-  /** Whether the feed is a piece that production cut just as this task would. */
-  private boolean hasProductionsCuts(Step step) {
-    return !changed
-        && !cutsFiner
-        && !merge().hasOwnTime()
-        && (!setting.isOtherCode()
-            || (step.events() > 0
-                && Rows.canonical(step.inputs()).equals(Rows.canonical(merge().feed.records()))));
-  }
-
-  /** The empty batch makes a task that has just been built see that nothing is due. */
-  private void fireAllDue(int channel) throws IOException {
-    fire(task().watermark());
-    play(
-        unrecorded(
-            new LogEntry.Input(
-                channel, task().watermark(), task().recordedWatermark(), Bytes.EMPTY),
-            List.of()));
-  }
-
-  /** Plays the feed's records from one on, and returns how many the cause had. */
-  private int feed(Step step, LogEntry.Cause cause, int first) throws IOException {
-    Feed feed = merge().feed;
-    noteReached();
+  /** Plays a cause that has the next of the feed's records. */
+  private void feed(LogEntry.Cause cause) throws IOException {
+    Feed feed = scheduler().feed;
+    int first = fed;
     Step played =
-        indexed(play(new Step(0, 0, feed.numbers(first), cause, step.result(), List.of())));
-    if (first == 0
-        && played.events() == feed.count()
-        && feed.is(step.firstEvent(), step.events())) {
+        handled(play(new Step(0, 0, feed.numbers(first), cause, current.result(), List.of())));
+    fed += played.events();
+    if (first == 0 && fed == feed.count() && feed.is(current.firstEvent(), current.events())) {
       departures().addWhole(played);
     } else {
       departures().add(played, index -> feed.number(first + index));
     }
-    return played.events();
   }
 
   /** A timer stands for production's of the same key and time, as long as they are in order. */
@@ -424,8 +379,7 @@ final class KeyedRun extends TaskRun {
       if (clockTimers != null) {
         clockTimers.remove(due);
       }
-      noteReached();
-      departures().addWhole(indexed(play(step)));
+      departures().addWhole(handled(play(step)));
     }
   }
 
@@ -434,8 +388,7 @@ final class KeyedRun extends TaskRun {
     for (var keys = new ItemCursor(due.keys(), false); keys.hasNext(); keys.next()) {
       numbers.add(Long.MIN_VALUE + visits++);
     }
-    noteReached();
-    departures().add(indexed(play(unrecorded(due, numbers, clock))), _ -> -1);
+    departures().add(handled(play(unrecorded(due, numbers, clock))), _ -> -1);
   }
 
   /** Fires the clock timers that production would have fired by a time, had it had them. */
@@ -453,27 +406,21 @@ final class KeyedRun extends TaskRun {
       long set = Objects.requireNonNullElse(setLate.remove(Event.key(timer)), begun);
       long own = Math.max(timer.time(), set);
       departures().clock = Math.max(departures().clock, own);
+      beginUnplaced();
       player().setClock(own);
       visitUnrecorded(due, own);
       player().setClock(departures().clock);
-      settle(true);
+      settle();
     }
   }
 
-  /** The records that are sent next can't imply more than the watermark that the task has now. */
-  private void noteReached() {
-    departures().reached = Math.min(task().emittedWatermark(), task().lastWatermark());
-  }
-
-  /** The task's watermark follows its timers as they fire. */
-  private Step fired(Step timers) {
-    noteReached();
-    return indexed(timers);
-  }
-
-  private Step indexed(Step played) {
-    if (clockTimers != null) {
+  private Step handled(Step played) {
+    if (driver != null) {
+      driver.afterCause();
+    } else if (clockTimers != null) {
       clockTimers.update(task());
+    }
+    if (clockTimers != null) {
       noteSetLate(OutsideReadings.decode(played.result().readings()).clock());
     }
     return played;
@@ -491,27 +438,44 @@ final class KeyedRun extends TaskRun {
     }
   }
 
-  /** Fires the timers that are behind the watermark which the task emits, and then emits that. */
-  private void settle(boolean firing) throws IOException {
-    boolean ownTime = merge().hasOwnTime();
-    long upTo = ownTime ? task().watermark() : wasEmitted;
-    // It may have caught up with production's watermark only now, and its timers with it.
-    if (firing || ownTime || upTo > isEmitted) {
-      fire(upTo);
+  /** Whether production still had timers due at this point. */
+  private boolean productionIsBehind() {
+    return recorded != null && wasEmitted < EndOfInput.plain(scheduler().recordedWatermark());
+  }
+
+  private boolean mayFire() {
+    return driver == null ? task().timersDue() : driver.mustFire();
+  }
+
+  /** Fires the timers that are due, but for those that production too left for a later step. */
+  private void settle() throws IOException {
+    fire(productionIsBehind() ? wasEmitted : Long.MAX_VALUE);
+    tell();
+  }
+
+  private void tell() throws IOException {
+    isEmitted = task().emittedWatermark();
+    if (driver != null) {
+      stand(isOwn());
     }
-    // At the end of input, a task emits nothing past its last watermark until it has finished.
-    boolean ending =
-        setting.isOtherCode() && EndOfInput.is(task().watermark()) && upTo != Long.MAX_VALUE;
-    isEmitted = Math.max(isEmitted, ending ? Math.min(upTo, task().emittedWatermark()) : upTo);
-    stand();
+  }
+
+  private boolean isOwn() {
+    return !placed || !scheduler().standsAsRecorded();
   }
 
   /** Fires timers for which production's log has no place. */
   private void fire(long upTo) throws IOException {
-    for (Step timer;
-        task().timersDue() && (timer = played(() -> player().fireFirst(upTo, 0))) != null; ) {
+    for (Step timer; mayFire() && (timer = played(() -> player().fireFirst(upTo, 0))) != null; ) {
       changed = true;
-      departures().add(fired(timer), _ -> -1);
+      departures().add(handled(timer), _ -> -1);
+    }
+    if (mayFire() && task().outbox().events() == 0) {
+      // A task that has just been built learns that nothing is due only from a cause.
+      handled(
+          play(
+              unrecorded(
+                  new LogEntry.Timers(Long.MIN_VALUE, Bytes.EMPTY, Bytes.EMPTY), List.of())));
     }
   }
 
@@ -521,39 +485,33 @@ final class KeyedRun extends TaskRun {
   }
 
   @Override
-  long owedAfter() {
-    long own = clockTimers != null && !clockTimers.isEmpty() ? isEmitted : task().owedAfter();
-    long owed = Math.min(own, merge().owedAfter());
-    return pacer == null || owed >= Logic.MAX_TIME ? Long.MAX_VALUE : owed;
-  }
-
-  @Override
-  Course course() {
-    if (merge().isKeptAwake()) {
-      return Course.AWAKE;
-    }
-    return moving
-        ? Course.MOVING
-        : changed || unguided || merge().hasOwnTime() || merge().owesItsOwn()
-            ? Course.OWN
-            : Course.RECORDED;
+  long idleness() {
+    return driver != null && driver.idle() ? Idleness.upTo(driver.owedAfter()) : Idleness.AWAKE;
   }
 
   @Override
   void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException {
+    // Otherwise production had the same timers, and the barrier cut in on any that are still due.
+    if (changed || differsFrom(trailer) || (driver != null && !scheduler().standsAsRecorded())) {
+      settle();
+    }
+    moveOn();
     catchUp(Long.MAX_VALUE);
-    requireNonNull(asking).endEpoch(epoch());
-    LogEntry.Trailer own = player().trailer();
-    if (trailer != null
-        && (own.events() != trailer.events() || own.stateDigest() != trailer.stateDigest())) {
+    run.noteEnd(
+        self,
+        task().recordedWatermark(),
+        null,
+        driver != null && scheduler().inbox.idle() ? driver.owedAfter() : null);
+    if (differsFrom(trailer)) {
       changed = true;
       setting.drift().states.merge(self.operator().name(), epoch(), Math::min);
     }
   }
 
-  @Override
-  boolean isIdle() {
-    return merge().isIdle();
+  private boolean differsFrom(LogEntry.@Nullable Trailer trailer) {
+    LogEntry.Trailer own = player().trailer();
+    return trailer != null
+        && (own.events() != trailer.events() || own.stateDigest() != trailer.stateDigest());
   }
 
   @Override

@@ -1,16 +1,14 @@
 package dev.reprise.history.flow;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.history.flow.Passage.Course;
 import dev.reprise.history.flow.Passage.Sent;
-import dev.reprise.history.flow.Passage.Stand;
+import dev.reprise.history.flow.Passage.Signal;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Passages {
   private static final int CHUNK_BYTES = 16 << 10;
-  private static final int NUMBERS = 6;
-  private static final List<Course> COURSES = List.of(Course.values());
 
-  /** A queue in which each number is stored as its difference from the one before in its place. */
+  /** A queue in which each number is stored as its difference from the last of its kind. */
   private static final class Packed {
+    private static final int SENT = 0;
+    private static final int SIGNAL = 1;
+    private static final int OWN_SIGNAL = 2;
+
+    private static final int CLOCK = 0;
+    private static final int STAMP = 1;
+    private static final int WAS = 2;
+    private static final int IS = 3;
+    private static final int IDLENESS = 4;
+
     private final Queue<Supplier<Bytes>> chunks = new ArrayDeque<>(1);
-    private final long[][] written = new long[2][NUMBERS];
-    private final long[][] read = new long[2][NUMBERS];
+    private final long[] written = new long[IDLENESS + 1];
+    private final long[] read = new long[IDLENESS + 1];
     private final ByteReader in = new ByteReader();
     private @Nullable ByteWriter out;
     private @Nullable Passage head;
@@ -37,44 +43,38 @@ final class Passages {
     void add(Passage passage, Traffic.Holder holder) throws IOException {
       out = out == null ? new ByteWriter(64) : out;
       ByteWriter to = out;
+      write(to, CLOCK, passage.clock());
       switch (passage) {
         case Sent it -> {
-          write(
-              to,
-              0,
-              it.told(),
-              it.replaced(),
-              it.count(),
-              it.clock(),
-              it.due(),
-              it.delay(),
-              it.reached());
+          to.writeByte(SENT);
+          to.writeVarint(it.replaced());
+          to.writeVarint(it.count());
           to.writeVarint(it.records().length());
           to.write(it.records().array(), it.records().from(), it.records().length());
+          to.writeVarint(it.stamps().length);
+          for (long stamp : it.stamps()) {
+            write(to, STAMP, stamp);
+          }
         }
-        case Stand it ->
-            write(
-                to,
-                1,
-                it.idle(),
-                it.was(),
-                it.is(),
-                it.owedAfter(),
-                it.last(),
-                it.clock(),
-                COURSES.indexOf(it.course()));
+        case Signal it -> {
+          to.writeByte(it.own() ? OWN_SIGNAL : SIGNAL);
+          write(to, WAS, it.was());
+          write(to, IS, it.is());
+          write(to, IDLENESS, it.idleness());
+        }
       }
       if (to.size() >= CHUNK_BYTES) {
         flush(holder);
       }
     }
 
-    private void write(ByteWriter to, int kind, boolean flag, long... numbers) {
-      to.writeByte(2 * kind + (flag ? 1 : 0));
-      for (int i = 0; i < NUMBERS; i++) {
-        to.writeZigzag(numbers[i] - written[kind][i]);
-        written[kind][i] = numbers[i];
-      }
+    private void write(ByteWriter to, int kind, long number) {
+      to.writeZigzag(number - written[kind]);
+      written[kind] = number;
+    }
+
+    private long read(int kind) {
+      return read[kind] += in.readZigzag();
     }
 
     void flush(Traffic.Holder holder) throws IOException {
@@ -90,113 +90,82 @@ final class Passages {
         in.reset(chunk.array(), chunk.from(), chunk.to());
       }
       if (head == null && in.remaining() > 0) {
-        int first = in.readByte();
-        boolean flag = first % 2 == 1;
-        long[] n = read[first / 2];
-        for (int i = 0; i < NUMBERS; i++) {
-          n[i] += in.readZigzag();
-        }
+        long clock = read(CLOCK);
+        int kind = in.readByte();
         head =
-            first / 2 == 1
-                ? new Stand(n[0], n[1], flag, n[2], n[3], n[4], COURSES.get((int) n[5]))
-                : new Sent(
-                    (int) n[0],
-                    (int) n[1],
-                    new Bytes(in.array(), in.skip(in.readVarint()), in.position()),
-                    n[2],
-                    n[3],
-                    n[4],
-                    n[5],
-                    flag);
+            kind == SENT
+                ? readSent(clock)
+                : new Signal(read(WAS), read(IS), read(IDLENESS), clock, kind == OWN_SIGNAL);
       }
       return head;
     }
 
+    private Sent readSent(long clock) {
+      int replaced = (int) in.readVarint();
+      int count = (int) in.readVarint();
+      var records = new Bytes(in.array(), in.skip(in.readVarint()), in.position());
+      long[] stamps = new long[(int) in.readVarint()];
+      Arrays.setAll(stamps, _ -> read(STAMP));
+      return new Sent(replaced, count, records, stamps, clock);
+    }
+
     void remove() {
-      requireNonNull(peek());
+      Objects.requireNonNull(peek());
       head = null;
     }
   }
 
   private final Packed all = new Packed();
 
-  /** The stands again, so that the next can be seen past any records. */
-  private final Packed stands = new Packed();
+  /** The signals again, so that the next can be seen past any records. */
+  private final Packed signals = new Packed();
 
-  /** Likewise the records that come first after a stand, without their bytes. */
-  private final Packed afterStands = new Packed();
+  private long count;
 
-  private boolean addedStand;
-  private boolean removedStand;
-  private boolean any;
-  private boolean added;
-  private boolean active;
-  private boolean retimed;
+  /** A signal of the epoch before, which comes ahead of all the others. */
+  private @Nullable Signal carried;
 
   void add(Passage passage, Traffic.Holder holder) throws IOException {
+    count++;
     all.add(passage, holder);
-    if (passage instanceof Stand) {
-      stands.add(passage, holder);
-    } else if (addedStand && passage instanceof Sent it) {
-      afterStands.add(
-          new Sent(it.replaced(), it.count(), Bytes.EMPTY, it.clock(), 0, 0, 0, false), holder);
+    if (passage instanceof Signal) {
+      signals.add(passage, holder);
     }
-    addedStand = passage instanceof Stand;
-    any = true;
-    added |= passage instanceof Sent it && it.replaced() == 0;
-    added |=
-        passage instanceof Stand it
-            && (it.course() == Course.MOVING || it.course() == Course.AWAKE);
-    active |= !(passage instanceof Stand it && (it.idle() || it.is() == Long.MAX_VALUE));
   }
 
   /** Must follow the last. */
   void finish(Traffic.Holder holder) throws IOException {
     all.flush(holder);
-    stands.flush(holder);
-    afterStands.flush(holder);
+    signals.flush(holder);
   }
 
-  /** Whether any of its records or moves takes the place of none of production's. */
-  boolean hasAdded() {
-    return added;
+  /** Takes over the signal that is left of the epoch before, if there is one. */
+  void carryOn(Passages before) {
+    carried = (Signal) before.peek();
   }
 
-  void noteRetimed() {
-    retimed = true;
-  }
-
-  /** Whether its sender is a source whose records have had other times than production's. */
-  boolean isRetimed() {
-    return retimed;
-  }
-
-  /** Whether its sender says that it is idle or has ended, and nothing else. */
-  boolean isQuiet() {
-    return any && !active;
+  /** Whether the next passage is the last that was sent in this epoch. */
+  boolean isAtLast() {
+    return carried == null && count == 1;
   }
 
   @Nullable Passage peek() {
-    return all.peek();
+    return carried != null ? carried : all.peek();
   }
 
-  @Nullable Stand nextStand() {
-    return (Stand) stands.peek();
-  }
-
-  /** The next records, past any stands. Only their counts and their clock can be relied on. */
-  @Nullable Sent nextSent() {
-    return all.peek() instanceof Sent it ? it : (Sent) afterStands.peek();
+  @Nullable Signal nextSignal() {
+    return carried != null ? carried : (Signal) signals.peek();
   }
 
   void remove() {
-    boolean isStand = all.peek() instanceof Stand;
-    if (isStand) {
-      stands.remove();
-    } else if (removedStand) {
-      afterStands.remove();
+    if (carried != null) {
+      carried = null;
+      return;
     }
-    removedStand = isStand;
+    count--;
+    if (all.peek() instanceof Signal) {
+      signals.remove();
+    }
     all.remove();
   }
 }

@@ -1,6 +1,7 @@
 package dev.reprise.history.flow;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.capture.log.LogHeader;
@@ -10,7 +11,6 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.TaskStart;
-import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.host.Threads;
 import dev.reprise.replay.Answers;
@@ -23,6 +23,7 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.StoredObject;
@@ -106,7 +107,6 @@ public final class PipelineRun implements Closeable {
   private final Progress progress;
   private final RecordedAnswers answers;
   private final LineChanges lines;
-  private final Wishes wishes;
   private final Drift drift = new Drift();
   private final GraphChanges graphs = new GraphChanges();
   private final AddedInputs addedInputs = new AddedInputs();
@@ -132,17 +132,19 @@ public final class PipelineRun implements Closeable {
   /** Any header of the current attempt. */
   private @Nullable LogHeader attemptLog;
 
+  /** The standings that the next epoch goes by, and those of the one after it. */
+  private CompletableFuture<Map<String, Standing>> standings = completedFuture(Map.of());
+
+  private CompletableFuture<Map<String, Standing>> nextStandings = standings;
+
+  /** Those that production's next epoch went by. */
+  private Map<String, Standing> recordedStandings = Map.of();
+
   private volatile boolean closed;
   private final AtomicLong events = new AtomicLong();
 
-  /**
-   * Makes one pass, whose findings stand only if the wishes then call for no other.
-   *
-   * @param scratch must be over the store that has the captures
-   */
-  public PipelineRun(
-      Candidate candidate, Scratch scratch, LineChanges lines, Wishes wishes, Progress progress) {
-    this.wishes = wishes;
+  /** {@code scratch} must be over the store that has the captures. */
+  public PipelineRun(Candidate candidate, Scratch scratch, LineChanges lines, Progress progress) {
     this.candidate = candidate;
     this.scratch = scratch;
     this.jars = new Jars(scratch);
@@ -169,7 +171,7 @@ public final class PipelineRun implements Closeable {
       boolean follows = last != null && follows(last.epoch(), capture.epoch());
       if (!follows || requireNonNull(last).epoch().attempt() != capture.epoch().attempt()) {
         finish(0);
-        open(capture, follows ? snapshots() : null);
+        open(from, capture, follows ? snapshots() : null);
       }
       finish(Math.max(2, 2 * CORES / Math.max(1, tasks.size())));
       begin(capture);
@@ -185,7 +187,8 @@ public final class PipelineRun implements Closeable {
   }
 
   /** Starts the tasks of an attempt, from the run's own snapshots or else from production's. */
-  private void open(Capture capture, @Nullable Snapshots own) throws IOException, CannotVerify {
+  private void open(Archive archive, Capture capture, @Nullable Snapshots own)
+      throws IOException, CannotVerify {
     closeTasks();
     if (own == null) {
       drift.forgetPositions();
@@ -215,13 +218,21 @@ public final class PipelineRun implements Closeable {
     }
 
     Dataflow production = isOtherCode ? define(jars.of(capture), ran.parameters(), log) : null;
-    if (production != null) {
-      noteRewired(wires, production, dataflow);
+    Epoch before = archive.history().epoch(capture.epoch().number() - 1).orElse(null);
+    boolean resumes =
+        own == null
+            && (before == null
+                ? capture.epoch().number() > 1
+                : before.attempt() == capture.epoch().attempt());
+    recordedStandings = resumes && before != null ? standingsBefore(archive, before) : Map.of();
+    standings = completedFuture(recordedStandings);
+    if (own == null) {
+      nextStandings = completedFuture(Standing.of(capture.starting()));
     }
     attemptLog = log;
     var setting =
         new TaskRun.Setting(
-            wires, code, parameters, answers, drift, wishes, addedInputs, production);
+            wires, code, parameters, answers, drift, resumes, addedInputs, production);
     for (Plan.Task task : wires.is.tasks()) {
       if (!wires.runs(task.operator())) {
         continue;
@@ -230,16 +241,34 @@ public final class PipelineRun implements Closeable {
       tasks.put(
           task.id(),
           task.operator().kind() == Plan.Kind.SOURCE
-              ? new SourceRun(setting, task, from.of(task), startedWith(capture, task), scratch)
+              ? new SourceRun(setting, task, from.of(task), scratch)
               : new KeyedRun(setting, start, own == null ? null : watermark(own, task), scratch));
     }
   }
 
-  private static List<TaskSnapshot> startedWith(Capture capture, Plan.Task task)
+  /** Production's as an epoch began. Without them, an idle task is moved on one epoch later. */
+  private static Map<String, Standing> standingsBefore(Archive archive, Epoch epoch)
       throws IOException {
-    return capture.starting().stream()
-        .filter(it -> it.operator().equals(task.operator().name()))
-        .toList();
+    return epoch.operators().isEmpty()
+        ? Map.of()
+        : Standing.of(archive.manifest().startingSnapshots(archive.history(), epoch));
+  }
+
+  /** An operator that is not run stands as production's did, or else as if it had ended. */
+  private static Map<String, Standing> standingsAfter(EpochRun epoch) {
+    Wiring wires = epoch.wiring();
+    List<TaskSnapshot> ends = new ArrayList<>();
+    for (Plan.Operator operator : wires.is.operators()) {
+      if (!wires.runs(operator) && wires.recorded(operator) == null) {
+        epoch.noteEnd(wires.is.tasks(operator.name()).getFirst(), Long.MAX_VALUE, null, null);
+      } else if (!wires.runs(operator)) {
+        epoch.capture().closing().stream()
+            .filter(it -> it.operator().equals(operator.name()))
+            .forEach(ends::add);
+      }
+    }
+    ends.addAll(epoch.ends());
+    return Standing.of(ends);
   }
 
   /** Each attempt has classes of its own, as on a node. */
@@ -256,18 +285,6 @@ public final class PipelineRun implements Closeable {
     if (attemptsCode != null) {
       attemptsCode.close();
       attemptsCode = null;
-    }
-  }
-
-  private void noteRewired(Wiring wires, Dataflow production, Dataflow dataflow) {
-    for (Plan.Operator is : wires.is.operators()) {
-      Plan.Operator was = wires.recorded(is);
-      if (was != null
-          && is.kind() != Plan.Kind.SOURCE
-          && !WaitingConsumers.names(production, wires.was, was)
-              .equals(WaitingConsumers.names(dataflow, wires.is, is))) {
-        wishes.noteRewired();
-      }
     }
   }
 
@@ -329,7 +346,7 @@ public final class PipelineRun implements Closeable {
     }
   }
 
-  private void begin(Capture capture) {
+  private void begin(Capture capture) throws IOException {
     Wiring wires = requireNonNull(wiring);
     var epoch =
         new EpochRun(
@@ -338,7 +355,10 @@ public final class PipelineRun implements Closeable {
             new Traffic(scratch.file(".records"), slabs),
             lines,
             new ConcurrentLinkedQueue<>(),
-            this::passed);
+            this::passed,
+            standings,
+            recordedStandings,
+            new ConcurrentLinkedQueue<>());
     List<CompletableFuture<?>> jobs = new ArrayList<>();
     for (TaskRun task : tasks.values()) {
       CompletableFuture<?>[] needs =
@@ -349,7 +369,11 @@ public final class PipelineRun implements Closeable {
               .map(it -> latest.get(it.id()))
               .filter(Objects::nonNull)
               .toArray(CompletableFuture[]::new);
-      jobs.add(CompletableFuture.allOf(needs).thenRunAsync(job(() -> task.run(epoch)), threads));
+      CompletableFuture<?> ready = CompletableFuture.allOf(needs);
+      if (isOtherCode && EpochRun.goesByStandings(task.self)) {
+        ready = CompletableFuture.allOf(ready, standings);
+      }
+      jobs.add(ready.thenRunAsync(job(() -> task.run(epoch)), threads));
       latest.put(task.self.id(), jobs.getLast());
     }
     for (Plan.Task task : wires.removed()) {
@@ -363,6 +387,11 @@ public final class PipelineRun implements Closeable {
     if (capture.epoch().sizes().events() > 0) {
       addedInputs.noteEpoch(capture.epoch().number(), wires, requireNonNull(attemptsDataflow));
     }
+    recordedStandings = Standing.of(capture.starting());
+    standings = nextStandings;
+    nextStandings =
+        CompletableFuture.allOf(jobs.toArray(CompletableFuture[]::new))
+            .thenApply(_ -> standingsAfter(epoch));
     running.add(new Running(epoch, jobs));
     last = capture;
   }

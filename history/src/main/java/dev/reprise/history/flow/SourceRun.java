@@ -8,6 +8,7 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.connect.InputUrl;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.IdleWatermark;
@@ -16,6 +17,8 @@ import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -23,7 +26,6 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +39,11 @@ final class SourceRun extends TaskRun {
   /** The highest watermark that it knows its input to have had, and the same in production. */
   private long last;
 
-  private long wasLast;
+  /** How far its watermark is behind its records, or 0 if they have no time. */
+  private long delay;
 
-  /** Whether those have differed. Production's then says its own when idle, which no log has. */
-  private boolean retimed;
+  /** Whether it has told its consumers anything. */
+  private boolean spoken;
 
   /** Null unless production's partitions could fall idle over lines that this code reads. */
   private @Nullable Wakefulness wakefulness;
@@ -51,16 +54,10 @@ final class SourceRun extends TaskRun {
   /** Whether the run starts it from positions whose watermarks are not production's. */
   private boolean restartsElsewhere;
 
-  /** {@code restored} has the snapshots of its operator, and {@code wasRestored} production's. */
-  SourceRun(
-      Setting setting,
-      Plan.Task self,
-      List<TaskSnapshot> restored,
-      List<TaskSnapshot> wasRestored,
-      Scratch scratch) {
+  /** {@code restored} has the snapshots of its operator. */
+  SourceRun(Setting setting, Plan.Task self, List<TaskSnapshot> restored, Scratch scratch) {
     super(setting, self);
     this.last = IdleWatermark.highestIn(restored);
-    this.wasLast = IdleWatermark.highestIn(wasRestored);
     this.idleWatermark = new IdleWatermark(self.index(), restored);
     int groups = setting.wiring().is.keyGroups();
     this.state = scratch.state(groups, 0, groups - 1, List.of());
@@ -90,8 +87,8 @@ final class SourceRun extends TaskRun {
   @Override
   void begin(EpochRun run, LogHeader production) throws IOException {
     isEmitted = restartsElsewhere ? task().emittedWatermark() : isEmitted;
-    departures().delay = delayIn(player().dataflow());
-    if (wakefulness == null && setting.isOtherCode() && production.rules() == LogHeader.RULES) {
+    delay = delayIn(player().dataflow());
+    if (wakefulness == null && setting.isOtherCode() && production.follows(Rule.END_OF_INPUT)) {
       String url = run.capture().version().submission().inputs().get(self.operator().name());
       Duration idle = url == null ? null : InputUrl.parse(url).idle();
       if (idle != null) {
@@ -104,7 +101,24 @@ final class SourceRun extends TaskRun {
       }
     }
     sayIdleWatermark();
+    if (!spoken && setting.resumes()) {
+      spoken = true;
+      standAsBefore();
+    } else if (!isIdle()) {
+      speakFirst();
+    }
     letLapse(departures().clock);
+  }
+
+  /** A task says that it is idle only once it has looked for partitions, as a step shows it has. */
+  private void speakFirst() throws IOException {
+    if (!spoken) {
+      spoken = true;
+      if (!isIdle() && isEmitted != Long.MAX_VALUE) {
+        departures().sayAwake(false);
+      }
+      stand(false);
+    }
   }
 
   /** Lets the partitions that were kept awake fall idle, if their time is up by a clock. */
@@ -138,7 +152,7 @@ final class SourceRun extends TaskRun {
         }
       }
       sayIdleWatermark();
-      stand();
+      stand(true);
     }
   }
 
@@ -159,13 +173,12 @@ final class SourceRun extends TaskRun {
     if (step.events() == 0) {
       return played;
     }
-    if (lines.then() == LogEntry.Lines.Then.MORE && departures().delay > 0 && mends(step, played)) {
+    if (lines.then() == LogEntry.Lines.Then.MORE && delay > 0 && mends(step, played)) {
       long clock = departures().clock;
       if (waking) {
         task().active().forEach(it -> awake.giveGrace(it.partition(), clock));
       }
       awake.wake(lines.partition(), clock);
-      stand();
     }
     waking = false;
     return played;
@@ -192,7 +205,7 @@ final class SourceRun extends TaskRun {
     long onceIdle = idleWatermark.after(task());
     if (production != null && isIdle() && onceIdle > Math.max(isEmitted, isAtLeast)) {
       isAtLeast = onceIdle;
-      wasAtLeast = onceIdle + departures().delay - delayIn(production);
+      wasAtLeast = onceIdle + delay - delayIn(production);
     }
   }
 
@@ -201,7 +214,11 @@ final class SourceRun extends TaskRun {
     letLapse(clock);
     Departures out = departures();
     out.clock = clock;
-    out.alone = step.cause() instanceof LogEntry.Lines it && task().isAlone(it.partition());
+    if (step.cause() instanceof LogEntry.Lines it
+        && (it.then() == LogEntry.Lines.Then.MORE || it.lines().length() > 0)) {
+      speakFirst();
+      out.sayAwake(false);
+    }
     out.begin(step);
     Step played =
         wakefulness != null && step.cause() instanceof LogEntry.Lines lines
@@ -215,11 +232,13 @@ final class SourceRun extends TaskRun {
     if (isEmitted != wasEmitted) {
       setting.drift().watermarks.merge(self.operator().name(), epoch(), Math::min);
     }
-    stand();
+    spoken = true;
+    stand(false);
   }
 
   @Override
   void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException {
+    speakFirst();
     TaskSnapshot was = run.capture().closing(requireNonNull(recorded));
     List<Position> positions = task().positions();
     setting.drift().note(self.operator(), was.positions(), positions);
@@ -228,33 +247,27 @@ final class SourceRun extends TaskRun {
           .drift()
           .noteAwake(self.operator(), at, wakefulness != null && wakefulness.keeps(at.partition()));
     }
-    last = lastWatermark();
-    wasLast = Math.max(wasLast, Objects.requireNonNullElse(was.lastWatermark(), Long.MIN_VALUE));
-    retimed |= setting.isOtherCode() && wasLast != Long.MIN_VALUE && wasLast != last;
-    if (retimed) {
-      departures().noteRetimed();
-    }
+    last = Math.max(last, task().lastWatermark());
+    run.noteEnd(
+        self,
+        task().recordedWatermark(),
+        last == Long.MIN_VALUE ? null : last,
+        isIdle() ? Long.MAX_VALUE : null);
   }
 
   @Override
   long lastWatermark() {
-    return Math.max(last, task().lastWatermark());
+    return Math.max(
+        isEmitted == Long.MAX_VALUE && !task().positions().isEmpty() ? last : Long.MIN_VALUE,
+        task().lastWatermark());
   }
 
   @Override
-  long owedAfter() {
-    return Long.MAX_VALUE;
+  long idleness() {
+    return isIdle() ? Batch.IDLE : Idleness.AWAKE;
   }
 
-  @Override
-  Passage.Course course() {
-    return wakefulness != null && wakefulness.keepsAny()
-        ? Passage.Course.AWAKE
-        : Passage.Course.RECORDED;
-  }
-
-  @Override
-  boolean isIdle() {
+  private boolean isIdle() {
     return isEmitted != Long.MAX_VALUE && !task().active().iterator().hasNext();
   }
 

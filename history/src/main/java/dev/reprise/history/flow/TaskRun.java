@@ -22,6 +22,7 @@ import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.verify.Player;
 import dev.reprise.runtime.JvmSettings;
+import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -41,6 +42,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   /**
    * What the tasks of an attempt share.
    *
+   * @param resumes whether the run begins in the middle of the attempt
    * @param production what production's code built, or null if the run has had no other code so far
    */
   record Setting(
@@ -49,7 +51,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
       Map<String, String> parameters,
       RecordedAnswers answers,
       Drift drift,
-      Wishes wishes,
+      boolean resumes,
       AddedInputs addedInputs,
       @Nullable Dataflow production) {
     boolean isOtherCode() {
@@ -104,12 +106,8 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   /** {@code trailer} is null if production had no such task. */
   abstract void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException;
 
-  abstract boolean isIdle();
-
-  /** The time after which it still has results, were it to stay idle. */
-  abstract long owedAfter();
-
-  abstract Passage.Course course();
+  /** As {@link Idleness} has it. */
+  abstract long idleness();
 
   /** The highest watermark that it has had, short of the end. */
   abstract long lastWatermark();
@@ -142,10 +140,15 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     Plan.Operator folder = readerOfFiles(run.capture());
     long place = 0;
     try (var out = new Departures(run, recorded, self)) {
+      if (departures != null) {
+        out.carryOn(departures);
+      }
       departures = out;
+      if (setting.isOtherCode() && !production.hasOldRules()) {
+        player.task().outbox().reportStampsTo(out::stamp);
+      }
       out.clock = production.origin() == null ? 0 : production.origin().clock();
       begin(run, production);
-      stand();
       Frame frame = tape == null ? Frame.Closing.EARLY : next(tape);
       while (tape != null && frame instanceof Step step) {
         frame = next(tape);
@@ -283,19 +286,23 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     return played == null ? null : played.step();
   }
 
-  /** Tells the task's consumers how it stands. */
-  final void stand() throws IOException {
-    boolean idle = isIdle();
+  /** Tells the task's consumers how it stands. {@code own} is as in {@link Passage.Signal}. */
+  final void stand(boolean own) throws IOException {
     departures()
         .stand(
-            new Passage.Stand(
-                Math.max(wasEmitted, wasAtLeast),
-                Math.max(isEmitted, isAtLeast),
-                idle,
-                idle ? owedAfter() : Long.MAX_VALUE,
-                isEmitted == Long.MAX_VALUE ? lastWatermark() : Long.MIN_VALUE,
-                departures().clock,
-                course()));
+            Math.max(wasEmitted, wasAtLeast),
+            Math.max(isEmitted, isAtLeast),
+            lastWatermark(),
+            idleness(),
+            own);
+  }
+
+  /** Says what the task's consumers knew already, as the run begins in the middle of an attempt. */
+  final void standAsBefore() throws IOException {
+    long clock = departures().clock;
+    departures().clock = Passage.EARLIER;
+    stand(false);
+    departures().clock = clock;
   }
 
   final long epoch() {

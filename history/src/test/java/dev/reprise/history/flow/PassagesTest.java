@@ -6,29 +6,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.data.bytes.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PassagesTest {
   private static Passage passage(int n) {
     return n % 5 == 0
-        ? new Passage.Stand(
-            Long.MIN_VALUE,
-            n,
-            n % 2 == 0,
-            Long.MAX_VALUE,
-            -n,
-            n / 7,
-            n % 3 == 0 ? Passage.Course.MOVING : Passage.Course.OWN)
+        ? new Passage.Signal(
+            Long.MIN_VALUE, n, n % 2 == 0 ? Long.MAX_VALUE - 1 : Long.MIN_VALUE, n / 7, n % 3 == 0)
         : new Passage.Sent(
             n % 2,
             n % 3,
             Bytes.of(new byte[n % 11]),
-            n / 7,
-            n % 2 == 0 ? n : Long.MAX_VALUE,
-            1,
-            -n,
-            n % 4 == 1);
+            Arrays.copyOf(new long[] {-n, Long.MAX_VALUE}, n % 3),
+            n / 7);
+  }
+
+  private static Object contents(@Nullable Passage passage) {
+    return passage instanceof Passage.Sent it
+        ? List.of(it.replaced(), it.count(), it.records(), Arrays.toString(it.stamps()), it.clock())
+        : requireNonNull(passage);
   }
 
   @Test
@@ -42,11 +42,9 @@ class PassagesTest {
       channel.finish(holder);
 
       for (int n = 0; n < 50_000; n++) {
-        assertThat(channel.peek()).isEqualTo(passage(n));
-        assertThat(channel.nextStand())
+        assertThat(contents(channel.peek())).isEqualTo(contents(passage(n)));
+        assertThat(channel.nextSignal())
             .isEqualTo(n > 49_995 ? null : passage(Math.ceilDiv(n, 5) * 5));
-        assertThat(requireNonNull(channel.nextSent()).clock())
-            .isEqualTo(passage(n % 5 == 0 ? n + 1 : n).clock());
         channel.remove();
       }
       assertThat(channel.peek()).isNull();

@@ -207,6 +207,23 @@ public final class Inbox {
     return early.isEmpty() ? Long.MAX_VALUE : Math.max(0, watermarks.graceLeft(clock.nanos()));
   }
 
+  /**
+   * How long the idle channels still have to wake, or {@link Long#MAX_VALUE} if there is no grace.
+   */
+  public long graceLeftNanos() {
+    return watermarks.graceLeft(clock.nanos());
+  }
+
+  /** Whether the watermark would rise if the grace ended. */
+  public boolean isHeldByGrace() {
+    return watermarks.isHeldByGrace();
+  }
+
+  /** Has the grace count from now, for a task that takes over from one that was in a grace. */
+  public void restartGrace() {
+    watermarks.restartGrace(clock.nanos());
+  }
+
   /** The batches that are here, in about the order that they will be polled. */
   public Iterator<Arrival> waiting() {
     return Stream.concat(released.stream(), arrived.stream())

@@ -168,6 +168,11 @@ public final class KeyedDriver {
     holdUp = targets == null ? null : targets.holdUp(self.operator());
   }
 
+  /** How far the task may go in this epoch while it is idle. */
+  public long target() {
+    return target;
+  }
+
   /** Whether all its input is idle, and it has nothing left to do. */
   public boolean idle() {
     return inbox.idle() && !pacer.hasMore() && !task.timersDue();

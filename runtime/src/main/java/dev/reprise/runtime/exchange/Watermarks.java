@@ -47,6 +47,7 @@ final class Watermarks {
   /** How far the task has been moved on for its readers while it was idle. */
   private long asked = Long.MIN_VALUE;
 
+  private long lowestAwake = Long.MIN_VALUE;
   private boolean idle;
   private boolean inGrace;
   private long wokeAt;
@@ -102,6 +103,14 @@ final class Watermarks {
   void endGrace() {
     inGrace = false;
     merge();
+  }
+
+  void restartGrace(long nanos) {
+    wokeAt = nanos;
+  }
+
+  boolean isHeldByGrace() {
+    return inGrace && !idle && Math.min(lowestAwake, limit) > merged;
   }
 
   long graceLeft(long nanos) {
@@ -174,6 +183,7 @@ final class Watermarks {
         lowest = Math.min(lowest, byChannel[channel]);
       }
     }
+    lowestAwake = lowest;
     idle = lowest == Long.MAX_VALUE && !idleChannels.isEmpty();
     long wanted =
         idle ? Math.max(highestIdle, asked) : inGrace ? Math.min(lowest, lowestIdle) : lowest;
