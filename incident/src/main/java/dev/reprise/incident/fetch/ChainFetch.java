@@ -374,7 +374,7 @@ final class ChainFetch {
                         .channels(window.task(it.epoch, operator, it.task)));
     for (Seen event : direct) {
       if (event.kind == Event.Kind.RECORD) {
-        follow(operator, channels.apply(event), event, true);
+        follow(channels.apply(event), event, true);
       } else {
         records.reversed().stream()
             .filter(it ->
@@ -382,7 +382,7 @@ final class ChainFetch {
                     && (it.epoch < event.epoch
                         || (it.epoch == event.epoch && it.number < event.number)))
             .limit(RECORDS_BEHIND_A_TIMER)
-            .forEach(it -> follow(operator, channels.apply(it), it, true));
+            .forEach(it -> follow(channels.apply(it), it, true));
       }
     }
     if (selection.width() != Selection.Chain.Width.CHEAP) {
@@ -396,7 +396,7 @@ final class ChainFetch {
       if ((window.isCheap(record.epoch) && followed < MOST_FOLLOWED)
           || (fromSource && followed < RECORDS_FROM_A_SOURCE)) {
         followed++;
-        follow(operator, channels.apply(record), record, false);
+        follow(channels.apply(record), record, false);
       } else if (!direct.contains(record)) {
         limits.add(
             "Where logs are large, not all of %s's records are followed to the events that sent them. To follow one, trace its id."
@@ -405,7 +405,7 @@ final class ChainFetch {
     }
   }
 
-  private void follow(String operator, List<Plan.Channel> channels, Seen record, boolean direct) {
+  private void follow(List<Plan.Channel> channels, Seen record, boolean direct) {
     if (record.channel < 0 || record.channel >= channels.size()) {
       throw new Malformed(
           "a log has a record from channel " + record.channel + ", which its task lacks");
