@@ -224,8 +224,24 @@ final class ChannelCursor {
    */
   @Nullable Passage remaining() {
     Passage next = waiting.peek();
-    boolean staysBehind = next instanceof Signal it && it.idle() && !it.own() && waiting.isAtLast();
-    return staysBehind && recorded && logsIdleness && wasIdleness == Idleness.AWAKE ? null : next;
+    return next instanceof Signal it && it.idle() && isUntold(it) && waiting.isAtLast()
+        ? null
+        : next;
+  }
+
+  /**
+   * Whether the next passage can go in one batch with the last, having been sent in the same
+   * moment. So does the end of an idleness that was too brief for production's sender to have told
+   * of it.
+   */
+  boolean goesOnAtOnce() {
+    boolean untold = fellIdle && isUntold(Objects.requireNonNull(signal));
+    return (untold && waiting.peek() instanceof Signal it && !it.own())
+        || (unplaced() instanceof Passage next && next.clock() == sentAt);
+  }
+
+  private boolean isUntold(Signal idle) {
+    return !idle.own() && recorded && logsIdleness && wasIdleness == Idleness.AWAKE;
   }
 
   /** Records stay with their step's watermark, so that its timers fire where production's did. */

@@ -220,9 +220,7 @@ final class Scheduler {
     feed.clear();
     do {
       channel.passNext(feed);
-    } while (feed.records().length() < BATCH_BYTES
-        && channel.unplaced() instanceof Passage next
-        && next.clock() == channel.sentAt());
+    } while (feed.records().length() < BATCH_BYTES && channel.goesOnAtOnce());
   }
 
   void deliverNext(ChannelCursor channel) throws IOException {
