@@ -50,6 +50,8 @@ a file that was called a repeat, and then grows past an earlier file with just t
 
 A mark was first the top 18 bits of a CRC32C. Among 3,000 objects that differ in one number, 280 pairs then collided, and one new object asked. A multiplication first leaves 20 pairs, where chance gives 17.
 
+Once equal files could both be new, a rollback or a step back let one pass for both, since what is owed went by name and bytes. Two tests showed the loss. A cursor now also counts the earlier files of its name.
+
 ## What stays
 
 Each commit still names the latest 500 deleted files. A step back and a restore learn from those lists what they must find again, and refuse if a list has dropped something. No read depends on them.

@@ -95,7 +95,7 @@ final class Arrivals {
             || (asked != null
                 && asked.shared() == asked.length()
                 && answers.repeats().contains(asked.id()));
-    file.read = file.read.with(0, held.owesNothing);
+    file.read = file.read.withAll(held.owesNothing);
     waiting.put(file.name, held);
   }
 
@@ -173,9 +173,19 @@ final class Arrivals {
       waiting.remove(name);
       if (start.equals(use.last())) {
         ledger.resumed(name);
+      } else {
+        return numbered(name, ReadSoFar.of(start)).generation(start.lines(), start.gaveRecords());
       }
     }
     return start;
+  }
+
+  /** Counts in a new file's cursor the earlier files of its name that gave records. */
+  ReadSoFar numbered(String name, ReadSoFar start) throws IOException {
+    FileGeneration last = ledger.use(name).last();
+    return last == null
+        ? start
+        : start.with(ReadSoFar.of(last).version() + (last.gaveRecords() ? 1 : 0), false);
   }
 
   /** A slow copy is read once, and not again at each listing. */
@@ -224,7 +234,7 @@ final class Arrivals {
       file.question = question;
       return null;
     }
-    if (!likeness.mayBePart()) {
+    if (extended != null && !likeness.mayBePart()) {
       return extended;
     }
     // More of the earlier file may yet come, so this one is judged again if it grows.

@@ -66,7 +66,10 @@ final class FileFate {
     }
     Entry now = listing.inputs.get(file.name);
     boolean givenUp = source.lost.contains(file.name);
-    if (now != null && file.read.all() && file.read.offset() > 0 && seen.foundUnread(file.name)) {
+    if (now != null
+        && file.read.all()
+        && file.read.offset() > 0
+        && seen.sawReplaced(file.name, file.read)) {
       return false; // It was seen to go, so what has its name is judged afresh, whatever its bytes.
     }
     boolean tookForNew = seen.tookForNew(file.name, file.read);

@@ -504,7 +504,7 @@ final class FolderWatch {
       }
       FileGeneration from = arrivals.judge(name, entry(name));
       if (from == null) {
-        file.read = file.read.with(0, arrivals.owesNothing(name));
+        file.read = file.read.withAll(arrivals.owesNothing(name));
         return;
       }
       deleted.taken(name, from.length() > 0);
@@ -558,9 +558,9 @@ final class FolderWatch {
     }
     FileGeneration from = arrivals.judge(name, entry);
     if (from == null) {
-      ReadSoFar unread = described(ReadSoFar.of(Cursor.START), entry, id);
+      ReadSoFar unread = described(arrivals.numbered(name, ReadSoFar.of(Cursor.START)), entry, id);
       found.add(
-          new FileRead(name, 0, unread.with(0, arrivals.owesNothing(name)).cursor().note(), 0, 0));
+          new FileRead(name, 0, unread.withAll(arrivals.owesNothing(name)).cursor().note(), 0, 0));
     } else {
       deleted.taken(name, from.length() > 0);
       found.add(startAt(name, from, entry, id));
@@ -569,7 +569,7 @@ final class FolderWatch {
 
   private FileRead startAt(String name, FileGeneration from, Entry entry, FileId id) {
     ReadSoFar read =
-        described(ReadSoFar.of(from), entry, id).with(0, entry.length() == from.length());
+        described(ReadSoFar.of(from), entry, id).withAll(entry.length() == from.length());
     if (from.length() > 0 && !read.all()) {
       seen.saw(name, read);
     }

@@ -97,7 +97,7 @@ final class FollowedFile extends FileReader {
   /** Notes that the file has bytes that have not been read, so that it may not go. */
   void owe() {
     if (read.all()) {
-      read = read.with(0, false);
+      read = read.withAll(false);
       watch.seen.saw(name, read);
     }
   }
@@ -151,7 +151,7 @@ final class FollowedFile extends FileReader {
     if (inQuote) {
       allowMending();
     }
-    read = read.with(0, lengthSeen == read.offset());
+    read = read.withAll(lengthSeen == read.offset());
     if (read.offset() > before.offset()) {
       grewAt = wholeAt = now;
     }

@@ -37,6 +37,9 @@ final class OwedFiles {
       } else if (source.lister.isInput(name)
           && !source.lost.contains(name)
           && !listing.aliases.contains(name)) {
+        if (owesSeveral(name, each.getValue())) {
+          missing.add(name);
+        }
         for (ReadSoFar reached : each.getValue()) {
           if (reached.offset() > 0 || !reached.all()) { // An empty file owes nothing.
             check(name, reached, seen.wasBegun(name));
@@ -61,6 +64,16 @@ final class OwedFiles {
                   missing.size() == 1 ? "" : ", like the others that are named here",
                   seen.followsRestore() ? ", since the store was restored from a backup" : ""));
     }
+  }
+
+  /** One file can't stand for two that had its name, even if their bytes were equal. */
+  private boolean owesSeveral(String name, List<ReadSoFar> reached) {
+    return Stream.concat(reached.stream(), Stream.ofNullable(open.get(name)).map(it -> it.read))
+            .filter(it -> it.offset() > 0)
+            .mapToLong(ReadSoFar::version)
+            .distinct()
+            .count()
+        > 1;
   }
 
   private void check(String name, ReadSoFar reached, boolean begun) throws IOException {

@@ -117,7 +117,8 @@ public final class ReadInFolder {
   }
 
   private static String place(FileRead file) {
-    return file.name() + "/" + file.offset() + " " + ReadSoFar.of(file).crc32c();
+    ReadSoFar read = ReadSoFar.of(file);
+    return file.name() + "/" + read.version() + " " + file.offset() + " " + read.crc32c();
   }
 
   /** Whether these snapshots have forgotten a file that may have gone after that earlier epoch. */

@@ -19,7 +19,9 @@ import java.util.zip.CRC32C;
  * @param from where {@code crc32c} starts, which is 0 unless release 0.1.0 read the file's start
  * @param tailBytes how many of the last bytes are in {@code tailCrc32c}. They are read again with
  *     what follows them, which shows at once a file that has been replaced
- * @param version a hash of the version that a bounded file had before any of it was read
+ * @param version a hash of the version that a bounded file had before any of it was read. For a
+ *     followed file, a count of the earlier files of its name that gave records, which tells it
+ *     from an equal one
  * @param all whether a followed file had no more when it was last looked at
  * @param taken what has been read of the block at {@code offset}, as {@link BlockShare} notes it
  */
@@ -80,6 +82,10 @@ record ReadSoFar(
         offset, from, crc32c, tailBytes, tailCrc32c, newVersion, newAll, taken, traits);
   }
 
+  ReadSoFar withAll(boolean newAll) {
+    return with(version, newAll);
+  }
+
   ReadSoFar with(FileTraits newTraits) {
     return new ReadSoFar(
         offset, from, crc32c, tailBytes, tailCrc32c, version, all, taken, newTraits);
@@ -108,7 +114,8 @@ record ReadSoFar(
   /** Whether a later place can be in the same file. */
   boolean leadsTo(ReadSoFar later) {
     int starts = traits.starts().size();
-    return later.offset >= offset
+    return later.version == version
+        && later.offset >= offset
         && later.traits.starts().size() >= starts
         && later.traits.starts().subList(0, starts).equals(traits.starts());
   }

@@ -204,7 +204,7 @@ public final class SeenFiles {
   /** What a failed read gave may be mended, so only the file is owed, with more than it had. */
   void takeBack(String file, ReadSoFar before) {
     if (unwritten.removeIf(it -> it.file.equals(file) && it.reached.offset() > before.offset())) {
-      unwritten.add(new Sighting(file, before.with(0, false).cursor()));
+      unwritten.add(new Sighting(file, before.withAll(false).cursor()));
     }
   }
 
@@ -219,9 +219,10 @@ public final class SeenFiles {
         .anyMatch(it -> it.offset() == 0 || !(read.leadsTo(it) || it.leadsTo(read)));
   }
 
-  /** Whether one of those attempts found a file of that name of which it had read nothing. */
-  boolean foundUnread(String file) {
-    return rolledBack.getOrDefault(file, List.of()).stream().anyMatch(it -> it.offset() == 0);
+  /** Whether one of those attempts saw a file that was begun go, and another take its name. */
+  boolean sawReplaced(String file, ReadSoFar read) {
+    return rolledBack.getOrDefault(file, List.of()).stream()
+        .anyMatch(it -> it.version() > read.version());
   }
 
   Stream<ReadSoFar> expected() {

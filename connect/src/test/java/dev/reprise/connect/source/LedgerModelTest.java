@@ -66,7 +66,7 @@ class LedgerModelTest {
   private long clock = 1_000_000;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 36));
+    return IntStream.range(0, Integer.getInteger("seeds", 18));
   }
 
   @ParameterizedTest

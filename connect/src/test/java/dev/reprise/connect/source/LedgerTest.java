@@ -129,6 +129,17 @@ class LedgerTest {
   }
 
   @Test
+  void afterARollbackOneFileDoesNotPassForTwoEqualOnes() throws IOException {
+    run.url += "&repeats=new";
+    write("a", "1\n");
+    run.start(1).readAll();
+    Files.delete(in.resolve("a"));
+    run.readAll();
+    write("a", "1\n");
+    assertThatThrownBy(run.readAll().start(2)::readAll).hasMessageContaining("lost=a ");
+  }
+
+  @Test
   void anObjectThatDiffersOnlyInAnUnendedRowIsNew() throws IOException {
     run.objects = bucket::open;
     for (int rows : List.of(1, 6)) {
@@ -205,6 +216,7 @@ class LedgerTest {
     assertThat(run.readAll().commit().committed).containsExactly("300", "310");
     run.answer("oldest", false).answer("renamed", false).readAll().commit();
     assertThat(run.committed).containsExactly("300", "310", "4");
+    delete("renamed");
     Files.writeString(in.resolve("daily"), lines(900, 910), APPEND);
     assertThat(run.readAll().commit().committed).hasSize(3 + 60);
     assertThat(run.questions()).isEmpty();

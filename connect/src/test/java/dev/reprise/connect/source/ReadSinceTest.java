@@ -15,6 +15,7 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -61,7 +62,8 @@ class ReadSinceTest {
 
   private void commit() throws IOException {
     append(
-        new Entry.EpochCommitted(1, history.lastEpoch() + 1, 0, run.readAll().commit().snapshots));
+        new Entry.EpochCommitted(
+            history.attempt(), history.lastEpoch() + 1, 0, run.readAll().commit().snapshots));
   }
 
   private void collect(long epoch) throws IOException {
@@ -87,6 +89,30 @@ class ReadSinceTest {
     assertThat(owed(stepBack())).isEmpty();
     inputs = Map.of("in", in.toString());
     assertThatThrownBy(this::stepBack).hasMessageContaining("[a] has since been deleted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void equalFilesOfOneNameAreEachOwed(int since) throws IOException {
+    run.url += "&repeats=new";
+    run.start(1);
+    append(new Entry.AttemptStarted(2, List.of("node"), "it was upgraded"));
+    Path file = Files.write(in.resolve("a"), List.of("1"));
+    commit();
+    List<TaskSnapshot> third = run.snapshots;
+    for (int n = 1; n <= since; n++) {
+      Files.delete(file);
+      commit();
+      Files.setLastModifiedTime(Files.write(file, List.of("1")), FileTime.fromMillis(n));
+      commit();
+    }
+    run.snapshots = ReadSince.addTo(third, history.version(), inputs, 3, run.store, history);
+    run.committed.clear();
+    if (since > 1) {
+      assertThatThrownBy(run.start(1)::readAll).hasMessageContaining("lost=a ");
+      run.url += "&lost=a";
+    }
+    assertThat(run.start(1).readAll().commit().committed).containsExactly("1");
   }
 
   @Test
