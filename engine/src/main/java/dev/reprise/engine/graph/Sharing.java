@@ -18,6 +18,8 @@ public final class Sharing {
   /** The lists of steps whose records could be changed. */
   private final Set<List<FusedStep>> exposed = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final Set<List<FusedStep>> frozen = Collections.newSetFromMap(new IdentityHashMap<>());
+
   public Sharing(Stage stage) {
     this.stage = stage;
     if (givesFrozenInput()) {
@@ -59,6 +61,7 @@ public final class Sharing {
 
   /** Takes steps whose records are frozen, as they still are behind a filter. */
   private void exposeBehindFunctions(List<FusedStep> steps) {
+    frozen.add(steps);
     for (FusedStep step : steps) {
       if (step instanceof FusedStep.Filtered) {
         exposeBehindFunctions(step.next());
@@ -85,15 +88,21 @@ public final class Sharing {
   /** Whether one branch could change another's record, among these steps or behind them. */
   public boolean endangersABranch(List<FusedStep> steps) {
     return IntStream.range(0, steps.size())
-        .anyMatch(i -> endangersLaterBranches(steps, i) || endangersABranch(steps.get(i).next()));
+        .anyMatch(i ->
+            (i < steps.size() - 1 && mayChange(steps, i)) || endangersABranch(steps.get(i).next()));
   }
 
-  public boolean endangersLaterBranches(List<FusedStep> steps, int index) {
-    return index < steps.size() - 1 && exposed.contains(steps) && runsCode(steps.get(index));
+  /** Whether these steps take records straight from a decoder, and nothing can change them. */
+  public boolean takeFrozenInput(List<FusedStep> steps) {
+    return frozen.contains(steps);
   }
 
-  /** Whether any of these steps could change the record that it is given. */
-  public boolean mayChange(List<FusedStep> steps) {
+  /** Whether the step at an index could change the record that it is given. */
+  public boolean mayChange(List<FusedStep> steps, int index) {
+    return exposed.contains(steps) && runsCode(steps.get(index));
+  }
+
+  private boolean mayChange(List<FusedStep> steps) {
     return exposed.contains(steps) && steps.stream().anyMatch(this::runsCode);
   }
 

@@ -19,6 +19,8 @@ import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a stage's tree of steps into emitters that end in one task's outbox. */
@@ -77,13 +79,12 @@ public final class EmitterChain {
 
   /** An emitter for the operator's results. */
   public Emitter<Object> linkResults() {
-    List<FusedStep> steps = stage.steps();
-    return guarded(sharing.endangersState(), steps, null, guard -> link(steps, 0, guard));
+    return linkEmitted(stage.steps(), sharing.endangersState(), null);
   }
 
   /** An emitter that passes each record to all of the steps, in order. */
   public Emitter<Object> link(List<FusedStep> steps) {
-    return guarded(false, steps, null, guard -> link(steps, 0, guard));
+    return linkEmitted(steps, false, null);
   }
 
   /** An emitter for one step that only writes, and that is called outside {@link #remaking}. */
@@ -91,60 +92,64 @@ public final class EmitterChain {
     return link(step, null);
   }
 
-  /** Links the branches from the one at {@code index} on. */
-  private Emitter<Object> link(List<FusedStep> steps, int index, @Nullable Guard above) {
-    if (steps.size() <= 1) {
-      return steps.isEmpty() ? record -> {} : link(steps.getFirst(), above);
-    }
-    FusedStep step = steps.get(index);
-    Emitter<Object> branch =
-        sharing.endangersABranch(steps)
-            ? guarded(
-                sharing.endangersLaterBranches(steps, index),
-                step.next(),
-                above,
-                guard -> link(step, guard))
-            : link(step, above);
-    return index == steps.size() - 1
-        ? branch
-        : specialized.create(BranchStep.class, branch, link(steps, index + 1, above));
-  }
-
   /**
-   * Puts a guard before some steps, if the task has any.
+   * Links steps that a call may reach more than once, each behind a guard.
    *
-   * @param needed whether they could change a record that is needed afterwards
-   * @param behind the steps among which the call may be abandoned while the record is theirs
+   * @param needed whether the function that emits a record goes on to use it
    */
-  private Emitter<Object> guarded(
-      boolean needed,
-      List<FusedStep> behind,
-      @Nullable Guard above,
-      Function<@Nullable Guard, Emitter<Object>> steps) {
-    if (remaking == null) {
-      return steps.apply(null);
-    }
-    Guard.Check least = sharing.endangersABranch(behind) ? Guard.Check.REPEATS : Guard.Check.NONE;
-    Guard guard = remaking.guard(needed ? Guard.Check.UNCHANGED : least, above);
-    return specialized.create(GuardedStep.class, remaking, guard, steps.apply(guard));
+  private Emitter<Object> linkEmitted(
+      List<FusedStep> steps, boolean needed, @Nullable Guard above) {
+    Remaking runs = remaking;
+    return branches(
+        steps,
+        index -> {
+          if (runs == null) {
+            return link(steps.get(index), null);
+          }
+          Guard guard = runs.guard(check(steps, index, needed), above);
+          return specialized.create(GuardedStep.class, runs, guard, link(steps.get(index), guard));
+        });
   }
 
-  /** A function must not see what steps did to its results, if a later run may skip those steps. */
-  private Emitter<Object> linkEmitted(List<FusedStep> steps, @Nullable Guard above) {
+  private Guard.Check check(List<FusedStep> steps, int index, boolean needed) {
+    if ((needed || index < steps.size() - 1) && sharing.mayChange(steps, index)) {
+      return Guard.Check.UNCHANGED;
+    }
+    return sharing.endangersABranch(steps.get(index).next()) && !sharing.takeFrozenInput(steps)
+        ? Guard.Check.REPEATS
+        : Guard.Check.NONE;
+  }
+
+  /** Links the steps behind a map or a filter, which passes on one record at most. */
+  private Emitter<Object> linkNext(List<FusedStep> steps, @Nullable Guard above) {
+    return steps.size() > 1 && sharing.endangersABranch(steps)
+        ? linkEmitted(steps, false, above)
+        : branches(steps, index -> link(steps.get(index), above));
+  }
+
+  /** A flatMap must not see what steps did to its results, if a later run may skip those steps. */
+  private Emitter<Object> linkFlattened(List<FusedStep> steps, @Nullable Guard above) {
     return sharing.endangersABranch(steps)
-        ? guarded(sharing.mayChange(steps), steps, above, guard -> link(steps, 0, guard))
-        : link(steps, 0, above);
+        ? linkEmitted(steps, true, above)
+        : linkNext(steps, above);
+  }
+
+  private Emitter<Object> branches(List<FusedStep> steps, IntFunction<Emitter<Object>> branch) {
+    return IntStream.range(0, steps.size())
+        .mapToObj(branch)
+        .reduce((first, second) -> specialized.create(BranchStep.class, first, second))
+        .orElse(record -> {});
   }
 
   private Emitter<Object> link(FusedStep step, @Nullable Guard above) {
     return switch (step) {
       case FusedStep.Mapped<?, ?> map ->
-          specialized.create(MapStep.class, map.function(), link(map.next(), 0, above));
+          specialized.create(MapStep.class, map.function(), linkNext(map.next(), above));
       case FusedStep.Filtered<?> filter ->
-          specialized.create(FilterStep.class, filter.keep(), link(filter.next(), 0, above));
+          specialized.create(FilterStep.class, filter.keep(), linkNext(filter.next(), above));
       case FusedStep.FlatMapped<?, ?> flatMap ->
           specialized.create(
-              FlatMapStep.class, flatMap.function(), linkEmitted(flatMap.next(), above));
+              FlatMapStep.class, flatMap.function(), linkFlattened(flatMap.next(), above));
       case FusedStep.ToEdge edge ->
           specialized.create(
               EdgeWriter.class,

@@ -33,10 +33,6 @@ final class Notes {
     }
   }
 
-  /** What was noted of one object. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
-  record OfPart(long[] numbers, @Nullable Object[] references) {}
-
   /** Stands among the references for a copy of some text, or of an array of numbers. */
   record Contents(Object copy) {
     boolean matches(@Nullable Object other) {
@@ -61,16 +57,19 @@ final class Notes {
   /** So many numbers are copied in the time that it takes to follow one reference. */
   private static final int NUMBERS_A_STEP = 16;
 
+  private static final int FEW_PARTS = 32;
   private static final int MOST_NESTED_CALLS = 32;
   private static final long[] NO_NUMBERS = {};
   private static final @Nullable Object[] NO_REFERENCES = {};
 
   private final boolean follows;
   private final @Nullable Set<Object> seen;
+  private final long budget;
   private long stepsLeft;
   private int depth;
   private @Nullable Part first;
   private @Nullable Part last;
+  private @Nullable IdentityHashMap<Object, Part> laterParts;
   private long[] numbers = NO_NUMBERS;
   private int numberCount;
   private @Nullable Object[] references = NO_REFERENCES;
@@ -78,6 +77,7 @@ final class Notes {
   private List<Iterator<?>> iterators = List.of();
 
   private Notes(long budget, boolean follows, boolean eachOnce) {
+    this.budget = budget;
     this.stepsLeft = budget;
     this.follows = follows;
     this.seen = eachOnce ? Collections.newSetFromMap(new IdentityHashMap<>()) : null;
@@ -100,32 +100,64 @@ final class Notes {
     return notes;
   }
 
-  /** Reads one object of any size, and nothing that it refers to. */
-  static OfPart ofPart(Object part, BiConsumer<Object, Notes> read) {
+  /** Reads one object of any size, with its constants, and nothing that it refers to. */
+  static Notes ofObject(Object object, PartReader reader) {
     var notes = new Notes(Long.MAX_VALUE, false, false);
-    read.accept(part, notes);
-    return notes.between(null, null);
-  }
-
-  /** The notes of each object that has variables. */
-  IdentityHashMap<Object, OfPart> byPart() {
-    var all = new IdentityHashMap<Object, OfPart>();
-    for (Part part = first; part != null; part = part.next) {
-      all.put(part.object, between(part, part.next));
+    if (!reader.isFrozen()) {
+      reader.readVariables(object, notes);
     }
-    return all;
+    reader.readConstants(object, notes);
+    return notes;
   }
 
-  private OfPart between(@Nullable Part from, @Nullable Part to) {
-    return new OfPart(
-        Arrays.copyOfRange(
-            numbers,
-            from == null ? 0 : from.firstNumber,
-            to == null ? numberCount : to.firstNumber),
-        Arrays.copyOfRange(
-            references,
-            from == null ? 0 : from.firstReference,
-            to == null ? referenceCount : to.firstReference));
+  /** Reads one object as {@link #ofObject} does, but takes its variables from these notes. */
+  Notes asItWas(Object object, PartReader reader) {
+    Part part = reader.isFrozen() ? null : find(object);
+    if (part == null) {
+      return ofObject(object, reader);
+    }
+    Part next = part.next;
+    var notes = new Notes(Long.MAX_VALUE, false, false);
+    for (int i = part.firstNumber; i < (next == null ? numberCount : next.firstNumber); i++) {
+      notes.number(numbers[i]);
+    }
+    for (int i = part.firstReference;
+        i < (next == null ? referenceCount : next.firstReference);
+        i++) {
+      notes.reference(references[i]);
+    }
+    reader.readConstants(object, notes);
+    return notes;
+  }
+
+  /** A new object's identity hash is slow to get, so a few parts are searched one by one. */
+  private @Nullable Part find(Object object) {
+    Part part = first;
+    for (int i = 0; part != null && i < FEW_PARTS; i++, part = part.next) {
+      if (part.object == object) {
+        return part;
+      }
+    }
+    if (laterParts == null) {
+      laterParts = new IdentityHashMap<>();
+      for (; part != null; part = part.next) {
+        laterParts.put(part.object, part);
+      }
+    }
+    return laterParts.get(object);
+  }
+
+  /** Whether two readings have the same numbers, and as many references. */
+  boolean isShapedLike(Notes other) {
+    return referenceCount == other.referenceCount
+        && Arrays.equals(numbers, 0, numberCount, other.numbers, 0, other.numberCount);
+  }
+
+  /** Shows each reference beside its counterpart in a reading of the same shape. */
+  void pairReferences(Notes other, BiConsumer<@Nullable Object, @Nullable Object> action) {
+    for (int i = 0; i < referenceCount; i++) {
+      action.accept(references[i], other.references[i]);
+    }
   }
 
   /** Whether the value has nothing that could change. */
@@ -133,9 +165,16 @@ final class Notes {
     return numberCount == 0 && referenceCount == 0;
   }
 
-  boolean matches(Notes later) {
-    if (referenceCount != later.referenceCount
-        || !Arrays.equals(numbers, 0, numberCount, later.numbers, 0, later.numberCount)) {
+  /** Reads the same parts again. If their references are as they were, no other part is reached. */
+  boolean stillHold() {
+    checkStructures();
+    var later = new Notes(budget, false, false);
+    later.references = new Object[referenceCount];
+    later.numbers = new long[numberCount];
+    for (Part part = first; part != null; part = part.next) {
+      part.reader.readVariables(part.object, later);
+    }
+    if (!isShapedLike(later)) {
       return false;
     }
     for (int i = 0; i < referenceCount; i++) {
@@ -148,7 +187,7 @@ final class Notes {
   }
 
   /** Throws if a collection has gained or lost an element since, even for a moment. */
-  void checkStructures() {
+  private void checkStructures() {
     for (Iterator<?> iterator : iterators) {
       try {
         iterator.next();
@@ -188,8 +227,10 @@ final class Notes {
   }
 
   void structure(Collection<?> collection) {
-    iterators = iterators.isEmpty() ? new ArrayList<>() : iterators;
-    iterators.add(collection.iterator());
+    if (follows) {
+      iterators = iterators.isEmpty() ? new ArrayList<>() : iterators;
+      iterators.add(collection.iterator());
+    }
   }
 
   /** Has an object read, unless nothing in it can change. */
@@ -206,7 +247,7 @@ final class Notes {
         || (seen != null && !seen.add(held))) {
       return;
     }
-    if (reader instanceof PartReader.Frozen && depth < MOST_NESTED_CALLS) {
+    if (reader.isFrozen() && depth < MOST_NESTED_CALLS) {
       depth++;
       reader.readVariables(held, this);
       depth--;
@@ -220,7 +261,7 @@ final class Notes {
 
   /** Follows an object whose declared type shows that its elements can't change. */
   void followHolderOfFixed(@Nullable Object held) {
-    if (held != null && PartReaders.of(held) != StockReaders.FROZEN_HOLDER) {
+    if (follows && held != null && PartReaders.of(held) != StockReaders.FROZEN_HOLDER) {
       follow(held);
     }
   }

@@ -8,6 +8,15 @@ interface PartReader {
   /** Notes the rest of the object, which matters only when two objects are compared. */
   default void readConstants(Object part, Notes notes) {}
 
+  default boolean isFrozen() {
+    return false;
+  }
+
   /** A reader for objects that have no variables, and are made after all that they refer to. */
-  interface Frozen extends PartReader {}
+  interface Frozen extends PartReader {
+    @Override
+    default boolean isFrozen() {
+      return true;
+    }
+  }
 }

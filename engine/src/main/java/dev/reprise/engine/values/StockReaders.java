@@ -97,7 +97,6 @@ final class StockReaders {
         Collections.singletonMap(0, 0));
     addClassesOf(
         StockReaders::readHolder,
-        new ArrayList<>(),
         new LinkedList<>(),
         new ArrayDeque<>(),
         new PriorityQueue<>(),
@@ -111,6 +110,7 @@ final class StockReaders {
         new EnumMap<>(Thread.State.class),
         EnumSet.noneOf(Thread.State.class),
         new AbstractMap.SimpleEntry<>(0, 0));
+    add(StockReaders::readArrayList, ArrayList.class);
     VIEWS.forEach(view -> add(StockReaders::readHolder, view));
     add(
         PartReaders.FIXED,
@@ -185,6 +185,19 @@ final class StockReaders {
       if (hashed || !all.isEmpty()) {
         notes.structure(all);
       }
+    }
+  }
+
+  /** The commonest collection is read by code that sees no other class, which the JIT inlines. */
+  private static void readArrayList(Object holder, Notes notes) {
+    var list = (ArrayList<?>) holder;
+    notes.expect(list.size());
+    notes.number(list.size());
+    for (int i = 0; i < list.size(); i++) {
+      notes.element(list.get(i));
+    }
+    if (!list.isEmpty()) {
+      notes.structure(list);
     }
   }
 

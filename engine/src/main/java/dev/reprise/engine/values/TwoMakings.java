@@ -1,12 +1,10 @@
 package dev.reprise.engine.values;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +20,17 @@ final class TwoMakings {
   /** Two views can't tell that they show one table, which must not be read for each record. */
   private static final int LONGEST_VIEW = 1000;
 
-  private final IdentityHashMap<Object, Notes.OfPart> noted;
-  private final Set<Object> compared = Collections.newSetFromMap(new IdentityHashMap<>());
+  /** Objects are remembered, so that a cycle ends, only after this many. Remembering is slow. */
+  private static final int FEW_OBJECTS = 256;
+
+  private final @Nullable Notes ofFirst;
+  private final Set<Object> compared = Collections.newSetFromMap(new IdentityHashMap<>(0));
+  private int count;
   private final Deque<Pair> waiting = new ArrayDeque<>();
 
   /** The notes, if any, say how the first making was before a step had it. */
   TwoMakings(@Nullable Notes ofFirst) {
-    noted = ofFirst == null ? new IdentityHashMap<>() : ofFirst.byPart();
+    this.ofFirst = ofFirst;
   }
 
   boolean differ(@Nullable Object first, @Nullable Object second) {
@@ -47,7 +49,7 @@ final class TwoMakings {
   }
 
   private void add(@Nullable Object first, @Nullable Object second) {
-    if (first != second) {
+    if (first != second && !(first instanceof String text && text.equals(second))) {
       waiting.push(new Pair(first, second));
     }
   }
@@ -63,33 +65,21 @@ final class TwoMakings {
     if (reader == PartReaders.FIXED) {
       return first.equals(second);
     }
-    if (!compared.add(first)) {
+    if (++count > FEW_OBJECTS && !compared.add(first)) {
       return true;
     }
-    if (StockReaders.VIEWS.contains(second.getClass())
-        && !noted.containsKey(first)
+    if (ofFirst == null
+        && StockReaders.VIEWS.contains(second.getClass())
         && size(second) > LONGEST_VIEW) {
       return size(first) == size(second);
     }
-    boolean ordered = hasRepeatableOrder(second);
-    Notes.OfPart variables = noted.get(first);
-    return agree(
-            variables != null ? variables : Notes.ofPart(first, reader::readVariables),
-            Notes.ofPart(second, reader::readVariables),
-            ordered)
-        && agree(
-            Notes.ofPart(first, reader::readConstants),
-            Notes.ofPart(second, reader::readConstants),
-            ordered);
-  }
-
-  private boolean agree(Notes.OfPart first, Notes.OfPart second, boolean ordered) {
-    if (!Arrays.equals(first.numbers(), second.numbers())
-        || first.references().length != second.references().length) {
+    Notes was = ofFirst == null ? Notes.ofObject(first, reader) : ofFirst.asItWas(first, reader);
+    Notes is = Notes.ofObject(second, reader);
+    if (!was.isShapedLike(is)) {
       return false;
     }
-    for (int i = 0; ordered && i < first.references().length; i++) {
-      add(first.references()[i], second.references()[i]);
+    if (hasRepeatableOrder(second)) {
+      was.pairReferences(is, this::add);
     }
     return true;
   }
@@ -100,15 +90,10 @@ final class TwoMakings {
 
   /** The order of a set or a map may follow from the identity of its keys. */
   private static boolean hasRepeatableOrder(Object part) {
-    if (StockReaders.of(part.getClass()) == null) {
+    if (!(part instanceof Set || part instanceof Map) || StockReaders.of(part.getClass()) == null) {
       return true;
     }
-    Collection<?> keys =
-        switch (part) {
-          case Set<?> set -> set;
-          case Map<?, ?> map -> map.keySet();
-          default -> List.of();
-        };
+    Set<?> keys = part instanceof Map<?, ?> map ? map.keySet() : (Set<?>) part;
     return keys.stream().allMatch(it -> it == null || PartReaders.of(it) == PartReaders.FIXED);
   }
 }

@@ -8,18 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notes null if it could not read all of the value
  */
-record Witness(@Nullable Object value, @Nullable Notes notes, long budget, boolean eachOnce) {
+record Witness(@Nullable Object value, @Nullable Notes notes) {
   static Witness of(@Nullable Object value, long budget) {
     return of(value, budget, false);
   }
 
   private static Witness of(@Nullable Object value, long budget, boolean eachOnce) {
     try {
-      return new Witness(value, Notes.of(value, budget, eachOnce), budget, eachOnce);
+      return new Witness(value, Notes.of(value, budget, eachOnce));
     } catch (RuntimeException e) {
       return e instanceof Notes.Incomplete it && it.spent && !eachOnce
           ? of(value, budget, true)
-          : new Witness(value, null, budget, eachOnce);
+          : new Witness(value, null);
     }
   }
 
@@ -33,8 +33,7 @@ record Witness(@Nullable Object value, @Nullable Notes notes, long budget, boole
       return notes != null;
     }
     try {
-      notes.checkStructures();
-      return notes.matches(Notes.of(value, budget, eachOnce));
+      return notes.stillHold();
     } catch (RuntimeException _) {
       return false;
     }
