@@ -36,6 +36,15 @@ If a quota holds back the read after a commit, the lane asks every in-sync repli
 a fence or a timeout raises it. A recovery does not use this: `kafka-transactions.sh abort` also keeps the epoch, and is the usual cure for a transaction that has hung.
 Reads now have their own connection, because a throttled fetch held up the next transaction's writes.
 
+## On a full store
+
+An intent can't be dropped as a note was. We first let it delete the manifest's reserve. In the simulation, other writers then took the room, the leader could not write the
+change that expires captures, and no epoch was published in ten minutes. Intents now have a reserve of their own, 256 KiB for each pipeline with a sink.
+
+## What it costs
+
+A transaction takes a write to the store and a plain offset commit, in place of the marker's transaction and a note. We have not timed that.
+
 ## Tests
 
 `SinkModelIT` runs seeded deaths, torn commits, deleted records, deleted groups, lost intents and late nodes on a real broker. `ProducerTrailTest` deletes batches at random from

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.Store;
@@ -29,12 +30,14 @@ final class Housekeeper {
   private final Context context;
   private final Store store;
   private final String reserve;
+  private final String intentReserve;
   private final PendingCaptures captures;
   private final Sweeper sweeper;
   private final BlockingJob reserver;
   private final EvictionBrake brake = new EvictionBrake();
   private boolean braked;
   private boolean reserved;
+  private boolean reservedForSinks;
   private boolean writeRefused;
   private boolean reserveRefused;
   private long consideredAt;
@@ -51,6 +54,7 @@ final class Housekeeper {
     this.context = context;
     store = context.env.store();
     reserve = Layout.reserve(pipeline);
+    intentReserve = Layout.intentReserve(pipeline);
     sweeper = new Sweeper(context, manifest, wake);
     reserver = new BlockingJob(context, "set space aside", wake);
   }
@@ -133,7 +137,9 @@ final class Housekeeper {
     watchCommits(history);
     sweeper.step(history, full(), () -> forfeit(history, attempt));
     reserved &= !context.storeFull(); // Any node may then spend it.
-    if (!reserved
+    boolean hasSinks =
+        !history.version().submission().outputs().values().stream().allMatch(Connectors::isFolder);
+    if ((!reserved || (hasSinks && !reservedForSinks))
         && reserver.idle()
         && !writeRefused
         && !context.storeFull()
@@ -141,9 +147,15 @@ final class Housekeeper {
       reserver.run(
           () -> {
             store.put(reserve, ByteBuffer.allocate(RESERVE_BYTES));
+            if (hasSinks) {
+              store.put(intentReserve, ByteBuffer.allocate(RESERVE_BYTES));
+            }
             return true;
           },
-          _ -> reserved = true);
+          _ -> {
+            reserved = true;
+            reservedForSinks = hasSinks;
+          });
     }
   }
 

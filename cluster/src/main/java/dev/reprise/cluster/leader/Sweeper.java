@@ -203,6 +203,7 @@ final class Sweeper {
               store.delete(mark.name());
             }
             store.delete(Layout.reserve(submission.name()));
+            store.delete(Layout.intentReserve(submission.name()));
           }
           return epochs;
         },

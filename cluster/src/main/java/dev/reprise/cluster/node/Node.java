@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Padding;
 import dev.reprise.protocol.Sampling;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.runtime.Worker;
@@ -12,7 +13,6 @@ import dev.reprise.store.Anchors;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
-import dev.reprise.store.manifest.Padding;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;

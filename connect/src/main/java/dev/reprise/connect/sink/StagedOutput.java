@@ -8,7 +8,6 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
-import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -66,13 +65,18 @@ public final class StagedOutput implements Sink.Part {
       FetchedParts bytes, CommittedParts parts, Receipt receipt, Runnable progress) {
     BlockingQueue<ByteWriter> buffers =
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
-    var manifest = new Manifest(bytes.store, parts.to().pipeline(), bytes.reads);
     return OutgoingPart.inGroups(parts.parts()).stream()
         .<Sink.Part>map(group -> {
           var given = new GivenNote(bytes.store, parts.to(), group.getFirst());
           String staged = group.getFirst().object().name();
           var intents =
-              new StoredIntents(bytes.store, manifest, parts.epoch(), parts.committed(), staged);
+              new StoredIntents(
+                  bytes.store,
+                  bytes.reads,
+                  parts.to().pipeline(),
+                  parts.epoch(),
+                  parts.committed(),
+                  staged);
           return new StagedOutput(bytes, group, buffers, receipt, given, intents, progress);
         })
         .toList();

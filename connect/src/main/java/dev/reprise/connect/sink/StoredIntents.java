@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Padding;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class StoredIntents {
   private final Store store;
   private final Manifest manifest;
+  private final String reserve;
   private final long epoch;
   private final Instant committed;
   private final String folder;
 
   /** {@code staged} is the name of any of the epoch's staged parts. */
-  StoredIntents(Store store, Manifest manifest, long epoch, Instant committed, String staged) {
+  StoredIntents(
+      Store store, Executor reads, String pipeline, long epoch, Instant committed, String staged) {
     this.store = store;
-    this.manifest = manifest;
+    manifest = new Manifest(store, pipeline, reads);
+    reserve = Layout.intentReserve(pipeline);
     this.epoch = epoch;
     this.committed = committed;
     folder = staged.substring(0, staged.lastIndexOf('/') + 1);
@@ -37,8 +41,18 @@ final class StoredIntents {
 
   void record(String place, long number, String intent) throws IOException {
     String name = prefix(place) + Layout.number(number);
-    if (!Padding.spendOn(store, () -> store.create(name, VersionedJson.seal(intent)))) {
+    if (!create(name, VersionedJson.seal(intent))) {
       throw new IOException("another node is publishing the same share of epoch " + epoch);
+    }
+  }
+
+  /** It leaves the manifest's own reserve alone, without which no capture could be expired. */
+  private boolean create(String name, byte[] content) throws IOException {
+    try {
+      return store.create(name, content);
+    } catch (StoreFull _) {
+      store.delete(reserve);
+      return store.create(name, content);
     }
   }
 

@@ -64,6 +64,11 @@ public final class Layout {
     return pipeline(pipeline) + "manifest/reserve";
   }
 
+  /** Padding, which a sink deletes to get an intent into a full store. */
+  public static String intentReserve(String pipeline) {
+    return reserve(pipeline) + "-for-intents";
+  }
+
   public static String data(String pipeline) {
     return pipeline(pipeline) + "data/";
   }

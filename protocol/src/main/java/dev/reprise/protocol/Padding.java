@@ -1,12 +1,14 @@
-package dev.reprise.store.manifest;
+package dev.reprise.protocol;
 
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 
 /**
- * Makes room for the writes that start a node, elect a controller or publish. Only a leader can
- * expire captures and free staged output, so without them a full store would stay full.
+ * Makes room for the writes that start a node or elect a controller. Only a leader can expire
+ * captures, so without them a full store would stay full.
  */
 public final class Padding {
   /** It may be repeated. */
