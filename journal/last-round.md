@@ -733,7 +733,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `logging-dry-run-sink-stops` | open: [case](../faults/known/sinks/logging-dry-run-sink-stops.sh), [journal](bugs/logging-dry-run-sink-stops.md) |
 | Found in landing 3 | | `skip-on-the-leader-goes-unnoticed` | mended, or narrowed to another case: [journal](bugs/skip-on-the-leader-goes-unnoticed.md) |
 | Found in landing 3 | | `status-names-one-stopped-output` | mended, or narrowed to another case: [journal](bugs/status-names-one-stopped-output.md) |
-| Found in landing 3 | | `large-part-is-shared` | open: [case](../faults/known/value-fixes/large-part-is-shared.sh), [journal](bugs/large-part-is-shared.md) |
+| Found in landing 3 | | `large-part-is-shared` | open then, and [mended since](making-records-again.md), [journal](bugs/large-part-is-shared.md) |
 | Found in landing 3 | | `partly-taken-block-has-no-checksum` | mended, or narrowed to another case: [journal](bugs/partly-taken-block-has-no-checksum.md) |
 | Found in landing 3 | | `sublist-is-not-copied` | mended, or narrowed to another case: [journal](bugs/sublist-is-not-copied.md) |
 | Found in landing 3 | | `definitions-share-their-classes` | mended, or narrowed to another case: [journal](bugs/definitions-share-their-classes.md) |
@@ -795,28 +795,28 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found or mended in landing 4 | | `silent-caller-is-kept-for-20-s` | no bug: [journal](bugs/silent-caller-is-kept-for-20-s.md) |
 | Found or mended in landing 4 | | `static-table-is-copied-for-each-record` | mended, or narrowed to another case: [journal](bugs/static-table-is-copied-for-each-record.md) |
 | Found or mended in landing 4 | | `step-back-forgets-a-waiting-file` | mended, or narrowed to another case: [journal](bugs/step-back-forgets-a-waiting-file.md) |
-| Found or mended in landing 4 | | `step-changes-state-that-is-set-after-the-emit` | open: [case](../faults/known/value-fixes/step-changes-state-that-is-set-after-the-emit.sh), [journal](bugs/step-changes-state-that-is-set-after-the-emit.md) |
+| Found or mended in landing 4 | | `step-changes-state-that-is-set-after-the-emit` | open then, and [mended since](making-records-again.md), [journal](bugs/step-changes-state-that-is-set-after-the-emit.md) |
 | Found or mended in landing 4 | | `told-mark-outlives-the-pipeline` | mended, or narrowed to another case: [journal](bugs/told-mark-outlives-the-pipeline.md) |
 | Found or mended in landing 4 | | `unsigned-arrays-and-bytes-are-signed` | mended, or narrowed to another case: [journal](bugs/unsigned-arrays-and-bytes-are-signed.md) |
 | Found or mended in landing 4 | | `upgrade-from-0.3.0-stops-a-moved-output` | open: [case](../faults/known/restores/upgrade-from-0.3.0-stops-a-moved-output.sh), [journal](bugs/upgrade-from-0.3.0-stops-a-moved-output.md) |
 | Found during the round | | `aborted-upload-behind-a-reader` | open: [case](../faults/known/restores/aborted-upload-behind-a-reader.sh) |
 | Found during the round | | `accepted-logs-delay-records` | open: [case](../faults/known/load/accepted-logs-delay-records.sh) |
-| Found during the round | | `cache-in-a-static-final-map-is-torn` | open: [case](../faults/known/value-fixes/cache-in-a-static-final-map-is-torn.sh) |
+| Found during the round | | `cache-in-a-static-final-map-is-torn` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `destroyed-copy-at-the-instant-of-its-rename` | open: [case](../faults/known/restores/destroyed-copy-at-the-instant-of-its-rename.sh) |
-| Found during the round | | `fork-cuts-a-view-from-its-collection` | open: [case](../faults/known/value-fixes/fork-cuts-a-view-from-its-collection.sh) |
+| Found during the round | | `fork-cuts-a-view-from-its-collection` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `fork-shares-a-builder-in-a-char-sequence` | mended in landing 5, or narrowed to another case: [journal](bugs/fork-shares-a-builder-in-a-char-sequence.md) |
-| Found during the round | | `iterator-of-a-stream-is-shared` | open: [case](../faults/known/value-fixes/iterator-of-a-stream-is-shared.sh) |
-| Found during the round | | `late-cache-is-copied-without-its-lock` | open: [case](../faults/known/value-fixes/late-cache-is-copied-without-its-lock.sh) |
+| Found during the round | | `iterator-of-a-stream-is-shared` | open then, and [mended since](making-records-again.md) |
+| Found during the round | | `late-cache-is-copied-without-its-lock` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
-| Found during the round | | `late-table-is-copied-for-each-record` | open: [case](../faults/known/value-fixes/late-table-is-copied-for-each-record.sh) |
+| Found during the round | | `late-table-is-copied-for-each-record` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `made-key-hides-dropped-lines` | open: [case](../faults/known/value-fixes/made-key-hides-dropped-lines.sh) |
 | Found during the round | | `other-writers-batch-outgrows-the-quota` | open then, and [mended since](kafka-intents.md) |
 | Found during the round | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
 | Found during the round | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
-| Found during the round | | `step-changes-state-through-a-list` | open: [case](../faults/known/value-fixes/step-changes-state-through-a-list.sh) |
-| Found in landing 4 | | `tie-behind-a-table-is-cut` | open: [case](../faults/known/value-fixes/tie-behind-a-table-is-cut.sh), [journal](bugs/table-hides-a-results-tie.md) |
-| Found in landing 4 | | `array-in-a-result-hides-a-tie` | open: [case](../faults/known/value-fixes/array-in-a-result-hides-a-tie.sh), [journal](bugs/table-hides-a-results-tie.md) |
-| Found in landing 4 | | `long-result-hides-a-tie` | open: [case](../faults/known/value-fixes/long-result-hides-a-tie.sh), [journal](bugs/table-hides-a-results-tie.md) |
+| Found during the round | | `step-changes-state-through-a-list` | open then, and [mended since](making-records-again.md) |
+| Found in landing 4 | | `tie-behind-a-table-is-cut` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
+| Found in landing 4 | | `array-in-a-result-hides-a-tie` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
+| Found in landing 4 | | `long-result-hides-a-tie` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
 | Found in landing 5 | | `added-record-in-time-order-takes-a-uuid` | open: [case](../faults/known/time-fixes/added-record-in-time-order-takes-a-uuid.sh), [journal](bugs/added-record-in-time-order-takes-a-uuid.md) |
 | Found in landing 5 | | `added-record-takes-the-next-ones-uuid` | mended, or narrowed to another case: [journal](bugs/added-record-takes-the-next-ones-uuid.md) |
 | Found in landing 5 | | `backup-of-a-running-store-cannot-run` | open: [case](../faults/known/admin/backup-of-a-running-store-cannot-run.sh), [journal](bugs/backup-of-a-running-store-cannot-run.md) |

@@ -1,5 +1,7 @@
 # The branches of a fork shared a large inner object
 
+This was mended after release 0.4.0 by [making records again](../making-records-again.md), and its case is now in `RemakingTest`. What follows is how it stood in that release.
+
 Script: `large-part-is-shared.sh`. **It is still open.** The attempt below was undone, but for its `Matcher` and its `Changes`.
 
 **Found by** a fixer, a model, as the limit of [an earlier fix](branch-sees-a-change-to-an-uncopied-object.md).

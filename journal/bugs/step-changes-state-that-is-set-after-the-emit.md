@@ -1,5 +1,7 @@
 # A step changes state that is set after the emit
 
+This was mended after release 0.4.0 by [making records again](../making-records-again.md), and its case is now in `RemakingTest`. What follows is how it stood in that release.
+
 This bug is open. Its case is `faults/known/value-fixes/step-changes-state-that-is-set-after-the-emit.sh`.
 
 **Found by** a tester of fixes, a model, in landing 4. Release 0.3.0 has it too.

@@ -1,5 +1,7 @@
 # A step changes state through a record's list
 
+This was mended after release 0.4.0 by [making records again](../making-records-again.md), and its case is now in `RemakingTest`. What follows is how it stood in that release.
+
 **Open.** The case is `faults/known/value-fixes/step-changes-state-through-a-list.sh`. A fix in landing 5, part of 1d6b21aa, was undone.
 
 - **Found by** a tester of the core, a model, in landing 4. Release 0.3.0 has it too.

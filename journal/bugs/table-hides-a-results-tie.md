@@ -1,5 +1,7 @@
 # A large result hides its ties
 
+This was mended after release 0.4.0 by [making records again](../making-records-again.md), and its case is now in `RemakingTest`. What follows is how it stood in that release.
+
 **Open.** The cases `tie-behind-a-table-is-cut`, `array-in-a-result-hides-a-tie` and `long-result-hides-a-tie` are in `faults/known/value-fixes`. Two fixes, 925a78a6 and part of 1d6b21aa, were undone.
 
 - **Found by** two testers of fixes, both models, in landing 4. All three are regressions from 0.3.0, and [the bound on the search](result-walks-its-catalogue-for-each-record.md) caused the first.

@@ -103,11 +103,11 @@ public class Lapsing extends Bank {
               }
             })
         .writeTo("posted");
-    fork(payments);
+    branch(payments);
     share(payments);
   }
 
-  private static void fork(Flow<Payment> payments) {
+  private static void branch(Flow<Payment> payments) {
     Flow<Slip> slips = payments.map(Slip.class, _ -> new Slip());
     for (String output : new String[] {"large", "large", "posted"}) {
       slips

@@ -1,0 +1,68 @@
+# Making a record again in place of copying it
+
+## The problem
+
+A function may change the record that it is given, and neither another branch nor state may see that. Release 0.4.0 kept this promise by copying records through reflection.
+A copier must know which parts of a record are its own, and which are a catalogue or a service that it only points to. It guessed, from sizes, locks, static fields and what
+lambdas had captured. Eleven known cases showed wrong guesses, and each earlier fix had made room for the next.
+
+Two of them show that no guess can work. In `large-part-is-shared` a record leads to a large list that must be copied, and in `late-table-is-copied-for-each-record` to one
+that must not be. The objects look alike. Only the code that made the record knows.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Share, and tell users not to change records | It breaks the programs that follow 0.4.0's manual. |
+| Always copy by the stored type | It cuts views from their collections, copies tables, and has to refuse a class that can't be stored. Its cost is measured below, and is the same as the chosen way's. |
+| Copy a flat class by its fields | A helper that remembers its last answer is flat too, and its copy can be torn. So a declared type does not show that a copy is exact. |
+| Prove the record unchanged, and failing that run its maker again | Chosen. It is exact for any object, and a budget only chooses between two ways to one answer. |
+
+## How it works
+
+- `Sharing` finds from declared types where a step could change a record that a later branch or a `process` still needs. Other places have no check.
+- There a `Witness` notes all that could change in the record, with a reader that is generated for each class, and a closed list of the JDK's. It only reads.
+- If it can't prove the record unchanged afterwards, `Remaking` abandons the event and starts it again from its bytes. Finished deliveries are skipped, and `CallTape` repeats the clock,
+  random values and answers. The second making must equal the first, or the event fails.
+- Windows, sessions and joins decode a record again for each function that needs its own.
+
+`map`, `flatMap` and `mapValues` still get a generated copy of a plain class that the pipeline stores, as they did before 0.4.0. Without it, a step that fills in a captured template would
+begin to change that template in silence. It also spares the commonest changes a second run.
+
+## What went wrong on the way
+
+- **One more run for each of a call's results is quadratic.** An extra run now collects spares, twice as many each time. The test has 20,000 results that two branches empty, and allows
+  30 makings of each.
+- **A hidden counter beyond the witness's budget escaped the comparison.** The plan was to ask `check` whether the maker has unrecorded input, but its findings name lines and not operators, and it
+  reports every cache. A record with no complete witness is instead made twice before any step has it. Objects that both makings hold are passed over, so no table is read.
+- **That comparison refused sound code,** in 9 of the first 24 random pipelines. A `catch` block had changed the first making as its run unwound. A mismatch is now judged after the second
+  run has unwound too.
+- **Two new views of one table made it read the table for each record.** Views of over 1,000 elements are compared by size alone.
+- **A `process` with branches had each result read four times.** Each branch now has one guard, which serves the function too.
+- **Remembering which objects the code keeps,** so as to skip them in later events, was rejected. A buffer that is filled anew for each record would then be shared or not, depending on
+  what came before, and a replay starts without that.
+
+`HostileStepsTest` runs random trees of steps that change all that they get, against a model on plain numbers. It passed 2,000 seeds, and 500 after the last change to the guards.
+
+## Cost
+
+These are the node's CPU seconds in three runs of each, with warm-up, on a busy machine. order-ledger had 1.5M events and two cores, and passed its checker each time. The others had 600,000
+orders of one to five items on one core, and all builds that finished gave the same sorted output. "No guards" is this build with `Sharing.mayRemake` returning false.
+
+| Pipeline | 0.3.0 | 0.4.0 | Now | No guards |
+|---|---|---|---|---|
+| order-ledger | 32.3, 32.9, 31.7 | 71.7, 67.9, 65.6 | 28.6, 32.1, 30.9 | |
+| Nested records with a list that the code makes, and three branches | 9.1, 9.0, 8.8 | Unfinished after 100 s | 10.3, 10.4, 10.5 | 9.0, 9.8, 9.7 |
+| The same, where one branch changes every record | | | 13.9, 15.2, 14.8 | |
+| Nested plain classes from a `process`, with a filter and an output | | | 10.9, 10.9, 11.4 | 9.4, 10.3, 9.3 |
+
+So guards cost about 7% on the nested records and 16% on the nested plain classes, by the medians. That is enough to try the rival. With no guards, and one copy by the stored type before the filter,
+the last pipeline took 11.3, 10.8 and 10.3 s. Copying is no cheaper, and it is not exact.
+
+## What it gives up
+
+- Whatever the code keeps between calls is shared. Release 0.4.0 shielded a small captured object from a step's changes in some places. A changed constant looks like a filled cache, so nothing refuses it.
+- A side effect that is not recorded happens again when its function does.
+- A call with thousands of doubtful results is still quadratic if spares can't serve: the results can't be witnessed, or share a changing part, or the call reads the outside between them. `status` counts the extra runs.
+- A capture of 0.4.0 replays by the new rule. If its own jar then differs in an operator that has guards, the verdict is "cannot verify". Keeping the copier for replays alone would have kept 2,000 lines of guesses.
+  A node does not replay a sample of such a pipeline before it carries on, since a sample shows little and 0.4.0's answer is usually the wrong one.
