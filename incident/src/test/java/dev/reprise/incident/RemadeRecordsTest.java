@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.incident.audit.Auditor;
 import dev.reprise.replay.sample.Meddled;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -31,5 +33,13 @@ class RemadeRecordsTest {
       }
       assertThat(Auditor.audit(recording.store, Recording.NAME, _ -> {}).identical()).isEqualTo(4);
     }
+  }
+
+  /** In this capture, a branch's copy of an order had lost the tie between a view and its list. */
+  @Test
+  void aCaptureThatRestsOnAnEarlierReleasesCopyCannotBeVerified() {
+    Verdict verdict = Replay.run(Path.of("src/test/resources/copies/0.4.0.bundle"), null, null);
+    assertThat(verdict.verdict()).isEqualTo(Verdict.Outcome.CANNOT_VERIFY);
+    assertThat(verdict.detail()).contains("0.4.0's copies", "production 100, replay 105");
   }
 }

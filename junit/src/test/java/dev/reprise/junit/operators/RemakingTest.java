@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
+import dev.reprise.api.Format;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
@@ -338,6 +339,25 @@ class RemakingTest {
       assertThat(test.send("in", 5L, 5L).finish().output("out", Long.class))
           .hasSize(6)
           .doesNotHaveDuplicates();
+    }
+  }
+
+  record Count(long n) {}
+
+  @Test
+  void inputIsDecodedAgainInEachFormat() {
+    for (Format<Object> format : List.of(Format.json(), Format.csv(), Format.avro())) {
+      PipelineDefinition code =
+          it ->
+              emptiedTwice(
+                      it.read("in", Count.class, format)
+                          .untimed()
+                          .map(Basket.class, count -> new Basket(count.n)))
+                  .writeTo("out");
+      try (var test = TestPipeline.of(() -> code).parallelism(1)) {
+        assertThat(test.send("in", new Count(1), new Count(2)).finish().output("out", Long.class))
+            .containsExactly(1L, 1L, 2L, 2L);
+      }
     }
   }
 
