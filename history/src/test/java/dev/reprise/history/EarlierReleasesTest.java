@@ -120,6 +120,17 @@ class EarlierReleasesTest {
             "in to out: 0 changed, 1 added, 0 removed", "in to bad: 0 changed, 0 added, 1 removed");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theDriverComesToWhatTheLastReleaseRecorded(long from) throws Exception {
+    var same = new Trial.Subject(Recording.jar(dir, Rebuilt.class), new Answers());
+    assertThat(attempt("0.4.0/features/operators.zip", same, from).toString())
+        .startsWith("identical");
+  }
+
   /** The same code in another jar. */
+  public static final class Rebuilt extends EveryOperator {}
+
+  /** Likewise. */
   public static final class Rerated extends Rated {}
 }

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.incident.Recording;
+import dev.reprise.incident.search.Finder;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Selection;
+import dev.reprise.replay.Selection.Chain.Width;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Json;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -94,6 +102,48 @@ class GeneratedChangesTest {
                 production.history.version().submission().parameters(), width, from)
             .startsWith("identical");
       }
+    }
+  }
+
+  /** A chain has production's operators, so these changes add and remove none. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aChainShowsOnlyLinesOfARealRunOrCannotVerify(int seed) throws Exception {
+    generate(seed, seed % 3 == 0 ? Input.FILES_WITHIN_THE_LAG : Input.ONE_ORDERED_FILE);
+    Map<String, String> fix = pipeline();
+    Map<String, String> bug = new TreeMap<>(fix);
+    String name = pick(fix.keySet().stream().filter(it -> fix.get(it).matches(".*\\d")).toList());
+    bug.put(name, fix.get(name).replaceAll("\\d+", pick(List.of("2", "50"))));
+    try (Recording production = produce(bug);
+        Recording real = start("real", fix, "").commitToTheEnd().stop()) {
+      List<Finder.Match> lines = production.find("account");
+      // A narrow chain leaves the other keys of an operator upstream as production had them.
+      List<Width> widths =
+          name.length() == 1 ? List.of(Width.ALL) : List.of(Width.CHEAP, Width.ALL);
+      for (Width reach : lines.isEmpty() ? List.<Width>of() : widths) {
+        Path chain = production.fetch(new Selection.Chain(lines.getLast().id(), null, reach));
+        var printed = new ByteArrayOutputStream();
+        Verdict verdict = Replay.run(chain, null, new Answers().set(fix), printed);
+        if (verdict.verdict() == Verdict.Outcome.CANNOT_VERIFY) {
+          assertThat(verdict.toString())
+              .contains(name.equals("lag") ? "another lag" : "the chain lacks");
+        } else {
+          assertThat(printed.toString(StandardCharsets.UTF_8).lines())
+              .as("%s > %s, %s", bug, fix, reach)
+              .isSubsetOf(new Published(real).lines("running"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aChainCannotVerifyAnotherLag() throws Exception {
+    generate(0, Input.ONE_ORDERED_FILE);
+    try (Recording production = produce(Map.of("a", "quiet 15", "lag", "0"))) {
+      String line = production.find("account").getLast().id();
+      Path chain = production.fetch(new Selection.Chain(line, null, Width.CHEAP));
+      assertThat(Replay.run(chain, null, new Answers().set(Map.of("lag", "300")), null).toString())
+          .contains("cannot verify", "another lag");
     }
   }
 

@@ -139,13 +139,25 @@ class QuietSpellTest {
   }
 
   private static Trial attempt(Recording recorded, String fix, Path corrections) throws Exception {
+    return attempt(recorded, fix, 1, corrections);
+  }
+
+  private static Trial attempt(Recording recorded, String fix, long from, Path corrections)
+      throws Exception {
     return Trial.run(
         recorded.store,
         Recording.NAME,
         new Trial.Subject(null, new Answers().set(Map.of("fix", fix))),
-        EpochRange.fromEpoch(1),
+        EpochRange.fromEpoch(from),
         corrections,
         Progress.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "lag", "step"})
+  void aTrialThatBeginsWithinAGraceKeepsIt(String fix, @TempDir Path own) throws Exception {
+    attempt(run, fix, 3, own.resolve("corrections"));
+    assertThat(own.resolve("corrections")).content().isEmpty();
   }
 
   @ParameterizedTest

@@ -377,6 +377,11 @@ final class ChannelCursor {
     return signal != null && idleness == Idleness.AWAKE;
   }
 
+  /** Whether it is idle after having had input, unlike a source's task that has no partition. */
+  boolean mayWake() {
+    return idleness != Idleness.AWAKE && is != Long.MIN_VALUE;
+  }
+
   /** Whether it stands as production's did, for a task that has reached a watermark. */
   boolean standsAsRecorded(long reached) {
     return recorded && idleness == wasIdleness && Math.max(is, reached) == Math.max(was, reached);

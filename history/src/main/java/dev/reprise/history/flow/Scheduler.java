@@ -111,10 +111,11 @@ final class Scheduler {
   /**
    * Gives the inbox what its senders had said before the run began in the middle of an attempt. The
    * channels start idle and then wake, so that there is a grace, as there may have been in
-   * production. Its time is already up, unless production's watermark shows that it was not.
+   * production. Its time is already up, unless the watermark that the task starts at is still held
+   * by it.
    */
   void resume(long clock) throws IOException {
-    long start = EndOfInput.last(inbox.watermark());
+    long start = Math.max(EndOfInput.last(inbox.watermark()), -Logic.MAX_TIME);
     now = clock - Logic.GRACE_MILLIS;
     List<ChannelCursor> all = Stream.concat(running.stream(), notRun.stream()).toList();
     for (ChannelCursor channel : all) {
@@ -136,7 +137,8 @@ final class Scheduler {
       send(channel, Bytes.EMPTY, Stamps.NONE);
     }
     now = clock;
-    if (inbox.isHeldByGrace()) {
+    if (inbox.isHeldByGrace()
+        && (standsAsRecorded() || running.stream().anyMatch(ChannelCursor::mayWake))) {
       inbox.restartGrace();
     }
   }

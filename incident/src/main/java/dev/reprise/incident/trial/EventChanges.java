@@ -103,7 +103,8 @@ public final class EventChanges {
     long events = 0;
     try (var after =
             new Rerun(parts, code, scratch, production == null ? Rerun.NO_STATES : Rerun.ALL_STATES)
-                .within(StateBudget.fromTheStart());
+                .within(StateBudget.fromTheStart())
+                .against(production);
         var before =
             production == null
                 ? null

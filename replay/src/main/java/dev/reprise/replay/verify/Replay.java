@@ -64,15 +64,13 @@ public final class Replay {
           return unchanged ? EarlierCopies.allowFor(found, bundle, code) : found;
         }
         Verdict verdict = chain(bundle, code, production, scratch, print);
-        String missed =
-            switch (verdict.verdict()) {
-              case DIVERGED -> missed(bundle, code, scratch);
-              case IDENTICAL ->
-                  jar == null && answers.parameters().isEmpty()
-                      ? null
-                      : untried(bundle.contents().chain());
-              case CANNOT_VERIFY -> null;
-            };
+        boolean isOther = jar != null || !answers.parameters().isEmpty();
+        boolean identical = verdict.verdict() == Verdict.Outcome.IDENTICAL;
+        String missed = identical && isOther ? untried(bundle.contents().chain()) : null;
+        if (missed == null
+            && (identical ? isOther : verdict.verdict() == Verdict.Outcome.DIVERGED)) {
+          missed = missed(bundle, code, production, scratch);
+        }
         return missed == null ? verdict : Verdict.cannotVerify(scope, new CannotVerify(missed));
       }
     } catch (CannotVerify e) {
@@ -84,9 +82,13 @@ public final class Replay {
 
   /** Why a chain can't show what comes of a divergence in its later parts, or null. */
   private static @Nullable String missed(
-      Bundle chain, Supplier<PipelineDefinition> code, Scratch scratch) throws IOException {
+      Bundle chain,
+      Supplier<PipelineDefinition> code,
+      @Nullable Supplier<PipelineDefinition> production,
+      Scratch scratch)
+      throws IOException {
     try (ChainParts parts = ChainParts.of(chain, scratch);
-        var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
+        var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES).against(production)) {
       while (rerun.doubt() == null && rerun.next() != null) {}
       return rerun.doubt();
     } catch (CannotVerify | RuntimeException e) {

@@ -18,6 +18,7 @@ import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ public final class Rerun implements AutoCloseable {
   private final @Nullable Splice splice;
   private final Map<Bytes, Cell> states = new HashMap<>();
 
+  private @Nullable Supplier<PipelineDefinition> productionsCode;
   private Tap tap = (_, _) -> {};
   private Consumer<EventId> beforeEach = _ -> {};
   private StateBudget budget = StateBudget.unlimited();
@@ -99,6 +101,9 @@ public final class Rerun implements AutoCloseable {
   private List<HandledEvent> played = new ArrayList<>();
   private boolean added;
   private long emitted;
+
+  /** The last attempt in which the part's source was compared with production's. */
+  private long comparedAttempt;
 
   /** After {@code unwatched} events, plays them one by one and looks at each key's state. */
   public Rerun(ChainParts parts, Supplier<PipelineDefinition> code, Scratch scratch, long unwatched)
@@ -127,6 +132,12 @@ public final class Rerun implements AutoCloseable {
   /** The broadcast tables just before that event, once it has been played. */
   public List<Cell> tablesThere() {
     return tablesThere;
+  }
+
+  /** Gives production's code, without which a change of event time raises no {@link #doubt}. */
+  public Rerun against(@Nullable Supplier<PipelineDefinition> ran) {
+    productionsCode = ran;
+    return this;
   }
 
   public Rerun tap(Tap newTap) {
@@ -183,6 +194,15 @@ public final class Rerun implements AutoCloseable {
       }
     }
     if (splice != null) {
+      if (productionsCode != null
+          && task.operator().kind() == Plan.Kind.SOURCE
+          && log.attempt() != comparedAttempt) {
+        comparedAttempt = log.attempt();
+        try (KeyedState none = scratch.state(1, 0, 0, List.of())) {
+          Player own = verifier().player();
+          splice.retiming.compare(new Player(productionsCode, own.opening, none, null), own);
+        }
+      }
       splice.sent(recorded, played, sentBehind);
     }
     return new Round(part, frames, recorded, played);
@@ -198,6 +218,7 @@ public final class Rerun implements AutoCloseable {
       close();
       states.clear();
       production = null;
+      comparedAttempt = -1;
       verifier = new Verifier(parts.get(++part), code, scratch).listen(this::note);
       tape = parts.get(part).tape();
     }
@@ -337,7 +358,10 @@ public final class Rerun implements AutoCloseable {
    * needs.
    */
   public @Nullable String doubt() {
-    return splice == null || missed() != null ? missed() : splice.strays.tooNarrow();
+    if (splice == null || missed() != null) {
+      return missed();
+    }
+    return splice.retiming.doubt() != null ? splice.retiming.doubt() : splice.strays.doubt();
   }
 
   /** Whether it has got past the events that were to go unwatched. */

@@ -125,10 +125,12 @@ final class Splice {
   private final Map<Long, List<List<Object>>> wirings = new HashMap<>();
 
   final Strays strays;
+  final Retiming retiming;
 
   Splice(ChainParts chain) throws IOException {
     this.parts = chain.all();
     this.strays = new Strays(chain);
+    this.retiming = new Retiming(chain);
     for (int i = 0; i < parts.size(); i++) {
       int part = i;
       Contents contents = parts.get(part).contents();
@@ -184,6 +186,7 @@ final class Splice {
     }
     if (was != null && is != null) {
       strays.compare(was, is);
+      retiming.compare(was, is);
     }
     if (is != null) {
       is.writes()

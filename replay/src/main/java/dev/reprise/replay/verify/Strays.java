@@ -26,7 +26,7 @@ final class Strays {
   private final Map<String, Long> firstEpochs = new HashMap<>();
 
   private @Nullable String missed;
-  private @Nullable String tooNarrow;
+  private @Nullable String doubt;
 
   Strays(ChainParts chain) {
     this.chain = chain;
@@ -51,10 +51,10 @@ final class Strays {
       missed =
           "in epoch %s this code sends %s a record for a key whose state the chain lacks, since it crosses a rescale, an upgrade or a gap. Fetch fewer --epochs, or judge this code with try"
               .formatted(epoch, target);
-    } else if (tooNarrow == null
+    } else if (doubt == null
         && ran(sender, target)
         && leadsBack(sender.writes().plan(), target, epoch)) {
-      tooNarrow =
+      doubt =
           "in epoch %s this code sends %s a record for a key that the chain lacks, and whose results could come back into it. %s"
               .formatted(epoch, target, WIDER);
     }
@@ -66,7 +66,7 @@ final class Strays {
    */
   void compare(HandledEvent was, HandledEvent is) {
     String sender = was.log().operator();
-    if (tooNarrow != null || was.event().outputs().equals(is.event().outputs())) {
+    if (doubt != null || was.event().outputs().equals(is.event().outputs())) {
       return;
     }
     Map<String, Set<Bytes>> before = keysByTarget(was);
@@ -74,11 +74,11 @@ final class Strays {
         .forEach((target, keys) -> {
           Set<Bytes> old = before.get(target);
           if (old == null && chain.lacksDroppedLines(sender, target)) {
-            tooNarrow =
+            doubt =
                 "this code sends %s a record for a line of %s that sent it none, and the chain has only some such lines. %s"
                     .formatted(target, sender, WIDER);
           } else if (old != null && !old.containsAll(keys) && !hasAllEventsOf(sender)) {
-            tooNarrow =
+            doubt =
                 "in epoch %s this code gives a record for %s another key, so events of %s that the chain lacks could reach its keys. %s"
                     .formatted(was.log().epoch(), target, sender, WIDER);
           }
@@ -120,7 +120,7 @@ final class Strays {
   }
 
   /** Why events that only a wide chain has could change what this one shows, or null. */
-  @Nullable String tooNarrow() {
-    return tooNarrow;
+  @Nullable String doubt() {
+    return doubt;
   }
 }
