@@ -193,6 +193,15 @@ class KeyedCorrectionsTest {
   }
 
   @Test
+  void aLongLastLineIsWrittenWhole() throws Exception {
+    try (var run = new Recording(dir, 1, Script.class).start(1, Set.of("in", "ledger"))) {
+      commit(run, List.of(new Script.Step("g".repeat(5000), "a1 a2", "a2 a2")));
+      attempt(run.stop(), 1);
+      check(1);
+    }
+  }
+
+  @Test
   void anotherOrderAmongRoutesDiverges() throws Exception {
     try (var run = record("a1 a0", "a0 a1")) {
       assertThat(attempt(run, 1).verdict()).isEqualTo(Verdict.Outcome.DIVERGED);

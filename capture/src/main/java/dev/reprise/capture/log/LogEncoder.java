@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Header    format version                                      JSON
  * Restart
  * Lines     partition, offset, first line, how it then stands,  lines
- *           name's length, name, context (the rest)
+ *           any returns after their length, name's length,
+ *           name, context (the rest)
  * Packed    a head (see {@link LineUnpacker}), then as Lines     rows
  * Input     channel, watermark: t, channel's watermark: t       records
  * Fired     the first timer's time: t                           see {@link TimerColumns}

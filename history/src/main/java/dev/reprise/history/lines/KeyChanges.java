@@ -31,6 +31,10 @@ final class KeyChanges implements Closeable {
     void accept(Row row, RouteIds route) throws IOException;
   }
 
+  private record Routed(int route, KeyedLines.Line line) {}
+
+  private static final int LINES_AT_ONCE = 2048;
+
   private final KeyTable table;
   private final List<RouteIds> routes = new ArrayList<>();
 
@@ -61,10 +65,26 @@ final class KeyChanges implements Closeable {
     for (List<ChangedLines> own : byWriter.values()) {
       int writer = routes.size();
       own.forEach(it -> routes.add(it.ids));
+      List<Routed> batch = new ArrayList<>();
       KeyedLines.drain(
           own.stream().map(it -> it.keyed).toList(),
-          (route, line) -> add(line, writer + route, writer, firstOfEpoch));
+          (route, line) -> {
+            batch.add(new Routed(writer + route, line));
+            if (batch.size() == LINES_AT_ONCE
+                || line.text().length() > KeyTable.MOST_INLINE_BYTES) {
+              drain(batch, writer, firstOfEpoch);
+            }
+          });
+      drain(batch, writer, firstOfEpoch);
     }
+  }
+
+  private void drain(List<Routed> batch, int writer, int firstOfEpoch) throws IOException {
+    table.expect(batch.stream().map(it -> it.line.key()).toList());
+    for (Routed next : batch) {
+      add(next.line, next.route, writer, firstOfEpoch);
+    }
+    batch.clear();
   }
 
   private void add(KeyedLines.Line line, int route, int writer, int firstOfEpoch)
@@ -98,10 +118,7 @@ final class KeyChanges implements Closeable {
     row.route = route;
     row.number = number;
     row.change = change;
-    table.put(row);
-    if (text.length() > 0) {
-      table.putText(text);
-    }
+    table.put(row, text);
   }
 
   /** Whether the key has the lines that it had, in the same order. */
@@ -177,13 +194,13 @@ final class KeyChanges implements Closeable {
     forEachDiffering((row, route) -> {
       String published = route.published() + row.number;
       if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
-        var line = new Line(idOfLast(row), table.text());
+        var line = new Line(idOfLast(row), table.text(row));
         out.add(route.output(), line, row.replaces ? published : null, false);
       } else if (row.hasValue) {
-        out.withdraw(route.output(), new Line(published, table.text()), false);
-        out.add(route.output(), new Line(published + "c", table.text()), published, false);
+        out.withdraw(route.output(), new Line(published, table.text(row)), false);
+        out.add(route.output(), new Line(published + "c", table.text(row)), published, false);
       } else if (!isUnknown(row)) {
-        out.add(route.output(), new Line(published + "c", tombstone(table.text())), null, false);
+        out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, false);
       }
     });
   }

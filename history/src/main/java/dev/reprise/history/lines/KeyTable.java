@@ -8,7 +8,9 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Keys;
 import dev.reprise.replay.Scratch;
 import dev.reprise.state.KeyedState;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A row for each key of the outputs. It is the engine's own state, and so spills to disk. */
 final class KeyTable implements AutoCloseable {
@@ -50,12 +52,17 @@ final class KeyTable implements AutoCloseable {
     /** Whether production's line at that place is withdrawn. */
     boolean replaces;
 
+    /** The last line, or null if it is so long that it has a part of its own. */
+    private @Nullable Bytes text = Bytes.EMPTY;
+
     boolean differs() {
       return was != is || (changed && contested);
     }
   }
 
-  private static final long TEXT = 1;
+  private static final long LONG_TEXT = 1;
+  static final int MOST_INLINE_BYTES = 1 << 13;
+  private static final int KEY_BYTES = 2 * Long.BYTES;
 
   private final KeyedState state;
   private final ByteWriter key = new ByteWriter();
@@ -66,12 +73,31 @@ final class KeyTable implements AutoCloseable {
     this.state = scratch.state(1, 0, 0, List.of());
   }
 
+  /** Says which keys are about to be selected, so that those on disk are read together. */
+  void expect(List<OutputKey> keys) {
+    var all = new ByteWriter();
+    int[] offsets = new int[keys.size()];
+    int[] lengths = new int[keys.size()];
+    long[] hashes = new long[keys.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      offsets[i] = all.size();
+      lengths[i] = KEY_BYTES;
+      hashes[i] = append(keys.get(i), all);
+    }
+    state.prefetch(all.array(), offsets, lengths, hashes, hashes.length);
+  }
+
+  private static long append(OutputKey key, ByteWriter to) {
+    to.writeFixedLong(key.high());
+    to.writeFixedLong(key.low());
+    return Keys.hash(to.array(), to.size() - KEY_BYTES, KEY_BYTES);
+  }
+
   /** Makes a key the current one, and returns its row, which may be a new one. */
   Row select(OutputKey next) {
     key.clear();
-    key.writeFixedLong(next.high());
-    key.writeFixedLong(next.low());
-    state.select(key.array(), 0, key.size(), Keys.hash(key.array(), 0, key.size()));
+    long hash = append(next, key);
+    state.select(key.array(), 0, KEY_BYTES, hash);
     var row = new Row();
     if (state.read(in)) {
       row.was = in.readFixedLong();
@@ -87,6 +113,10 @@ final class KeyTable implements AutoCloseable {
       row.listed = in.readByte() != 0;
       row.hasValue = in.readByte() != 0;
       row.replaces = in.readByte() != 0;
+      row.text =
+          in.readByte() == 0
+              ? null
+              : Bytes.of(Arrays.copyOfRange(in.array(), in.position(), in.limit()));
     }
     return row;
   }
@@ -106,17 +136,25 @@ final class KeyTable implements AutoCloseable {
     out.writeByte(row.listed ? 1 : 0);
     out.writeByte(row.hasValue ? 1 : 0);
     out.writeByte(row.replaces ? 1 : 0);
+    out.writeByte(row.text == null ? 0 : 1);
+    if (row.text != null) {
+      out.write(row.text.array(), row.text.from(), row.text.length());
+    }
     state.write(out.array(), 0, out.size());
   }
 
-  /** The text of the current key's last line. */
-  Bytes text() {
-    return Bytes.of(requireNonNull(state.readPart(TEXT)));
+  /** Stores the row with the text of a new last line. */
+  void put(Row row, Bytes text) {
+    row.text = text.length() > MOST_INLINE_BYTES ? null : text;
+    put(row);
+    if (row.text == null) {
+      state.writePart(LONG_TEXT, text.toArray());
+    }
   }
 
-  /** The key must have a row. */
-  void putText(Bytes text) {
-    state.writePart(TEXT, text.toArray());
+  /** The text of the current key's last line. */
+  Bytes text(Row row) {
+    return row.text != null ? row.text : Bytes.of(requireNonNull(state.readPart(LONG_TEXT)));
   }
 
   @Override
