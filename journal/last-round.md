@@ -746,7 +746,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `idle-window-with-two-readers-in-line` | mended, or narrowed to another case: [journal](bugs/idle-window-with-two-readers-in-line.md) |
 | Found in landing 3 | | `timers-behind-a-join-depend-on-speed` | mended, or narrowed to another case: [journal](bugs/timers-behind-a-join-depend-on-speed.md) |
 | Found in landing 3 | | `window-behind-timers-depends-on-speed` | mended, or narrowed to another case: [journal](bugs/window-behind-timers-depends-on-speed.md) |
-| Found in landing 3 | | `kept-tests-share-a-zone` | open: [case](../faults/known/node-fixes/kept-tests-share-a-zone.sh), [journal](bugs/kept-tests-share-a-zone.md) |
+| Found in landing 3 | | `kept-tests-share-a-zone` | open: case, [journal](bugs/kept-tests-share-a-zone.md) |
 | Found in landing 3 | | `calendar-zone-of-shell-is-stored` | mended, or narrowed to another case: [journal](bugs/calendar-zone-of-shell-is-stored.md) |
 | Found in landing 3 | | `idle-window-holds-a-reader-with-its-own-input` | open: [case](../faults/known/time-fixes/idle-window-holds-a-reader-with-its-own-input.sh), [journal](bugs/idle-window-holds-a-reader-with-its-own-input.md) |
 | Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | open, as its fix was undone: [case](../faults/known/time-fixes/step-of-its-own-makes-timers-depend-on-speed.sh), [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
@@ -756,7 +756,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `repair-brings-the-old-jar-back` | mended, or narrowed to another case: [journal](bugs/repair-brings-the-old-jar-back.md) |
 | Found in landing 3 | | `repair-makes-spread-windows-results-late` | mended, or narrowed to another case: [journal](bugs/repair-makes-spread-windows-results-late.md) |
 | Found in landing 3 | | `try-from-epoch-1-refuses-new-spreading` | mended, or narrowed to another case: [journal](bugs/try-from-epoch-1-refuses-new-spreading.md) |
-| Found in landing 3 | | `audit-keeps-an-earlier-attempts-constant` | open: [case](../faults/known/node-fixes/audit-keeps-an-earlier-attempts-constant.sh), [journal](bugs/audit-keeps-an-earlier-attempts-constant.md) |
+| Found in landing 3 | | `audit-keeps-an-earlier-attempts-constant` | open: case, [journal](bugs/audit-keeps-an-earlier-attempts-constant.md) |
 | Found in landing 3 | | `record-with-a-caffeine-cache-stops-a-fork` | mended, or narrowed to another case: [journal](bugs/record-with-a-caffeine-cache-stops-a-fork.md) |
 | Found in landing 3 | | `table-in-a-record-is-copied-for-each` | mended, or narrowed to another case: [journal](bugs/table-in-a-record-is-copied-for-each.md) |
 | Found in landing 3 | | `repair-moves-a-spread-window-too-far` | mended, or narrowed to another case: [journal](bugs/repair-moves-a-spread-window-too-far.md) |
@@ -849,22 +849,22 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `published-idle-window-holds-later-windows` | open: [case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
 | Found in landing 5 | | `redirect-after-restore-refuses-a-repeat` | open: [case](../faults/known/sinks/redirect-after-restore-refuses-a-repeat.sh), [journal](bugs/redirect-after-restore-refuses-a-repeat.md) |
 | Found in landing 5 | | `refused-epoch-is-said-to-be-published` | mended, or narrowed to another case: [journal](bugs/refused-epoch-is-said-to-be-published.md) |
-| Found in landing 5 | | `repair-cannot-pass-an-outage-of-0.3.0` | open: [case](../faults/known/admin/repair-cannot-pass-an-outage-of-0.3.0.sh), [journal](bugs/repair-cannot-pass-an-outage-of-0.3.0.md) |
+| Found in landing 5 | | `repair-cannot-pass-an-outage-of-0.3.0` | open: case, [journal](bugs/repair-cannot-pass-an-outage-of-0.3.0.md) |
 | Found in landing 5 | | `repair-does-not-pace-added-records-after-waking` | open: [case](../faults/known/time-fixes/repair-does-not-pace-added-records-after-waking.sh), [journal](bugs/repair-does-not-pace-added-records-after-waking.md) |
 | Found in landing 5 | | `repair-does-not-wait-for-the-table` | mended, or narrowed to another case: [journal](bugs/repair-does-not-wait-for-the-table.md) |
 | Found in landing 5 | | `repair-drops-mended-dead-letters` | mended, or narrowed to another case: [journal](bugs/repair-drops-mended-dead-letters.md) |
 | Found in landing 5 | | `repair-keeps-loss-of-0.3.0` | mended, or narrowed to another case: [journal](bugs/repair-keeps-loss-of-0.3.0.md) |
 | Found in landing 5 | | `repair-keeps-wrong-watermark` | mended, or narrowed to another case: [journal](bugs/repair-keeps-wrong-watermark.md) |
-| Found in landing 5 | | `repair-leaves-a-row-that-repeats-a-false-header` | open: [case](../faults/known/inputs/repair-leaves-a-row-that-repeats-a-false-header.sh), [journal](bugs/repair-leaves-a-row-that-repeats-a-false-header.md) |
+| Found in landing 5 | | `repair-leaves-a-row-that-repeats-a-false-header` | open: case, [journal](bugs/repair-leaves-a-row-that-repeats-a-false-header.md) |
 | Found in landing 5 | | `repair-reads-csv-without-its-header` | mended, or narrowed to another case: [journal](bugs/repair-reads-csv-without-its-header.md) |
 | Found in landing 5 | | `repair-runs-without-an-added-input` | mended, or narrowed to another case: [journal](bugs/repair-runs-without-an-added-input.md) |
-| Found in landing 5 | | `replay-ignores-a-new-header` | open: [case](../faults/known/inputs/replay-ignores-a-new-header.sh), [journal](bugs/replay-ignores-a-new-header.md) |
+| Found in landing 5 | | `replay-ignores-a-new-header` | open: case, [journal](bugs/replay-ignores-a-new-header.md) |
 | Found in landing 5 | | `second-fork-in-a-moved-folder-stops` | open: [case](../faults/known/admin/second-fork-in-a-moved-folder-stops.sh), [journal](bugs/second-fork-in-a-moved-folder-stops.md) |
 | Found in landing 5 | | `shorter-csv-object-is-never-read` | mended, or narrowed to another case: [journal](bugs/shorter-csv-object-is-never-read.md) |
 | Found in landing 5 | | `sink-that-counts-loses-after-restore` | mended, or narrowed to another case: [journal](bugs/sink-that-counts-loses-after-restore.md) |
 | Found in landing 5 | | `skipping-parallel-sink-stops-for-good` | mended, or narrowed to another case: [journal](bugs/skipping-parallel-sink-stops-for-good.md) |
 | Found in landing 5 | | `tombstones-keep-own-source-awake` | open: [case](../faults/known/time-fixes/tombstones-keep-own-source-awake.sh), [journal](bugs/tombstones-keep-own-source-awake.md) |
-| Found in landing 5 | | `total-with-io-refuses-other-operators` | open: [case](../faults/known/admin/total-with-io-refuses-other-operators.sh), [journal](bugs/total-with-io-refuses-other-operators.md) |
+| Found in landing 5 | | `total-with-io-refuses-other-operators` | open: case, [journal](bugs/total-with-io-refuses-other-operators.md) |
 | Found in landing 5 | | `try-adds-records-before-an-empty-task-has-spoken` | mended, or narrowed to another case: [journal](bugs/try-adds-records-before-an-empty-task-has-spoken.md) |
-| Found in landing 5 | | `unchanged-total-is-refused` | open: [case](../faults/known/admin/unchanged-total-is-refused.sh), [journal](bugs/unchanged-total-is-refused.md) |
+| Found in landing 5 | | `unchanged-total-is-refused` | open: case, [journal](bugs/unchanged-total-is-refused.md) |
 | Found in landing 5 | | `wide-chain-across-rescale-loses-new-keys` | mended, or narrowed to another case: [journal](bugs/wide-chain-across-rescale-loses-new-keys.md) |

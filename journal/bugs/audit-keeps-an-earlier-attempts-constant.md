@@ -1,6 +1,6 @@
 # An audit keeps an earlier attempt's constant
 
-**Open.** [The case](../../faults/known/node-fixes/audit-keeps-an-earlier-attempts-constant.sh) shows it.
+**Fixed after 0.4.0.** Each attempt has [fresh classes](../fresh-classes.md). `OwnClassesTest` has the case. What follows was written while it was open.
 
 - **Found by** a tester of fixes, a model, in landing 3, as it tried 5d9a7b46.
 - **How it shows.** A lookup's client sets the default zone, and a helper keeps the default zone in a constant. The constant is made before the client in one attempt, and after it in the next. `audit` then says that a right capture diverged. It is a false alarm: the capture's own bundle replays.

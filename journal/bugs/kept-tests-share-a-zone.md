@@ -1,6 +1,8 @@
-# Kept tests of one class share a default zone (open)
+# Kept tests of one class share a default zone
 
-**Found by** reading, as a lead of the third landing, and then shown by [a case](../../faults/known/node-fixes/kept-tests-share-a-zone.sh).
+**Fixed after 0.4.0.** Each test has [fresh classes](../fresh-classes.md). `IncidentTest` has the case. What follows was written while it was open.
+
+**Found by** reading, as a lead of the third landing, and then shown by a case.
 
 **How it shows.** One kept test sets a parameter from which `define` sets the default zone. A later test of the same class, whose definition sets none, has that zone and diverges. Tests that run in parallel can meet each other's zone in the same way.
 

@@ -1,6 +1,6 @@
 # A replay ignores a fix that begins to read a CSV header
 
-**Open.** Case: `faults/known/inputs/replay-ignores-a-new-header.sh`.
+**Fixed after 0.4.0.** Recorded files are now [cut again from their bytes](../reframing.md). `OtherFormatTest` has the case. What follows was written while it was open.
 
 **Found** in landing 5, while fixing [the same mistake in `try` and `repair`](repair-reads-csv-without-its-header.md).
 

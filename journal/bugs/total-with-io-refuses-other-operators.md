@@ -1,5 +1,7 @@
 # A total's process that has a side effect gets other operators' upgrade refused
 
+**Fixed after 0.4.0.** Each operator's check has [fresh classes](../fresh-classes.md). `UntriedUpgradeTest` has the case. What follows was written while it was open.
+
 **Promise.** upgrades.md: a total "is not refused for being untried"; only an operator that could not be tried needs `--keep-state`.
 
 **Shows.** `weigh` (last process, keeps a total, appends to an audit file) stands beside the window `hourly`, which does no I/O. An upgrade that changes one string is refused:
@@ -12,4 +14,4 @@ The process is now run for its total, so every operator after it in the plan is 
 
 **Control.** `CONTROL=1` (no side effect) is accepted by the new build.
 
-**Found by** a tester of fixes in landing 5, a model. It is open, and no fix was tried ([case](../../faults/known/admin/total-with-io-refuses-other-operators.sh)).
+**Found by** a tester of fixes in landing 5, a model. It is open, and no fix was tried (case).

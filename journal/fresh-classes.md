@@ -1,0 +1,17 @@
+# Fresh classes for each replay
+
+## The problem
+
+A node loads a pipeline's classes anew for each attempt. Kept tests, audits and the checks of an upgrade loaded them once. So one test got another's zone, one attempt got another's constant, and one operator's refused I/O counted
+against all the others. A case showed each.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Clear the defaults between runs | Not built. It loses what a static initializer has set, and leaves static fields. |
+| Classes for each audited task | Not built. A wide pipeline would be loaded and compiled hundreds of times. |
+| **Classes wherever production had its own** | Chosen. A log says which tasks shared a node. Older logs don't, and get classes for each attempt. |
+
+The JVM lets only one class loader have a native library's file. A kept test that fails with `UnsatisfiedLinkError` on fresh classes runs again on the first classes that had native code. A child JVM would keep such tests apart
+too, but could not take a definition that the test has set up, and was not built.
