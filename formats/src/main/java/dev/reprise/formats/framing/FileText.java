@@ -84,7 +84,11 @@ public final class FileText {
   /** Removes the first so many bytes. */
   public void drop(int count) {
     unknownEnds = unknownEnds.get(count, text.size());
-    System.arraycopy(text.array(), count, text.array(), 0, text.size() - count);
-    text.size(text.size() - count);
+    if (count == text.size()) {
+      text.release(0); // A trial has one of these for each file.
+    } else {
+      System.arraycopy(text.array(), count, text.array(), 0, text.size() - count);
+      text.size(text.size() - count);
+    }
   }
 }

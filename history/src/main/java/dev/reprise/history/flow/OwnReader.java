@@ -28,7 +28,12 @@ final class OwnReader {
 
   private record File(String source, String name) {}
 
+  private record Place(long offset, long line) {}
+
   private final Map<File, Reframing> files = new ConcurrentHashMap<>();
+
+  /** Where files were left as they went. Production reads on there only if one has come back. */
+  private final Map<File, Place> gone = new ConcurrentHashMap<>();
 
   /**
    * The steps that stand in place of one of a folder's. Lines that an earlier read had to hold back
@@ -68,8 +73,13 @@ final class OwnReader {
   private LogEntry.Lines cut(Plan.Operator was, Plan.Operator is, LogEntry.Lines read)
       throws IOException, CannotVerify {
     var name = new File(is.name(), read.nameIn(was));
-    Reframing file = files.get(name);
     boolean hasLines = read.lines().length() > 0;
+    var place = new Place(read.offset(), read.firstLine());
+    Place left = hasLines ? gone.remove(name) : null;
+    if (left != null && !left.equals(place)) {
+      forget(name);
+    }
+    Reframing file = files.get(name);
     LogEntry.Lines own = read;
     if (hasLines && !Reframing.isNeeded(was, is)) {
       forget(name);
@@ -85,7 +95,9 @@ final class OwnReader {
       }
       own = file.cut(read, was.encoding() != null);
     }
-    if (read.then() == LogEntry.Lines.Then.GONE || read.then() == LogEntry.Lines.Then.ENDED) {
+    if (read.then() == LogEntry.Lines.Then.GONE && files.containsKey(name)) {
+      gone.putIfAbsent(name, place);
+    } else if (read.then() == LogEntry.Lines.Then.ENDED) {
       forget(name);
     }
     return own;
@@ -108,5 +120,6 @@ final class OwnReader {
   /** After a gap, a name may be another file's. */
   void forgetAll() {
     files.clear();
+    gone.clear();
   }
 }
