@@ -14,7 +14,7 @@ that must not be. The objects look alike. Only the code that made the record kno
 | Option | Result |
 |---|---|
 | Share, and tell users not to change records | It breaks the programs that follow 0.4.0's manual. |
-| Always copy by the stored type | It cuts views from their collections, copies tables, and has to refuse a class that can't be stored. Its cost is measured below, and is the same as the chosen way's. |
+| Always copy by the stored type | It cuts views from their collections, copies tables, and has to refuse a class that can't be stored. It is at best a little cheaper, as measured below. |
 | Copy a flat class by its fields | A helper that remembers its last answer is flat too, and its copy can be torn. So a declared type does not show that a copy is exact. |
 | Prove the record unchanged, and failing that run its maker again | Chosen. It is exact for any object, and a budget only chooses between two ways to one answer. |
 
@@ -57,7 +57,8 @@ orders of one to five items on one core, and all builds that finished gave the s
 | Nested plain classes from a `process`, with a filter and an output | | | 10.9, 10.9, 11.4 | 9.4, 10.3, 9.3 |
 
 So guards cost about 7% on the nested records and 16% on the nested plain classes, by the medians. That is enough to try the rival. With no guards, and one copy by the stored type before the filter,
-the last pipeline took 11.3, 10.8 and 10.3 s. Copying is no cheaper, and it is not exact.
+the last pipeline took 11.3, 10.8 and 10.3 s. An earlier series was less kind to guards: 12.1, 12.1 and 12.6 s with them, 11.3, 11.1 and 10.4 s without, and 10.5, 10.4 and 10.4 s with the copy.
+There the pipeline that changes every record took 16.9 to 17.4 s. So a copy costs between the same and 14% less, and it is not exact.
 
 ## What it gives up
 
