@@ -45,7 +45,7 @@ class LedgerTest {
         {"name":"waits","offset":40,"lines":10,"goneMillis":1799400575733,
          "note":"0 1210746532 40 1210746532 0 1 5644375 1712640383 1799400572758 5644737 40 0 40 1210746532 4 -1370563731 8 2049759858/43:99tu3s03q0rwqcte8004"},
         {"name":"waits","offset":0,"lines":0,"goneMillis":0,"note":"0 0 0 0 0 0 5644712 737293490 1799400577658 5644737 20 0 20 2086214904"}],
-       "forgotten":[{"name":"digests","length":16,"crc32c":%d}]}
+       "forgotten":[{"name":"digests","length":16,"crc32c":CRC}]}
       """;
 
   private static final String DIGEST_OF_OLDEST = "c38ad5ff8a0322ac0000000000000006";
@@ -243,7 +243,7 @@ class LedgerTest {
     run.snapshots =
         List.of(
             Json.MAPPER.readValue(
-                SNAPSHOT_OF_040.formatted(Checked.crc32c(page)), TaskSnapshot.class));
+                SNAPSHOT_OF_040.replace("CRC", "" + Checked.crc32c(page)), TaskSnapshot.class));
     write("live", lines(200, 301));
   }
 
