@@ -748,8 +748,8 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `window-behind-timers-depends-on-speed` | mended, or narrowed to another case: [journal](bugs/window-behind-timers-depends-on-speed.md) |
 | Found in landing 3 | | `kept-tests-share-a-zone` | open: case, [journal](bugs/kept-tests-share-a-zone.md) |
 | Found in landing 3 | | `calendar-zone-of-shell-is-stored` | mended, or narrowed to another case: [journal](bugs/calendar-zone-of-shell-is-stored.md) |
-| Found in landing 3 | | `idle-window-holds-a-reader-with-its-own-input` | open: [case](../faults/known/time-fixes/idle-window-holds-a-reader-with-its-own-input.sh), [journal](bugs/idle-window-holds-a-reader-with-its-own-input.md) |
-| Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | open, as its fix was undone: [case](../faults/known/time-fixes/step-of-its-own-makes-timers-depend-on-speed.sh), [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
+| Found in landing 3 | | `idle-window-holds-a-reader-with-its-own-input` | open: [mended since](bugs/idle-window-holds-a-reader-with-its-own-input.md), [journal](bugs/idle-window-holds-a-reader-with-its-own-input.md) |
+| Found in landing 3 | | `step-of-its-own-makes-timers-depend-on-speed` | open, as its fix was undone: [mended since](bugs/step-of-its-own-makes-timers-depend-on-speed.md), [journal](bugs/step-of-its-own-makes-timers-depend-on-speed.md) |
 | Found in landing 3 | | `try-of-a-shorter-lag-gives-an-old-watermark` | mended in landing 4, or narrowed to another case: [journal](bugs/try-of-a-shorter-lag-gives-an-old-watermark.md) |
 | Found in landing 3 | | `digest-is-ignored-once-the-name-is-reused` | open: since [fixed](file-ledger.md), [journal](bugs/digest-is-ignored-once-the-name-is-reused.md) |
 | Found in landing 3 | | `forgotten-file-copied-back-is-read-twice` | open: since [fixed](file-ledger.md), [journal](bugs/forgotten-file-copied-back-is-read-twice.md) |
@@ -786,7 +786,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found or mended in landing 4 | | `late-node-after-forgetting-skips-deleted-input` | mended, or narrowed to another case: [journal](bugs/late-node-after-forgetting-skips-deleted-input.md) |
 | Found or mended in landing 4 | | `late-node-asks-for-a-header-only-file` | mended, or narrowed to another case: [journal](bugs/late-node-asks-for-a-header-only-file.md) |
 | Found or mended in landing 4 | | `late-write-moves-the-group-back` | open then, and [mended since](kafka-group-membership.md), [journal](bugs/late-write-moves-the-group-back.md) |
-| Found or mended in landing 4 | | `overdue-timer-makes-windows-depend-on-speed` | open: [case](../faults/known/time-fixes/overdue-timer-makes-windows-depend-on-speed.sh), [journal](bugs/overdue-timer-makes-windows-depend-on-speed.md) |
+| Found or mended in landing 4 | | `overdue-timer-makes-windows-depend-on-speed` | open: [mended since](bugs/overdue-timer-makes-windows-depend-on-speed.md), [journal](bugs/overdue-timer-makes-windows-depend-on-speed.md) |
 | Found or mended in landing 4 | | `race-decides-what-a-fork-shares` | mended, or narrowed to another case: [journal](bugs/race-decides-what-a-fork-shares.md) |
 | Found or mended in landing 4 | | `redirect-hides-earlier-gaps-from-find` | open: [case](../faults/known/admin/redirect-hides-earlier-gaps-from-find.sh), [journal](bugs/redirect-hides-earlier-gaps-from-find.md) |
 | Found or mended in landing 4 | | `restart-stops-a-moved-output` | mended, or narrowed to another case: [journal](bugs/restart-stops-a-moved-output.md) |
@@ -863,7 +863,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `shorter-csv-object-is-never-read` | mended, or narrowed to another case: [journal](bugs/shorter-csv-object-is-never-read.md) |
 | Found in landing 5 | | `sink-that-counts-loses-after-restore` | mended, or narrowed to another case: [journal](bugs/sink-that-counts-loses-after-restore.md) |
 | Found in landing 5 | | `skipping-parallel-sink-stops-for-good` | mended, or narrowed to another case: [journal](bugs/skipping-parallel-sink-stops-for-good.md) |
-| Found in landing 5 | | `tombstones-keep-own-source-awake` | open: [case](../faults/known/time-fixes/tombstones-keep-own-source-awake.sh), [journal](bugs/tombstones-keep-own-source-awake.md) |
+| Found in landing 5 | | `tombstones-keep-own-source-awake` | open: [mended since](bugs/tombstones-keep-own-source-awake.md), [journal](bugs/tombstones-keep-own-source-awake.md) |
 | Found in landing 5 | | `total-with-io-refuses-other-operators` | open: case, [journal](bugs/total-with-io-refuses-other-operators.md) |
 | Found in landing 5 | | `try-adds-records-before-an-empty-task-has-spoken` | mended, or narrowed to another case: [journal](bugs/try-adds-records-before-an-empty-task-has-spoken.md) |
 | Found in landing 5 | | `unchanged-total-is-refused` | open: case, [journal](bugs/unchanged-total-is-refused.md) |

@@ -1,6 +1,6 @@
 # An idle window holds a reader that has an input of its own
 
-**Open.** Its case is in `faults/known/time-fixes`.
+**Mended** after 0.4.0 by [idle targets](../idle-targets.md). `IdlenessTest` has it. The rest is as it stood in 0.4.0.
 
 **Found by** the fixer of [the bug before it](idle-window-with-two-readers-in-line.md), a model, in landing 3.
 

@@ -1,6 +1,6 @@
 # An overdue timer makes windows depend on the speed of reading
 
-**Open,** after two attempts in landing 5. Its case is in `faults/known/time-fixes`.
+**Mended** after 0.4.0 by [stamps](../stamps.md), so that such a result is late at every speed. `StampsModelTest` has it. The rest is as it stood in 0.4.0.
 
 **Found by** a tester of the core, a model, in landing 4. Release 0.3.0 has it too.
 

@@ -1,6 +1,6 @@
 # A step of its own makes timers depend on the speed of reading
 
-**Open.** Its case is in `faults/known/time-fixes`.
+**Mended** after 0.4.0 by [stamps](../stamps.md). `StampsModelTest` and `SameResultsTest` have it. The rest is as it stood in 0.4.0.
 
 **Found by** a tester of the core, a model, in landing 3.
 
