@@ -1,12 +1,11 @@
 package dev.reprise.api.internal;
 
-import dev.reprise.api.Message;
-import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Up to release 0.4.0, a {@link Message} gave U+FFFD for bytes that are not UTF-8. A replay of its
- * captures must do the same.
+ * Up to release 0.4.0, a message gave U+FFFD for bytes that are not UTF-8. A replay of its captures
+ * must do the same.
  */
 public final class LossyText {
   private static final ScopedValue<Boolean> ALLOWED = ScopedValue.newInstance();
@@ -14,9 +13,8 @@ public final class LossyText {
   private LossyText() {}
 
   /** Calls a pipeline's function as those releases did. */
-  public static <V> @Nullable Object allowedIn(
-      BiFunction<Message, @Nullable V, ?> function, Message message, @Nullable V value) {
-    return ScopedValue.where(ALLOWED, true).call(() -> function.apply(message, value));
+  public static @Nullable Object allowedIn(Supplier<@Nullable Object> function) {
+    return ScopedValue.where(ALLOWED, true).call(function::get);
   }
 
   public static boolean isAllowed() {

@@ -51,6 +51,6 @@ final class MessageDecoder<V, T> implements Decoder<T> {
     return type.cast(
         exactText
             ? format.toRecord().apply(message, value)
-            : LossyText.allowedIn(format.toRecord(), message, value));
+            : LossyText.allowedIn(() -> format.toRecord().apply(message, value)));
   }
 }
