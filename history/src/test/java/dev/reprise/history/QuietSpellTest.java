@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +152,29 @@ class QuietSpellTest {
         EpochRange.fromEpoch(from),
         corrections,
         Progress.NONE);
+  }
+
+  /** Production's filter left only watermarks, which need not wait for the idle tasks' grace. */
+  @Test
+  void recordsThatWakeAnIdleInputOnlyInTheFixArePaced(@TempDir Path own) throws Exception {
+    Path file = Files.createDirectory(own.resolve("file")).resolve("a.jsonl");
+    Files.write(file, payments(0, 0, 0));
+    try (var other = new Recording(own, 1).set(Map.of("a", "quiet 500", "least", "2"))) {
+      other.use(Stages.class, Map.of("file", file.getParent() + "?follow=true&idle=50ms"));
+      other.start(3, Set.of("in", "file", "a")).awaitEvents(1).awaitIdle("a").commit();
+      Files.write(file, payments(0, 1, 20), APPEND);
+      other.commitAfter(20).stop();
+      var fix = new Trial.Subject(null, new Answers().set(Map.of("least", "0")));
+      Path corrections = own.resolve("corrections");
+      Trial.run(
+          other.store, Recording.NAME, fix, EpochRange.fromEpoch(1), corrections, Progress.NONE);
+
+      // Each payment's timer fires before the next payment, and so counts just one.
+      assertThat(new Published(other).corrected(corrections).records("running", Payment.class))
+          .filteredOn(it -> it.branch().equals("a"))
+          .hasSize(20)
+          .allMatch(it -> it.amount() == 1);
+    }
   }
 
   @ParameterizedTest

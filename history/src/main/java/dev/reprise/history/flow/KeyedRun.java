@@ -122,7 +122,7 @@ final class KeyedRun extends TaskRun {
   @Override
   Start start(LogHeader production) {
     if (hasPlayed()) {
-      return new Start(task().recordedWatermark(), isEmitted, List.of());
+      return new Start(task().recordedWatermark(), task().emittedWatermark(), List.of());
     }
     long watermark = Objects.requireNonNullElse(restored, production.watermark());
     return new Start(watermark, production.emittedWatermark(), List.of());
@@ -208,8 +208,13 @@ final class KeyedRun extends TaskRun {
     out.passUpTo(Long.MAX_VALUE);
     nextEvent += step.events();
     changed |= out.differed();
+    boolean rose = step.result().watermark() > wasEmitted;
     wasEmitted = Math.max(wasEmitted, step.result().watermark());
     if (!(next instanceof Step it) || it.kind() == Event.Kind.TIMER) {
+      if (rose) {
+        fire(wasEmitted); // Production had no timer left behind a watermark that it had just
+        // emitted.
+      }
       tell();
     } else {
       settle();
@@ -453,8 +458,15 @@ final class KeyedRun extends TaskRun {
     tell();
   }
 
+  /**
+   * A task that has production's watermark passes it on no sooner than production's did, though it
+   * may have fewer timers to fire first. Its consumers' timers then keep their places.
+   */
   private void tell() throws IOException {
-    isEmitted = task().emittedWatermark();
+    boolean inStep = task().recordedWatermark() == scheduler().recordedWatermark();
+    isEmitted =
+        Math.max(
+            isEmitted, Math.min(task().emittedWatermark(), inStep ? wasEmitted : Long.MAX_VALUE));
     if (driver != null) {
       stand(isOwn());
     }
