@@ -235,9 +235,10 @@ final class ChannelCursor {
    * of it.
    */
   boolean goesOnAtOnce() {
+    Passage next = unplaced();
     boolean untold = fellIdle && isUntold(Objects.requireNonNull(signal));
     return (untold && waiting.peek() instanceof Signal it && !it.own())
-        || (unplaced() instanceof Passage next && next.clock() == sentAt);
+        || (next != null && next.clock() == sentAt);
   }
 
   private boolean isUntold(Signal idle) {
