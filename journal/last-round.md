@@ -498,7 +498,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Leaks | B | `guards/console-link-goes-to-ipv6.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
 | Leaks | B | `guards/cache-is-open-to-all-users.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
 | Leaks | B | `stress/ctrl-c-leaves-production-data.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
-| Leaks | B | `known/ignored-field-still-published.sh` | open: [case](../faults/known/admitted/ignored-field-still-published.sh) |
+| Leaks | B | `known/ignored-field-still-published.sh` | open: case `ignored-field-still-published.sh` |
 | Status | D | `stress/damaged-pipeline-leaves-the-metrics.sh` | right: [journal](bugs/damaged-pipeline-leaves-the-metrics.md) |
 | Status | D | `known/behind-by-days.sh` | right: [journal](bugs/behind-by-days.md) |
 | Status | D | `stress/status-prints-terminal-escapes.sh` | right: [journal](bugs/status-prints-terminal-escapes.md) |
@@ -809,7 +809,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found during the round | | `late-cache-is-copied-without-its-lock` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
 | Found during the round | | `late-table-is-copied-for-each-record` | open then, and [mended since](making-records-again.md) |
-| Found during the round | | `made-key-hides-dropped-lines` | open: [case](../faults/known/value-fixes/made-key-hides-dropped-lines.sh) |
+| Found during the round | | `made-key-hides-dropped-lines` | open: case `made-key-hides-dropped-lines.sh` |
 | Found during the round | | `other-writers-batch-outgrows-the-quota` | open then, and [mended since](kafka-intents.md) |
 | Found during the round | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
 | Found during the round | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
@@ -817,7 +817,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 4 | | `tie-behind-a-table-is-cut` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
 | Found in landing 4 | | `array-in-a-result-hides-a-tie` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
 | Found in landing 4 | | `long-result-hides-a-tie` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
-| Found in landing 5 | | `added-record-in-time-order-takes-a-uuid` | open: [case](../faults/known/time-fixes/added-record-in-time-order-takes-a-uuid.sh), [journal](bugs/added-record-in-time-order-takes-a-uuid.md) |
+| Found in landing 5 | | `added-record-in-time-order-takes-a-uuid` | open: case `added-record-in-time-order-takes-a-uuid.sh`, [journal](bugs/added-record-in-time-order-takes-a-uuid.md) |
 | Found in landing 5 | | `added-record-takes-the-next-ones-uuid` | mended, or narrowed to another case: [journal](bugs/added-record-takes-the-next-ones-uuid.md) |
 | Found in landing 5 | | `backup-of-a-running-store-cannot-run` | open: [case](../faults/known/admin/backup-of-a-running-store-cannot-run.sh), [journal](bugs/backup-of-a-running-store-cannot-run.md) |
 | Found in landing 5 | | `chain-drops-all-behind-an-added-operator` | mended, or narrowed to another case: [journal](bugs/chain-drops-all-behind-an-added-operator.md) |
@@ -836,11 +836,11 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `fork-reuses-record-ids` | mended, or narrowed to another case: [journal](bugs/fork-reuses-record-ids.md) |
 | Found in landing 5 | | `half-written-epoch-hides-a-restore` | open: [case](../faults/known/sinks/half-written-epoch-hides-a-restore.sh), [journal](bugs/half-written-epoch-hides-a-restore.md) |
 | Found in landing 5 | | `hold-up-shows-a-secret` | mended, or narrowed to another case: [journal](bugs/hold-up-shows-a-secret.md) |
-| Found in landing 5 | | `ignored-field-still-published` | open: [case](../faults/known/admitted/ignored-field-still-published.sh), [journal](bugs/ignored-field-still-published.md) |
+| Found in landing 5 | | `ignored-field-still-published` | open: case `ignored-field-still-published.sh`, [journal](bugs/ignored-field-still-published.md) |
 | Found in landing 5 | | `late-node-repeats-an-epoch-whose-note-is-swept` | open then, and [mended since](kafka-intents.md), [journal](bugs/late-node-repeats-an-epoch-whose-note-is-swept.md) |
 | Found in landing 5 | | `long-first-line-of-0.3.0-is-read-twice` | mended, or narrowed to another case: [journal](bugs/long-first-line-of-0.3.0-is-read-twice.md) |
 | Found in landing 5 | | `lookup-outage-makes-dead-letters` | mended, or narrowed to another case: [journal](bugs/lookup-outage-makes-dead-letters.md) |
-| Found in landing 5 | | `near-url-of-a-store-becomes-a-folder` | open: [case](../faults/known/admin/near-url-of-a-store-becomes-a-folder.sh), [journal](bugs/near-url-of-a-store-becomes-a-folder.md) |
+| Found in landing 5 | | `near-url-of-a-store-becomes-a-folder` | open: case `near-url-of-a-store-becomes-a-folder.sh`, [journal](bugs/near-url-of-a-store-becomes-a-folder.md) |
 | Found in landing 5 | | `negative-timestamp-becomes-none` | mended, or narrowed to another case: [journal](bugs/negative-timestamp-becomes-none.md) |
 | Found in landing 5 | | `new-object-with-an-unended-row-is-held` | open: since [fixed](file-ledger.md), [journal](bugs/new-object-with-an-unended-row-is-held.md) |
 | Found in landing 5 | | `node-stops-before-its-uploads` | mended, or narrowed to another case: [journal](bugs/node-stops-before-its-uploads.md) |
@@ -850,7 +850,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `redirect-after-restore-refuses-a-repeat` | open: [case](../faults/known/sinks/redirect-after-restore-refuses-a-repeat.sh), [journal](bugs/redirect-after-restore-refuses-a-repeat.md) |
 | Found in landing 5 | | `refused-epoch-is-said-to-be-published` | mended, or narrowed to another case: [journal](bugs/refused-epoch-is-said-to-be-published.md) |
 | Found in landing 5 | | `repair-cannot-pass-an-outage-of-0.3.0` | open: case, [journal](bugs/repair-cannot-pass-an-outage-of-0.3.0.md) |
-| Found in landing 5 | | `repair-does-not-pace-added-records-after-waking` | open: [case](../faults/known/time-fixes/repair-does-not-pace-added-records-after-waking.sh), [journal](bugs/repair-does-not-pace-added-records-after-waking.md) |
+| Found in landing 5 | | `repair-does-not-pace-added-records-after-waking` | open: case `repair-does-not-pace-added-records-after-waking.sh`, [journal](bugs/repair-does-not-pace-added-records-after-waking.md) |
 | Found in landing 5 | | `repair-does-not-wait-for-the-table` | mended, or narrowed to another case: [journal](bugs/repair-does-not-wait-for-the-table.md) |
 | Found in landing 5 | | `repair-drops-mended-dead-letters` | mended, or narrowed to another case: [journal](bugs/repair-drops-mended-dead-letters.md) |
 | Found in landing 5 | | `repair-keeps-loss-of-0.3.0` | mended, or narrowed to another case: [journal](bugs/repair-keeps-loss-of-0.3.0.md) |
