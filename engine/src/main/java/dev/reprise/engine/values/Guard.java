@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Guard {
   /** How much is checked of the records. */
   public enum Check {
-    /** Deliveries are only counted, so that a call which starts again can skip them. */
+    /** HandedRecords are only counted, so that a call which starts again can skip them. */
     NONE,
     /** A record that is made again must come out the same. */
     REPEATS,

@@ -52,7 +52,7 @@ public final class Remaking {
   }
 
   private final Abandoned unwinding = new Abandoned();
-  private final Deliveries deliveries = new Deliveries();
+  private final HandedRecords deliveries = new HandedRecords();
   private final Runnable onRemake;
   private Guard[] guards = {};
   private CallTape tape = new CallTape();

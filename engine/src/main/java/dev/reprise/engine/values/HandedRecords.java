@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** The deliveries of one call, numbered in the order that they began, and how each ended. */
-final class Deliveries {
+final class HandedRecords {
   private static final int FIRST_ROOM = 16;
   private static final int UNFINISHED = 0;
 
