@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -91,7 +92,7 @@ class StampsModelTest {
     final List<String> out = new ArrayList<>();
     private final List<Stage> stages;
     private final long[] watermarks;
-    private final Map<Integer, TreeMap<Long, Item>> timers = new HashMap<>();
+    private final Map<Integer, NavigableMap<Long, Item>> timers = new HashMap<>();
     private final Map<Long, Integer> counts = new HashMap<>();
 
     Model(List<Stage> stages, long lag, List<Item> input) {
@@ -107,7 +108,7 @@ class StampsModelTest {
       counts.forEach((end, count) -> out.add(end + ": " + count));
     }
 
-    private TreeMap<Long, Item> timersOf(int stage) {
+    private NavigableMap<Long, Item> timersOf(int stage) {
       return timers.computeIfAbsent(stage, _ -> new TreeMap<>());
     }
 

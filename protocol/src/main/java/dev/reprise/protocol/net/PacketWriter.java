@@ -128,6 +128,7 @@ final class PacketWriter implements Peer {
     watermark = newWatermark;
   }
 
+  @SuppressWarnings("EnumOrdinal") // Both ends speak the same version of the format.
   private void writeStanding(String operator, Standing standing) {
     writeText(operator);
     headers.writeVarint(standing.state().ordinal());
