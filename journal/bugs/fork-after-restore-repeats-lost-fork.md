@@ -13,7 +13,7 @@ A store that has forgotten the first gives another time, and the check that fold
 
 **What we set aside.** A time of each fork's own would stop a fork that follows one which wrote nothing. Searching a folder for the marks of unknown pipelines would not help Kafka, and would blame unrelated ones that share the folder.
 
-**What remains.** A lost fork that had `--republish` left no mark, and is not noticed ([case](../../faults/known/restores/fork-repeats-a-lost-fork-that-republished.sh)). It has no parent to hand over from, since that may still be running.
+**What remains.** A lost fork that had `--republish` left no mark, and is not noticed (case (since [settled](../restores.md))). It has no parent to hand over from, since that may still be running.
 Nor is a lost fork noticed if the backup already has an earlier one in the same place, which wrote nothing. We did not try to mend either.
 
 **Cost.** One more small object for a pipeline that is carried on. After a restore, a fork's output also stops if the lost fork had published nothing.

@@ -10,6 +10,6 @@
 - **Tests.** `RestoredInputsTest.aLateNodeTellsAForgottenFileFromOneThatWasNeverRead` first failed with "the condition never came to hold". Its other shape checks that a file which was read and forgotten is not asked for.
 - **Cost.** Such a node reads the input's digests once. It also asks for a file that the restored pipeline read only under another name, and the operator must give that one up. Not measured.
 
-**What is left.** If the restored pipeline has forgotten files and has had one of the same name, the node still says nothing ([case](../../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh)).
+**What is left.** If the restored pipeline has forgotten files and has had one of the same name, the node still says nothing (case (since [settled](../restores.md))).
 Nor does it once the epochs from around the restore have expired. Comparing the digests' bytes was set aside without code: the lost history may have read only the start of a file that the restored one read to its end,
 and a digest can't show that one is the start of the other. To ask anyway would have the operator put back a file that was read, and so double its records.

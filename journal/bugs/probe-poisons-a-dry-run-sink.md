@@ -14,7 +14,7 @@ is discarding, whatever it did before. One that asks and reads nothing is believ
 Believing any sink that has read under the same leader fails where two URLs differ only in an option that names the table.
 
 **What is left.** A sink that asks for the number and reads nothing, and whose first output comes under a later leader or URL, can't be told from one that skips after a restore. Its output stops, and the message names the call
-by which it can say that it means to. The made-up epoch had let such a sink through. A tester then staged this as `logging-dry-run-sink-stops`, which is [open](../../faults/known/sinks/logging-dry-run-sink-stops.sh).
+by which it can say that it means to. The made-up epoch had let such a sink through. A tester then staged this as `logging-dry-run-sink-stops`, which is open (since [settled](../restores.md)).
 Such a sink does just what one does that skips and ignores the publisher, so believing it would lose that one's records after a restore. The stop loses nothing.
 
 **Tests.** `DiscardingSinkTest`. Without the fix, one test failed with "the condition never came to hold", and the other as the sink had been given `["2", "2147483647"]`.

@@ -13,4 +13,4 @@ Direction: also count as in place any folder that has the parent's `.reprise/NAM
 
 **Control.** `CONTROL=1` (the folder is not moved) publishes on the new build.
 
-**Found by** a tester of fixes in landing 5, a model. It is open, and no fix was tried ([case](../../faults/known/admin/second-fork-in-a-moved-folder-stops.sh)).
+**Found by** a tester of fixes in landing 5, a model. It is open, and no fix was tried (case (since [settled](../restores.md))).

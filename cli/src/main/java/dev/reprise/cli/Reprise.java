@@ -11,6 +11,7 @@ import dev.reprise.cli.incident.StateCommand;
 import dev.reprise.cli.incident.TraceCommand;
 import dev.reprise.cli.incident.TryCommand;
 import dev.reprise.cli.operate.AnswerCommand;
+import dev.reprise.cli.operate.BackupCommand;
 import dev.reprise.cli.operate.CancelCommand;
 import dev.reprise.cli.operate.CheckCommand;
 import dev.reprise.cli.operate.DeadLetterCommand;
@@ -20,6 +21,7 @@ import dev.reprise.cli.operate.HoldCommand;
 import dev.reprise.cli.operate.NodesCommand;
 import dev.reprise.cli.operate.PurgeCommand;
 import dev.reprise.cli.operate.RescaleCommand;
+import dev.reprise.cli.operate.RestoreCommand;
 import dev.reprise.cli.operate.ResumeCommand;
 import dev.reprise.cli.operate.StatusCommand;
 import dev.reprise.cli.operate.StopCommand;
@@ -98,7 +100,9 @@ public final class Reprise {
           RepairCommand.class,
           AuditCommand.class,
           HoldCommand.class,
-          PurgeCommand.class);
+          PurgeCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class);
 
   @Option(
       names = {"-h", "--help"},

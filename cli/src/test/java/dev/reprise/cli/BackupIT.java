@@ -36,8 +36,8 @@ class BackupIT {
 
   /** A copy of a store whose nodes are frozen is what a snapshot of its volume would be. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theNewPlaceGetsEverythingFromTheBackupOn(boolean snapshot) throws Exception {
+  @ValueSource(strings = {"stopped", "snapshot", "command"})
+  void theNewPlaceGetsEverythingFromTheBackupOn(String how) throws Exception {
     shell = new Shell(dir);
     Files.createDirectory(dir.resolve("in"));
     var written = new FutureTask<>(this::write);
@@ -59,7 +59,10 @@ class BackupIT {
         "out=out");
     awaitMoreOutput();
 
-    if (snapshot) {
+    if (how.equals("command")) {
+      shell.ok("backup", "backup");
+      assertThat(shell.ok("audit", "p", "--store", "backup").out()).contains("identical");
+    } else if (how.equals("snapshot")) {
       sh(
           "p=$(cat cluster/node-0/pid)\\ $(cat cluster/node-1/pid); kill -STOP $p; mkdir backup &&"
               + " cp -a cluster/store/. backup; copied=$?; kill -CONT $p; exit $copied");
@@ -72,12 +75,23 @@ class BackupIT {
     awaitMoreOutput();
 
     shell.ok("cluster", "down", "--dir", "cluster");
-    sh("mv cluster/store $(mktemp -d cluster/old.XXXXXX) && cp -a backup cluster/store");
+    sh("mv cluster/store cluster/old");
+    if (how.equals("command")) {
+      shell.ok("restore", "--from", "backup");
+    } else {
+      sh("cp -a backup cluster/store");
+    }
     up();
-    eventually("the output to stop", () -> shell.run("status", "p").out().contains("--redirect"));
+    eventually(
+        "the output to stop", () -> shell.run("status", "p").out().contains("reprise restore"));
     BitSet before = numbers("out");
     assertThat(before.nextClearBit(0)).isPositive();
-    shell.ok("upgrade", "p", "--out", "out=again", "--redirect", "out");
+    assertThat(shell.run("restore").err()).contains("--republish");
+    if (how.equals("stopped")) {
+      shell.ok("upgrade", "p", "--out", "out=again", "--redirect", "out");
+    } else {
+      shell.ok("restore", "p", "--out", "out=again");
+    }
     writing = false;
     int count = written.get();
 

@@ -84,6 +84,20 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
+  /** The same, or null if no cluster is running on the store. */
+  public static @Nullable ClusterClient connectIfRunning(Store store) throws IOException {
+    try (var probe = connect(store)) {
+      probe.overview();
+    } catch (NoCluster _) {
+      return null;
+    }
+    return connect(store);
+  }
+
+  public Restorer restorer() {
+    return new Restorer(this, store);
+  }
+
   /** The controller, the live nodes, and each pipeline's leader. */
   public Reply.Cluster overview() throws IOException {
     return (Reply.Cluster) router.ask(new Request.Overview());
@@ -167,14 +181,16 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */
   public PipelineStatus upgrade(String name, Upgrade change) throws IOException {
-    return untilCurrent(() -> new Upgrader(this, store, history(name), name, change).run());
+    PipelineStatus status =
+        untilCurrent(() -> new Upgrader(this, store, history(name), name, change).run());
+    return change.redirected().isEmpty() ? status : restorer().afterRedirect(status, change);
   }
 
-  private interface Preparation {
+  interface Preparation {
     PipelineStatus run() throws IOException;
   }
 
-  private static PipelineStatus untilCurrent(Preparation upgrade) throws IOException {
+  static PipelineStatus untilCurrent(Preparation upgrade) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
         return upgrade.run();
@@ -249,7 +265,7 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Switch(name, false, history(name).switches()));
   }
 
-  private History history(String name) throws IOException {
+  History history(String name) throws IOException {
     status(name); // Refuses a name that is unknown, or a cluster that is down.
     return new Manifest(store, name).read();
   }
@@ -308,7 +324,10 @@ public final class ClusterClient implements AutoCloseable {
   public PipelineStatus hold(String name, Instant from, Instant to, Instant until)
       throws IOException {
     checkRange(from, to);
-    Hold hold = new Hold(from.toEpochMilli(), to.toEpochMilli(), until.toEpochMilli());
+    return keep(name, new Hold(from.toEpochMilli(), to.toEpochMilli(), until.toEpochMilli()));
+  }
+
+  PipelineStatus keep(String name, Hold hold) throws IOException {
     while (true) {
       try {
         return ask(new Request.Keep(name, hold, history(name).change()));

@@ -104,7 +104,7 @@ final class FolderCheck {
   }
 
   /** Whether {@code inner} is {@code outer}'s folder of that name, or lies in it. */
-  private static boolean within(Store inner, Store outer, String folder) {
+  static boolean within(Store inner, Store outer, String folder) {
     return place(inner).startsWith(place(outer) + folder);
   }
 

@@ -114,18 +114,6 @@ final class ForkClaim {
     return ((number - 1) % FORKS + 1) * ATTEMPTS_A_FORK;
   }
 
-  /**
-   * When a fork first took over a place of the parent's, which its sinks note and check. A store
-   * that has forgotten that fork gives another time, so they refuse the next.
-   */
-  long handoverMillis(String parent, boolean inPlace) throws IOException {
-    String first = Layout.forks(parent) + "handover";
-    if (inPlace) {
-      store.create(first, Json.bytes(note));
-    }
-    return Objects.requireNonNullElse(read(store, first), note).madeMillis;
-  }
-
   void release() throws IOException {
     store.put(
         name, ByteBuffer.wrap(Json.bytes(new Note(note.fork, note.request, List.of(), 0, null))));

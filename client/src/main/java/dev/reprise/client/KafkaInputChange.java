@@ -1,6 +1,6 @@
 package dev.reprise.client;
 
-import dev.reprise.runtime.planning.UpgradeCheck;
+import dev.reprise.connect.Servers;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.List;
@@ -29,13 +29,13 @@ record KafkaInputChange(String input, String was, String is) {
           "input '%s' carries on from its position, so start=%s would have no effect; leave it out. To read from there, give the input a new name and add --drop %s, or submit another pipeline"
               .formatted(input, start(is), input));
     }
-    if (!UpgradeCheck.place(was).equals(UpgradeCheck.place(is))) {
+    if (!Servers.place(was).equals(Servers.place(is))) {
       String plain = START.matcher(is).replaceAll("").replaceFirst("[?&]$", "");
       Set<String> ids = topicIds(planned);
       if (ids.isEmpty() || !topicIds(survey.partitions(plain)).containsAll(ids)) {
         throw new IllegalArgumentException(
             "input '%s' has its position in %s, and the topics' ids do not show %s to be the same. To start it afresh instead, give it a new name and add --drop %s"
-                .formatted(input, UpgradeCheck.place(was), UpgradeCheck.place(is), input));
+                .formatted(input, Servers.place(was), Servers.place(is), input));
       }
     }
   }

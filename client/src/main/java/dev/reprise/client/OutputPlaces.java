@@ -6,7 +6,6 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.Servers;
 import dev.reprise.connect.source.ReadInFolder;
-import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Parallel;
@@ -152,7 +151,7 @@ record OutputPlaces(History history, Set<String> urls) {
   }
 
   private static String place(String url) {
-    String place = UpgradeCheck.place(url);
+    String place = Servers.place(url);
     if (Connectors.isFolder(url) && !place.isEmpty() && !url.startsWith("s3:")) {
       try (Store folder = Stores.open(place)) {
         return folder instanceof DirectoryStore

@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.Connectors;
 import dev.reprise.connect.InputUrl;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
@@ -11,9 +12,10 @@ import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Parent;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -121,7 +123,7 @@ final class Upgrader {
     if (forks
         || !change.redirected().isEmpty()
         || !job.outputs().equals(current.submission().outputs())) {
-      LostHistory.check(client, store, history, job);
+      checkRestored(job);
     }
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
@@ -145,12 +147,16 @@ final class Upgrader {
               removed);
       submission =
           ClusterClient.submission(
-              job,
-              code,
-              ClusterClient.captured(job, plan),
-              redirected(job),
-              forks ? StoreIdentity.fresh() : current.submission().id(),
-              current.submission().family());
+                  job,
+                  code,
+                  ClusterClient.captured(job, plan),
+                  redirected(job),
+                  forks ? StoreIdentity.fresh() : current.submission().id(),
+                  current.submission().family())
+              .withAncestry(
+                  forks
+                      ? Ancestry.ofFork(store, history, change.republish())
+                      : current.submission().ancestry());
       // A repair from the first epoch has none of the old code's state, so that may be of any kind.
       boolean keepsOldState = repair == null || !repair.isFromTheStart();
       checkState(keepsOldState ? start : null, submission, plan);
@@ -189,11 +195,7 @@ final class Upgrader {
               id,
               change.republish(),
               () -> checkRepublishing(job, start, own));
-      if (carriesOn(start) && !change.republish()) {
-        boolean inPlace = job.outputs().values().stream().anyMatch(own::mayInclude);
-        submission =
-            submission.following(Parent.of(history, claim.handoverMillis(own.pipeline(), inPlace)));
-      }
+
       return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
     } catch (IllegalArgumentException refused) {
       if (!sameJar) {
@@ -210,6 +212,32 @@ final class Upgrader {
         }
       }
       throw refused;
+    }
+  }
+
+  /** New places must not let a store that has lost history skip input, or repeat output. */
+  private void checkRestored(Job job) throws IOException {
+    String waiting = RestoreCheck.whyWaiting(client, store, history, Connectors::isFolder);
+    if (waiting != null) {
+      var check = new RestoreCheck(client, store, history);
+      check.refuseMissingInputs(job.inputs());
+      // A fork from an earlier epoch is the way on from a copy that lacks its last state.
+      if (forks && change.fromEpoch() == 0) {
+        throw new IllegalArgumentException(waiting);
+      } else if (forks) {
+        check.leaveAllBut(job.outputs().values());
+      }
+    }
+    for (Pedigree.Restore restore : history.pedigree().restores()) {
+      for (String url : restore.unproven()) {
+        if (forks
+            && !change.republish()
+            && job.outputs().values().stream().anyMatch(it -> OutputPlaces.areSame(it, url))) {
+          throw new IllegalArgumentException(
+              "the store was restored from a backup, and a fork that it has lost may have written to %s. Give the output another place with --out NAME=URL, or allow repeats with --republish"
+                  .formatted(url));
+        }
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 
@@ -19,6 +20,8 @@ import java.util.concurrent.Callable;
  */
 final class ConnectorGuard {
   private static final int MAX_CAUSES = 8;
+  private static final Set<Class<?>> GUARDED_RESULTS =
+      Set.of(Source.Reader.class, Sink.Writer.class, Sink.Marks.class);
 
   private final ClassLoader loader;
 
@@ -52,7 +55,7 @@ final class ConnectorGuard {
                 return said.map(it -> Secrets.redact(it.toString()));
               }
               Class<?> returned = method.getReturnType();
-              return returned == Source.Reader.class || returned == Sink.Writer.class
+              return result != null && GUARDED_RESULTS.contains(returned)
                   ? around(returned, result)
                   : result;
             }));

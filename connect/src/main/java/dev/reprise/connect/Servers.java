@@ -29,4 +29,9 @@ public final class Servers {
   private static String path(Url url) {
     return url.place().replaceFirst("^[^/]*", "");
   }
+
+  /** A URL without its options. */
+  public static String place(String url) {
+    return url.replaceFirst("/*(\\?.*)?$", "");
+  }
 }

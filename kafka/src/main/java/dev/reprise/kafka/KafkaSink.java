@@ -38,7 +38,7 @@ final class KafkaSink implements ParallelSink {
    */
   private static final String EPOCH = "epoch";
 
-  /** The groups that note the last whole epoch, and one with which another name took over. */
+  /** The groups that note the last whole epoch, and where release 0.4.0 noted a fork's first. */
   private static final String DONE = "done";
 
   private static final String NEXT = "next";
@@ -93,10 +93,9 @@ final class KafkaSink implements ParallelSink {
   }
 
   @Override
-  public void handOver(Output next) throws IOException {
-    checked(next, NEXT);
-    checked(next, DONE);
-    note(next, NEXT);
+  public Marks marks() {
+    return new KafkaMarks(
+        topics, settings.option("prefix", "reprise"), new TopicPartition(topic, 0));
   }
 
   private void note(Output output, String group) throws IOException {

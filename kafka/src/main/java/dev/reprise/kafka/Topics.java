@@ -26,6 +26,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeProducersResult;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -103,6 +104,11 @@ final class Topics implements AutoCloseable {
         .stream()
         .filter(each -> each.getValue().offset() >= 0)
         .collect(toMap(Map.Entry::getKey, each -> each.getValue().offset()));
+  }
+
+  /** The groups that this login may see. */
+  List<String> groups() throws IOException {
+    return await(admin.listGroups().all()).stream().map(GroupListing::groupId).toList();
   }
 
   Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) throws IOException {

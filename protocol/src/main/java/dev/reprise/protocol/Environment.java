@@ -7,7 +7,6 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
@@ -74,14 +73,16 @@ public interface Environment {
    */
   <T> T await(Consumer<Consumer<T>> start) throws IOException;
 
-  /**
-   * For {@link Work}: keeps outside the store how far followed files had been read by an epoch's
-   * end, and returns that sealed, for output folders to keep too.
-   */
-  default @Nullable String noteRead(History history, Epoch epoch, Map<String, List<FileRead>> read)
-      throws IOException {
+  /** For {@link Work}: seals how far followed files have been read, for output folders to keep. */
+  default @Nullable String sealRead(Map<String, List<FileRead>> read) throws IOException {
     return null;
   }
+
+  /** Keeps the footprint of a history's last commit on this node's disk, in the background. */
+  void remember(History history);
+
+  /** For {@link Work}: what tells the store from its copies. */
+  String storeHome() throws IOException;
 
   /** This node's share of publishing. */
   NodeOutputs outputs();

@@ -2,6 +2,7 @@ package dev.reprise.protocol;
 
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -126,6 +127,15 @@ public sealed interface Request {
    *     nothing
    */
   record Switch(String pipeline, boolean stop, long switches) implements OfPipeline {}
+
+  /**
+   * Lets a pipeline go on that waits because its store may have lost history.
+   *
+   * @param seenVersion the id of the request that made the version whose places were checked
+   * @param restore null if the store was only moved, and has lost nothing
+   */
+  record Restore(String pipeline, String seenVersion, Pedigree.@Nullable Restore restore)
+      implements OfPipeline {}
 
   record Status(String pipeline) implements OfPipeline {}
 

@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.state.Runs;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoredPlan the plan that took those snapshots, if it is another
  * @param restoredAttempt the attempt that took them, or 0
  * @param carriesOn whether that attempt ran this version too, or one that differs only by a rescale
+ * @param pedigree has the token of the attempt, for the names of its parts
  */
 public record Assignment(
     Submission submission,
@@ -29,7 +31,8 @@ public record Assignment(
     Set<String> capture,
     @Nullable Plan restoredPlan,
     long restoredAttempt,
-    boolean carriesOn) {
+    boolean carriesOn,
+    Pedigree pedigree) {
 
   /** One of a version that has not committed. */
   public Assignment(
@@ -52,7 +55,8 @@ public record Assignment(
         capture,
         restoredPlan,
         restoredAttempt,
-        false);
+        false,
+        Pedigree.NONE);
   }
 
   /** One that starts from snapshots that the attempt before took with the same plan, or none. */
@@ -95,6 +99,7 @@ public record Assignment(
         capture,
         restoredPlan,
         restoredAttempt,
-        carriesOn);
+        carriesOn,
+        pedigree);
   }
 }

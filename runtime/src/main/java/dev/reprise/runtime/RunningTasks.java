@@ -83,7 +83,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
             uploads,
             worker.outputs(),
             assignment.submission(),
-            assignment.attempt());
+            assignment.attempt(),
+            assignment.pedigree());
     this.byId = new TaskRunner[all.size()];
     this.epochs = new EpochReports(this, here, reports);
     for (Plan.Task task : here) {

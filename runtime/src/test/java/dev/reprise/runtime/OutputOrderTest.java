@@ -15,11 +15,12 @@ import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.connect.sink.OutgoingPart;
-import dev.reprise.connect.sink.Receipt;
 import dev.reprise.store.Json;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -142,7 +143,8 @@ class OutputOrderTest {
     List<OutgoingPart> parts = OutgoingPart.of("test", run.plan, epoch, List.of(task)).get("out");
     var to = new Destination("test", "out", url);
     var given =
-        new CommittedParts(to, "test-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts);
+        new CommittedParts(
+            to, "test-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts, false);
     try (var node = new NodeOutputs(run.store, Stores::open, () -> 0);
         var sink =
             new ConnectorSink(
@@ -151,9 +153,8 @@ class OutputOrderTest {
                 null,
                 to,
                 Runnable::run)) {
-      var receipt = new Receipt(1);
-      sink.publish(Json.parse(Json.bytes(given), CommittedParts.class), null, receipt);
-      assertThat(receipt.skipped()).isFalse();
+      var commit = new Footprint(new Stamp("test-1", "test", "out", "", 1, null, 1), null);
+      sink.publish(Json.parse(Json.bytes(given), CommittedParts.class), commit, null);
     }
   }
 }

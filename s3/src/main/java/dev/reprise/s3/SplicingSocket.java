@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
+import dev.reprise.store.Libc;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -15,13 +15,14 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Stamp;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -352,14 +353,7 @@ class PublishingTest {
             copied, target -> target.copy(staging, Checked.describe(staged, bytes(copied))),
             put, target -> target.put(bytes(put)));
     (sameNode != null ? sameNode : OutputFolder.join(store, "p", "out", folder))
-        .publish(
-            epoch,
-            Instant.ofEpochMilli(epoch),
-            files,
-            null,
-            (_, _, _) -> {},
-            helper(folder, epoch, files),
-            Runnable::run);
+        .publish(commit(epoch), files, (_, _) -> {}, helper(folder, epoch, files), Runnable::run);
   }
 
   /** Another node hides the first file, and leaves the rest to the leader. */
@@ -437,5 +431,9 @@ class PublishingTest {
                 throw e.getCause();
               }
             });
+  }
+
+  private static Footprint commit(long epoch) {
+    return new Footprint(new Stamp("p-1", "p", "out", "", epoch, "token", epoch), null);
   }
 }

@@ -45,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryStore implements RenamingStore {
   private static final String DRAFT = ".reprise-draft-";
-  private static final String MOVING = "-moving";
 
   /** A live writer that loses its draft only fails, and by now the kernel has done its step 3. */
   private static final Duration DRAFT_LIFE = Duration.ofMinutes(10);
@@ -196,6 +195,20 @@ public final class DirectoryStore implements RenamingStore {
     return ask(name, file -> Files.getLastModifiedTime(file)).toMillis();
   }
 
+  /**
+   * It asks the object's folder, since a copy made of hard links shares every file. A copy can get
+   * the inode number of an original that was deleted, but not its time of birth.
+   */
+  @Override
+  public String birth(String name) throws IOException {
+    return ask(
+        name,
+        file -> {
+          var folder = Files.readAttributes(folderOf(file), "unix:ino,creationTime");
+          return folder.get("ino") + "/" + folder.get("creationTime");
+        });
+  }
+
   private <T> T ask(String name, Parallel.Call<Path, T> question) throws IOException {
     try {
       return question.apply(path(name));
@@ -264,9 +277,7 @@ public final class DirectoryStore implements RenamingStore {
       inFolderOf(
           to,
           () -> {
-            if (statIfPresent(from) != null) {
-              noteAndMove(from, to);
-            } else {
+            if (!new NotedMove(from).to(to)) {
               bounds.checkThere();
               absent.add(name.getKey());
             }
@@ -280,30 +291,9 @@ public final class DirectoryStore implements RenamingStore {
     return absent;
   }
 
-  /**
-   * The note comes first, so that no death leaves a move without one. Nothing comes between the two
-   * steps, since a death there leaves a note without a move.
-   */
-  private static void noteAndMove(Path from, Path to) throws IOException {
-    Path note = from.resolveSibling(from.getFileName() + MOVING);
-    try {
-      Files.createFile(note);
-    } catch (FileSystemException _) {
-      // It is there already, or the disk is full, and then the reader may be what makes room.
-    }
-    try {
-      Files.move(from, to, ATOMIC_MOVE);
-    } catch (IOException e) {
-      if (Files.exists(from)) { // Or else another caller may have moved it, under the same note.
-        Files.deleteIfExists(note);
-      }
-      throw e;
-    }
-  }
-
   @Override
   public boolean lacksNoteOfMove(String name) throws IOException {
-    boolean lacks = statIfPresent(path(name + MOVING)) == null;
+    boolean lacks = !new NotedMove(path(name)).isNoted();
     bounds.checkThere();
     return lacks;
   }
@@ -535,7 +525,7 @@ public final class DirectoryStore implements RenamingStore {
     return false;
   }
 
-  private static List<Path> children(Path directory) throws IOException {
+  static List<Path> children(Path directory) throws IOException {
     List<Path> children = new ArrayList<>();
     try (var entries = Files.newDirectoryStream(directory)) {
       entries.forEach(children::add);

@@ -15,7 +15,7 @@ public interface RenamingStore extends Store {
   Set<String> rename(Map<String, String> names) throws IOException;
 
   /**
-   * Whether nothing suggests that an object which has gone was moved. Just before each move, {@link
+   * Whether nothing suggests that an object which has gone was moved. With each move, {@link
    * #rename} leaves an empty object, whose name extends the old one and which the caller deletes.
    */
   boolean lacksNoteOfMove(String name) throws IOException;

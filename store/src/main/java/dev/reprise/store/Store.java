@@ -80,6 +80,14 @@ public interface Store extends AutoCloseable {
   }
 
   /**
+   * For an object that is written once and is alone in its folder: text that stays the same for as
+   * long as it is there, and that a copy of it does not have.
+   */
+  default String birth(String name) throws IOException {
+    return Long.toString(modifiedMillis(name));
+  }
+
+  /**
    * Throws unless the store answers. It may read {@code name}, but a store on several servers may
    * ask any of them, so that callers don't all wait on one.
    */

@@ -26,11 +26,15 @@ public final class StoreIdentity {
 
   /** A UUID, which the first to ask makes. */
   public static String of(Store store) throws IOException {
+    return readOrDraw(store, NAME);
+  }
+
+  static String readOrDraw(Store store, String name) throws IOException {
     try {
-      return new String(store.read(NAME), UTF_8);
+      return new String(store.read(name), UTF_8);
     } catch (NoSuchFileException _) {
-      store.create(NAME, UUID.randomUUID().toString().getBytes(UTF_8));
-      return new String(store.read(NAME), UTF_8);
+      store.create(name, UUID.randomUUID().toString().getBytes(UTF_8));
+      return new String(store.read(name), UTF_8);
     }
   }
 }

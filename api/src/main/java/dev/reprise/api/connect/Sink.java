@@ -15,7 +15,8 @@ public interface Sink extends Closeable {
   /**
    * An epoch's output, which is the same whenever it is given.
    *
-   * @param publisher tells this pipeline from every other, even one that has or had its name
+   * @param publisher tells this pipeline from every other, even one that has or had its name. It
+   *     changes with {@code reprise restore --republish}, after which the sink should start afresh
    * @param committed when the epoch committed, before which nobody can have published any of it
    * @param parts task by task, and each task's in order
    * @param commits checks an epoch that the sink already has
@@ -43,9 +44,11 @@ public interface Sink extends Closeable {
   /**
    * The pipeline's committed epochs. A store that is restored from a backup uses their numbers
    * again, for other records. So a sink should keep each epoch's {@code committed} with its number,
-   * and check the newest that it has before it skips or writes anything. The output stops if a sink
-   * that makes no such check leaves parts unread of an epoch that it has never been given. One that
-   * has not asked for the epoch's number or time, nor a part's name, just discards it, and goes on.
+   * and check the newest that it has before it skips or writes anything. A sink must read each
+   * part, or show that it has it. So the output stops if one leaves a part unread that no call has
+   * read, unless it has checked that epoch or a later one with its time, or keeps {@link Marks}, or
+   * the pipeline also has an output folder, whose marks vouch for it. One that has not asked for
+   * the epoch's number or time, nor a part's name, just discards it, and goes on.
    */
   @FunctionalInterface
   interface Commits {
@@ -54,6 +57,19 @@ public interface Sink extends Closeable {
 
     /** How Reprise hears that the sink has asked which epoch it is given. No sink need call it. */
     default void identified() {}
+  }
+
+  /**
+   * Short texts that a place keeps for Reprise, which say who wrote there last. A leader reads them
+   * before it first publishes, and writes one before each epoch. So a store that was restored from
+   * a backup writes nothing where a history that it has lost did, under any name or by any fork.
+   */
+  interface Marks {
+    /** The last mark of each of the family's writers. */
+    List<String> read(String family) throws IOException;
+
+    /** Replaces the writer's mark, and returns once that is durable. A mark is under 1 KiB. */
+    void write(String family, String writer, String mark) throws IOException;
   }
 
   /** Some consecutive records of one task. Any threads may read parts, side by side. */
@@ -145,13 +161,10 @@ public interface Sink extends Closeable {
    */
   void publish(Output output) throws IOException;
 
-  /**
-   * Says that the pipeline carries on in this place under another name or other options, as after a
-   * fork. A sink that checks {@link Commits} should check what it has, keep this epoch and its time
-   * under the old name, and check them too, so that it notices a store from before the change. It
-   * must skip nothing on their account. The output has no parts.
-   */
-  default void handOver(Output next) throws IOException {}
+  /** Null if the place keeps no marks, and then a restore can't tell whether it has been used. */
+  default @Nullable Marks marks() {
+    return null;
+  }
 
   /** For {@code delivery=at-least-once}, where each task has a sink, and nothing is published. */
   default Writer writer() throws IOException {

@@ -177,7 +177,8 @@ final class Attempt {
               capture,
               restored.equals(version.plan()) ? null : restored,
               history.committedAttempt(),
-              carriesOn);
+              carriesOn,
+              history.pedigree());
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }

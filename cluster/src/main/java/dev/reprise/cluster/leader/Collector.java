@@ -93,6 +93,7 @@ final class Collector {
   private static boolean pins(History history, Epoch epoch, long now) {
     long retention = history.version().submission().retention().millis();
     return captured(epoch, now)
+        || backedUp(history, epoch, now)
         || epoch.number() > history.published()
         || history.epoch(epoch.number() + 1).filter(next -> captured(next, now)).isPresent()
         || (epoch.number() == history.lastEpoch()
@@ -101,6 +102,11 @@ final class Collector {
                 || history.holds().stream().anyMatch(hold -> now < hold.untilMillis())
                 // A fork from a held epoch learns from the last what was read since.
                 || history.epochs().stream().anyMatch(it -> captured(it, now))));
+  }
+
+  /** Whether a backup that is under way may have yet to copy the epoch's objects. */
+  private static boolean backedUp(History history, Epoch epoch, long now) {
+    return history.holds().stream().anyMatch(it -> it.backup() != null && it.covers(epoch, now));
   }
 
   private static boolean captured(Epoch epoch, long now) {
@@ -120,7 +126,8 @@ final class Collector {
         over || (object.attempt() == history.attempt() && object.epoch() <= history.lastEpoch());
     Epoch epoch =
         history.epoch(object.epoch()).filter(e -> e.attempt() == object.attempt()).orElse(null);
-    boolean captured = epoch != null && captured(epoch, nowMillis);
+    boolean captured =
+        epoch != null && (captured(epoch, nowMillis) || backedUp(history, epoch, nowMillis));
     return switch (object.kind()) {
       case LOG ->
           (decided && !captured)

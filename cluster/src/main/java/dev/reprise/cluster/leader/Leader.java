@@ -16,8 +16,10 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +49,8 @@ public final class Leader {
 
   private static final int SETBACKS_IN_STATUS = 3;
 
+  private record Loaded(History history, RestoreGuard.Evidence evidence) {}
+
   private final Context context;
   private final String pipeline;
   private final Fence fence;
@@ -62,8 +66,7 @@ public final class Leader {
   private final Backlog backlog;
   private final RestartPolicy restarts;
   private final OverfullEpoch overfull;
-  private final MissingObjects missing;
-  private final LateReminders reminders;
+  private final RestoreGuard guard;
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -87,17 +90,16 @@ public final class Leader {
     this.fence = fence;
     manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
     writer = new BlockingJob(context, "reach its manifest", this::step);
-    publisher = new Publisher(context, manifest, fence, this::step);
+    guard = new RestoreGuard(context, pipeline, this::step);
+    publisher = new Publisher(context, manifest, guard, this::step);
     cursors = new LastCursors(context, manifest, fence, this::step);
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
-    clients = new WaitingRequests(context, publisher, cursors, housekeeper, () -> attempt);
+    clients = new WaitingRequests(context, publisher, cursors, housekeeper, guard, () -> attempt);
     movePolicy = new MovePolicy(context, pipeline);
     backlog = new Backlog(context);
     overfull = new OverfullEpoch(context, pipeline, this::step);
     restarts = new RestartPolicy(context, pipeline, this::step);
-    missing = new MissingObjects(context, manifest, this::step);
-    reminders = new LateReminders(context, this::step);
   }
 
   public Fence fence() {
@@ -232,14 +234,18 @@ public final class Leader {
       return;
     }
     housekeeper.manifestFailure(writer.failure());
+    if (now.state() != History.State.ABSENT) {
+      guard.step(now);
+    }
     publisher.step(now);
     if (attempt != null) {
       stepAttempt(attempt, now);
     }
     if (now.state() != History.State.ABSENT) {
-      cursors.step(now, tasksRun());
+      if (guard.allows(now)) {
+        cursors.step(now, tasksRun());
+      }
       housekeeper.step(now, attempt);
-      missing.step(now, Stream.of(restarts.failure(), publisher.problem()));
     }
     clients.answer(now, now.fence().equals(fence) ? verifiedAt : -1, tasksRun(), () -> status(now));
     if (writer.idle()) {
@@ -276,15 +282,21 @@ public final class Leader {
     writer.run(
         () -> {
           if (Term.current(store).orElseThrow().number() > fence.term()) {
-            return Optional.<History>empty();
+            return Optional.<Loaded>empty();
           }
           History read = manifest.read();
           if (read.fence().term() > fence.term()) {
             Term.reach(store, read.fence().term(), wall);
           }
-          return Optional.of(read);
+          return Optional.of(new Loaded(read, guard.gather()));
         },
-        read -> read.ifPresentOrElse(found -> adopt(found, begunAt), this::stop));
+        read ->
+            read.ifPresentOrElse(
+                found -> {
+                  guard.adopt(found.evidence);
+                  adopt(found.history, begunAt);
+                },
+                this::stop));
   }
 
   private void refresh(History known) {
@@ -309,7 +321,7 @@ public final class Leader {
       stop();
     } else if (history != null && read.change() < history.change()) {
       LOG.warn("The manifest of {} has gone back, as when a store is restored", pipeline);
-      handOver();
+      reportLoss(history, read);
     } else if (!stopped) {
       if (history != null) {
         restarts.adopt(history, read, attempt);
@@ -317,8 +329,24 @@ public final class Leader {
       history = read;
       pending = read.pending();
       context.env.sampling().offer(pipeline, read);
+      context.env.remember(read);
       captures.adopt(read);
     }
+  }
+
+  /** Has the next leader wait for a restore, if the store has lost commits. */
+  private void reportLoss(History lost, History left) {
+    Store store = context.env.store();
+    writer.run(
+        () -> {
+          Optional<Epoch> last = lost.epoch(lost.lastEpoch());
+          Stamp stamp = last.isEmpty() ? null : Stamp.of(store, lost, last.get());
+          if (stamp != null && left.state() != History.State.ABSENT && !stamp.isOf(left)) {
+            new Footprint(stamp, null).report(store, pipeline);
+          }
+          return true;
+        },
+        _ -> handOver());
   }
 
   private void stepAttempt(Attempt current, History now) {
@@ -326,7 +354,9 @@ public final class Leader {
       current.close(Outcome.ended("its output could not be published"));
     }
     overfull.step(current, now);
-    reminders.step(current, now);
+    if (guard.problem(now) != null) {
+      current.close(Outcome.ended("its store may have lost history"));
+    }
     if (context.shuttingDown() && current.commit(now) == null) {
       current.close(Outcome.ended("every node was stopped"));
     }
@@ -339,6 +369,7 @@ public final class Leader {
     clients.propose(draft);
     Seating seating = null;
     if (draft.history().state() != History.State.ABSENT) {
+      guard.propose(draft);
       proposeEpochs(draft);
       if (!tasksRun()) {
         cursors.propose(draft);
@@ -411,6 +442,7 @@ public final class Leader {
         || next.stopped()
         || tasksRun()
         || context.shuttingDown()
+        || !guard.allows(next)
         || !restarts.due()
         || movePolicy.leaderLeaves()
         || publisher.holdsAttemptsBack(next)) {
@@ -420,7 +452,11 @@ public final class Leader {
     List<String> addresses = seating.nodes().stream().map(Member::address).toList();
     draft.add(
         new Entry.AttemptStarted(
-            next.attempt() + 1, addresses, restarts.reason(next), seating.vacancies()));
+            next.attempt() + 1,
+            addresses,
+            restarts.reason(next),
+            seating.vacancies(),
+            guard.token(fence, next.attempt() + 1)));
     LastCursors.incur(draft);
     return seating;
   }
@@ -443,8 +479,6 @@ public final class Leader {
             || next.stopped()
             || movePolicy.leaderLeaves()
             || context.now() - wroteAt >= linger)) {
-      draft.add(publisher.entry());
-    } else if (publisher.hasNews(next)) {
       draft.add(publisher.entry());
     }
     if (finishing) {
@@ -476,7 +510,7 @@ public final class Leader {
     String problem =
         Stream.of(
                 writer.problem(),
-                missing.problem(),
+                now.ended() && !closing ? null : guard.problem(now),
                 publisher.problem(),
                 writer.delay(),
                 publisher.delay(),

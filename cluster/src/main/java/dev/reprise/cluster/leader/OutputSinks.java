@@ -1,5 +1,7 @@
 package dev.reprise.cluster.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.sink.ConnectorSink;
@@ -9,6 +11,7 @@ import dev.reprise.connect.sink.PartSink;
 import dev.reprise.protocol.Environment;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
@@ -31,8 +34,13 @@ import org.slf4j.LoggerFactory;
 final class OutputSinks {
   /** A sink may come from the pipeline's jar, so an upgrade opens it again. */
   record Target(Destination to, Submission submission) {
-    static Target of(Submission submission, String output, String url) {
-      return new Target(new Destination(submission.name(), output, url), submission);
+    static Target of(Submission submission, String output, Pedigree pedigree) {
+      String url = requireNonNull(submission.outputs().get(output));
+      return new Target(Destination.of(submission.name(), output, url, pedigree), submission);
+    }
+
+    boolean isFolder() {
+      return Connectors.isFolder(url());
     }
 
     String output() {
@@ -145,13 +153,13 @@ final class OutputSinks {
   }
 
   private PartSink open(History history, Target target) throws IOException {
-    return Connectors.isFolder(target.url())
+    return target.isFolder()
         ? new FolderSink(
             env.outputs(),
             env.open(OutputUrl.parse(target.url()).url()),
             target.to,
             inherited(history, target),
-            history.lastEpoch(),
+            history,
             env.threads())
         : new ConnectorSink(env.outputs(), env::sink, target.submission, target.to, env.threads());
   }
@@ -164,7 +172,7 @@ final class OutputSinks {
                 && version.submission().outputs().containsValue(target.url()));
   }
 
-  static boolean isFromAnEarlierRelease(Version version) {
+  private static boolean isFromAnEarlierRelease(Version version) {
     return version.plan().operators().stream().allMatch(operator -> operator.rules() == 0);
   }
 }

@@ -1,22 +1,19 @@
 package dev.reprise.cluster.leader;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.OutputUrl;
-import dev.reprise.connect.sink.Destination;
-import dev.reprise.connect.sink.PartSink;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
@@ -47,7 +44,8 @@ final class Publisher {
 
   private final Context context;
   private final Manifest manifest;
-  private final Fence fence;
+  private final RestoreGuard guard;
+  private final CommitNotes notes;
   private final BlockingJob job;
   private OutputSinks sinks;
 
@@ -60,24 +58,19 @@ final class Publisher {
   private Deliveries deliveries = History.EMPTY.deliveries();
   private long movedAt;
 
-  /** This leader committed the epochs after this one. */
-  private long inherited = Long.MAX_VALUE;
-
-  /** Whether the manifest has been seen with no pipeline, and not yet with one. */
-  private boolean awaitsSubmission;
-
-  /** As {@link EpochDelivery} takes it. */
-  private Set<Destination> original = Set.of();
+  /** What the pipeline's timeline was when {@link #deliveries} was read. */
+  private String timeline = Pedigree.FIRST_TIMELINE;
 
   /** The epoch after {@link #published}, once it has been tried, and where that try sent it. */
   private @Nullable EpochDelivery next;
 
   private List<Target> tried = List.of();
 
-  Publisher(Context context, Manifest manifest, Fence fence, Runnable wake) {
+  Publisher(Context context, Manifest manifest, RestoreGuard guard, Runnable wake) {
     this.context = context;
     this.manifest = manifest;
-    this.fence = fence;
+    this.guard = guard;
+    notes = new CommitNotes(context.env, guard);
     job = new BlockingJob(context, "publish its output", LONGEST_PAUSE_MILLIS, wake);
     sinks = new OutputSinks(context.env);
     movedAt = context.now();
@@ -90,14 +83,7 @@ final class Publisher {
 
   /** What the manifest should say of the output. */
   Entry.Published entry() {
-    return new Entry.Published(published(), next == null ? deliveries : next.meanwhile());
-  }
-
-  /** Whether a sink has been refused in a way that later leaders must know of. */
-  boolean hasNews(History history) {
-    return next != null
-        && published == history.published()
-        && !next.meanwhile().equals(history.deliveries());
+    return new Entry.Published(published(), deliveries);
   }
 
   boolean backlogFull(History history) {
@@ -149,26 +135,23 @@ final class Publisher {
   }
 
   void step(History history) {
-    if (awaitsSubmission && history.state() != History.State.ABSENT) {
-      Submission first = history.version().submission();
-      original =
-          first.outputs().entrySet().stream()
-              .map(output -> new Destination(first.name(), output.getKey(), output.getValue()))
-              .collect(toSet());
+    if (!history.pedigree().timeline().equals(timeline)) {
+      timeline = history.pedigree().timeline();
+      published = -1;
+      prepared = null;
+      abandonCall();
     }
-    awaitsSubmission = history.state() == History.State.ABSENT;
     if (history.published() > published) {
       published = history.published();
       deliveries = history.deliveries();
       next = null;
     }
-    if (history.fence().equals(fence)) {
-      inherited = Math.min(inherited, history.lastEpoch());
+    if (history.state() == History.State.ABSENT || !guard.allows(history)) {
+      movedAt = context.now();
+      return;
     }
-    if (next != null
-        && !job.idle()
-        && (!next.targets(history).equals(tried) || next.givesUpHandover())) {
-      abandonTry(next);
+    if (next != null && !job.idle() && !next.targets(history).equals(tried)) {
+      abandonTry();
     } else if (next == null && published < history.lastEpoch() && job.delay() != null) {
       // It hangs on a folder that the epoch may not even need.
       prepareAgainAt = Long.MAX_VALUE;
@@ -196,16 +179,7 @@ final class Publisher {
   private void tryNext(History history) {
     Epoch epoch = history.epoch(published + 1).orElseThrow();
     EpochDelivery delivery =
-        next != null
-            ? next
-            : new EpochDelivery(
-                context,
-                manifest,
-                history,
-                epoch,
-                deliveries,
-                epoch.number() > inherited,
-                original);
+        next != null ? next : new EpochDelivery(context, manifest, guard, notes, epoch, deliveries);
     next = delivery;
     tried = delivery.targets(history);
     opened = true;
@@ -223,10 +197,10 @@ final class Publisher {
   }
 
   /** The epoch has been redirected, perhaps from a sink that never returns. */
-  private void abandonTry(EpochDelivery delivery) {
+  private void abandonTry() {
     if (job.running()) {
       abandonCall();
-      delivery.abandonTry();
+
     } else {
       job.cancel(() -> {});
     }
@@ -268,16 +242,20 @@ final class Publisher {
    * Claims them at once, so that the store knows each folder long before its first file, and nodes
    * can write there from the first epoch's start. Returns whether it has them all.
    */
-  private static boolean prepareFolders(History history, OutputSinks sinks) {
+  private boolean prepareFolders(History history, OutputSinks sinks) {
     Submission submission = history.version().submission();
     boolean all = true;
     for (var output : new TreeMap<>(submission.outputs()).entrySet()) {
       try {
         if (Connectors.isFolder(output.getValue())) {
+          Target target = Target.of(submission, output.getKey(), history.pedigree());
           sinks.use(
               history,
-              Target.of(submission, output.getKey(), output.getValue()),
-              PartSink::prepare);
+              target,
+              sink -> {
+                sink.prepare();
+                guard.checkPlace(history, target.to(), sink);
+              });
         }
       } catch (IOException | IllegalArgumentException _) {
         // It is reported if it ever has output.

@@ -199,7 +199,7 @@ final class Sweeper {
             for (Store.Listed note : store.list(Layout.folders(submission.name()), "")) {
               store.delete(note.name());
             }
-            for (Store.Listed mark : store.list(Layout.told(submission.name()), "")) {
+            for (Store.Listed mark : store.list(Layout.footprints(submission.name()), "")) {
               store.delete(mark.name());
             }
             store.delete(Layout.reserve(submission.name()));

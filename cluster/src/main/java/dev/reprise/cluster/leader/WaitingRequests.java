@@ -28,6 +28,7 @@ final class WaitingRequests {
   private final Publisher publisher;
   private final LastCursors cursors;
   private final Housekeeper housekeeper;
+  private final RestoreGuard guard;
   private final Supplier<@Nullable Attempt> attempt;
   private final List<OpenRequest> waiting = new ArrayList<>();
 
@@ -36,12 +37,14 @@ final class WaitingRequests {
       Publisher publisher,
       LastCursors cursors,
       Housekeeper housekeeper,
+      RestoreGuard guard,
       Supplier<@Nullable Attempt> attempt) {
     this.attempt = attempt;
     this.context = context;
     this.publisher = publisher;
     this.cursors = cursors;
     this.housekeeper = housekeeper;
+    this.guard = guard;
   }
 
   void add(OpenRequest question) {
@@ -159,12 +162,22 @@ final class WaitingRequests {
       String news = Upgrades.news(upgrade, history);
       return news == null ? null : new Reply.Outdated(news);
     }
+    if (question.request() instanceof Request.Restore restore && isOutdated(restore, history)) {
+      return new Reply.Outdated("it has committed or been upgraded");
+    }
     if (question.request() instanceof Request.Keep keep
         && history.lastHold() > keep.seenChange()
         && !keeps(history, keep.hold())) {
       return new Reply.Outdated("its holds have changed");
     }
     return why == null ? null : new Reply.Refused(why);
+  }
+
+  private boolean isOutdated(Request.Restore request, History history) {
+    return !guard.needed(request, history).isEmpty()
+        && (!request.seenVersion().equals(history.version().request())
+            || (request.restore() != null
+                && request.restore().afterEpoch() != history.lastEpoch()));
   }
 
   private static boolean overtaken(Request.Rescale rescale, History history) {
@@ -217,6 +230,7 @@ final class WaitingRequests {
           origin == null
               ? List.of(new Entry.Upgraded(id, submission, plan))
               : Upgrades.from(origin, id, submission, plan, history.attempt() + 1, history, now);
+      case Request.Restore restore -> guard.needed(restore, history);
       default -> Stream.ofNullable(oneEntry(question, history)).toList();
     };
   }
@@ -283,7 +297,12 @@ final class WaitingRequests {
     if (!needed(question, history).isEmpty()) {
       return false;
     }
-    return switch (question.request()) {
+    Request request = question.request();
+    if (guard.problem(history) != null
+        && !(request instanceof Request.Await || request instanceof Request.Purge)) {
+      return true; // Nothing more follows from it until the restore, as its status says.
+    }
+    return switch (request) {
       case Request.Await _ -> closed(history) && !LastCursors.due(history);
       case Request.Cancel _ ->
           (closed(history) || cannotPublish(question)) && toldOrStuck(question, history);

@@ -6,9 +6,11 @@ import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.client.EndpointSurvey;
+import dev.reprise.client.MarkSurvey;
 import dev.reprise.client.ZoneSurvey;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.sink.ConnectorSink;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
@@ -94,7 +96,18 @@ final class Endpoints {
     if (zones != null) {
       reply.write(Json.bytes(answer(zones)));
     }
-    return survey != null || zones != null;
+    MarkSurvey marks = MarkSurvey.in(query);
+    if (marks != null) {
+      reply.write(Json.bytes(answer(marks)));
+    }
+    return survey != null || zones != null || marks != null;
+  }
+
+  private MarkSurvey.Answer answer(MarkSurvey survey) throws IOException {
+    try (var loan = new LoanedCode(jars, survey.jar());
+        Sink sink = connectors(loan, survey.pipeline()).sink(survey.output(), survey.url())) {
+      return new MarkSurvey.Answer(ConnectorSink.footprints(sink.marks(), survey.family()));
+    }
   }
 
   private ZoneSurvey.Answer answer(ZoneSurvey survey) throws IOException {

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.node;
 
 import dev.reprise.api.connect.CursorWriter;
+import dev.reprise.client.ReadNote;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -20,8 +21,8 @@ import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
 import dev.reprise.store.Stores;
-import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
@@ -61,7 +62,8 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final Deployer deployer;
   private final CheckupRunner checkupRunner;
   private final Endpoints endpoints;
-  private final KeptReadNotes readNotes;
+  private final Secret secret;
+  private final KeptFootprints footprints;
   private final Node.Service service;
   private final Semaphore queries = new Semaphore(QUERIES_AT_ONCE);
   private final ControlThread control;
@@ -79,7 +81,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       Secret secret,
       Worker worker,
       JarCache jars,
-      KeptReadNotes readNotes,
+      KeptFootprints footprints,
       Node.Service service,
       Sampling sampling,
       Consumer<Throwable> onCrash)
@@ -89,7 +91,8 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.sampling = sampling;
     this.worker = worker;
     this.endpoints = new Endpoints(jars);
-    this.readNotes = readNotes;
+    this.secret = secret;
+    this.footprints = footprints;
     this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
@@ -169,7 +172,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   private void serve(byte[] request, OutputStream reply) throws Exception {
-    if (endpoints.answer(request, reply) || readNotes.answer(request, reply)) {
+    if (endpoints.answer(request, reply)) {
       return;
     }
     if (!queries.tryAcquire(QUERY_WAIT_SECONDS, TimeUnit.SECONDS)) {
@@ -253,9 +256,18 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
-  public String noteRead(History history, Epoch epoch, Map<String, List<FileRead>> read)
-      throws IOException {
-    return readNotes.keep(history, epoch, read);
+  public String sealRead(Map<String, List<FileRead>> read) throws IOException {
+    return new ReadNote(read).seal(secret);
+  }
+
+  @Override
+  public void remember(History history) {
+    footprints.remember(history);
+  }
+
+  @Override
+  public String storeHome() throws IOException {
+    return StoreHome.of(store);
   }
 
   @Override

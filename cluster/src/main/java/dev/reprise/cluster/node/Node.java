@@ -12,7 +12,9 @@ import dev.reprise.runtime.Worker;
 import dev.reprise.store.Anchors;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
 import dev.reprise.store.Stores;
+import dev.reprise.store.backup.StoreCopy;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -125,6 +127,7 @@ public final class Node implements AutoCloseable {
     var folder = new NodeFolder(dir);
     folder.prepare();
     Store opened = own(Stores.open(options.store()));
+    StoreCopy.checkSealed(opened);
     EarlierRelease.awaitEnd(opened);
     OriginalStore.refuseIfRunning(opened);
     Store store = Padding.spendOn(opened, () -> probe(opened));
@@ -135,12 +138,13 @@ public final class Node implements AutoCloseable {
             own(new DirectoryStore(folder.waitingLogs())), NodeBudget.logDiskBytes(options, store));
     Worker worker = new Worker(store, folder.state(), limits, logDisk);
     parts.push(() -> stop(worker));
-    var readNotes = own(new KeptReadNotes(own(new DirectoryStore(folder.readNotes())), secret));
-    RestoredInputs.remind(store, readNotes, secret);
+    var footprints =
+        own(new KeptFootprints(store, own(new DirectoryStore(folder.footprints())), secret));
+    footprints.reportLosses();
     environment =
         own(
             new LiveEnvironment(
-                store, secret, worker, jars, readNotes, service, sampling, this::crash));
+                store, secret, worker, jars, footprints, service, sampling, this::crash));
     Member self = environment.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"
@@ -159,6 +163,7 @@ public final class Node implements AutoCloseable {
   private static Store probe(Store opened) throws IOException {
     Store store = Anchors.tie(opened);
     Stores.probe(store);
+    StoreHome.of(store);
     return store;
   }
 

@@ -19,7 +19,12 @@ public record NodeFolder(Path dir) {
     return dir.resolve("waiting-logs");
   }
 
-  Path readNotes() {
+  Path footprints() {
+    return dir.resolve("footprints");
+  }
+
+  /** Where release 0.4.0 noted which files had been read. */
+  private Path oldReadNotes() {
     return dir.resolve("read");
   }
 
@@ -33,10 +38,10 @@ public record NodeFolder(Path dir) {
 
   /** Deletes what an earlier node was in the middle of, which a purge would never reach. */
   void prepare() throws IOException {
-    for (Path left : List.of(waitingLogs(), trial(), audit())) {
+    for (Path left : List.of(waitingLogs(), trial(), audit(), oldReadNotes())) {
       FileTrees.delete(left);
     }
-    for (Path folder : List.of(code(), state(), waitingLogs(), readNotes())) {
+    for (Path folder : List.of(code(), state(), waitingLogs(), footprints())) {
       FileTrees.createPrivate(folder);
     }
   }

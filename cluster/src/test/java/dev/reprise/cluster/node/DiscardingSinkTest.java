@@ -2,11 +2,13 @@ package dev.reprise.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Tabling;
 import dev.reprise.cluster.plugin.Loading;
 import dev.reprise.fixtures.PipelineJar;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,18 +51,30 @@ class DiscardingSinkTest {
   }
 
   @Test
-  void aDryRunIsGivenNoEpochButThePipelinesOwn() throws Exception {
+  void aFolderVouchesForADryRunUnderAnyLeader() throws Exception {
     var table = new Table(dir);
     Path dry = Files.createFile(table.folder.resolve("dry"));
     try (var cluster = new TestCluster(dir, 1)) {
-      table.submitEmpty(cluster.client, table.url(), "out");
+      table.submitEmpty(cluster.client, table.url(), "out,kept");
+      cluster.client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("kept", dir + "/kept")));
+    }
+    try (var cluster = new TestCluster(dir, 1)) {
       cluster.client.rescale("p", 2);
       table.send();
       table.awaitPublished(cluster.client, "p");
-
       assertThat(Files.readAllLines(dry))
           .isNotEmpty()
           .allMatch(epoch -> Long.parseLong(epoch) < 1_000_000);
+    }
+  }
+
+  @Test
+  void aDryRunThatNothingVouchesForIsToldHowToShowItself() throws Exception {
+    var table = new Table(dir);
+    Files.createFile(table.folder.resolve("dry"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.url());
+      Table.awaitProblem(cluster.client, "commits().check");
     }
   }
 }

@@ -1,10 +1,13 @@
 package dev.reprise.cluster.node;
 
+import static dev.reprise.cluster.node.Restores.WHOLE;
+import static dev.reprise.cluster.node.Restores.refusal;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.protocol.PipelineStatus;
@@ -57,7 +60,7 @@ class RestoredStoreTest {
   }
 
   @Test
-  void statusNamesEveryOutputThatHasStopped() throws Exception {
+  void aRestoreNamesEveryOutputThatNeedsAChoice() throws Exception {
     var backup = new MemoryStore();
     var table = new Table(dir);
     try (var cluster = new TestCluster(dir, 1)) {
@@ -73,8 +76,7 @@ class RestoredStoreTest {
     try (var cluster = new TestCluster(dir, 1)) {
       cluster.client.resume("p");
       Table.awaitProblem(cluster.client, "restored from a backup");
-      assertThat(cluster.client.status("p").problem())
-          .contains("--redirect left", "--redirect right");
+      assertThat(refusal(cluster.client, "p", WHOLE)).contains("--out left=", "--out right=");
     }
   }
 
@@ -121,14 +123,17 @@ class RestoredStoreTest {
     List<String> before = Table.rows(table.folder);
     table.send();
     restore(backup);
-
+    Restores.loseDisks(dir);
     for (int leader = 0; leader < 2; leader++) {
       try (var cluster = new TestCluster(dir, 1)) {
         cluster.client.resume("p");
         Table.awaitProblem(cluster.client, "restored from a backup");
+        // Only a sink that keeps no marks lets the backlog fill. Otherwise no task runs.
         eventually(() -> {
           PipelineStatus status = cluster.client.status("p");
-          return status.epoch() == status.published() + 8;
+          return how.equals("own sink")
+              ? status.epoch() == status.published() + 8
+              : status.nodes().isEmpty();
         });
         assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(before);
       }
@@ -152,20 +157,20 @@ class RestoredStoreTest {
     try (var cluster = new TestCluster(dir, 1)) {
       ClusterClient client = cluster.client;
       client.cancel("p");
-      client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
-      eventually(() -> String.valueOf(client.status("next").problem()).contains("upgrade next"));
+      assertForkRefused(client, "reprise restore p");
+      client.restorer().restore("p", WHOLE);
+      assertForkRefused(client, "--republish");
       Path again = dir.resolve("again");
-      client.upgrade(
-          "next",
-          Upgrade.of(null, Map.of(), Map.of("out", "" + again)).redirecting(List.of("out")));
+      client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of("out", "" + again)));
       table.awaitPublished(client, "next");
       assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
       assertThat(Table.rows(again)).containsExactly(table.sent().getLast());
     }
   }
 
-  @Test
-  void aForkDoesNotRepeatAForkThatTheStoreHasForgotten() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkDoesNotRepeatAForkThatTheStoreHasForgotten(boolean republished) throws Exception {
     var backup = new MemoryStore();
     var table = new Table(dir);
     try (var cluster = new TestCluster(dir, 1)) {
@@ -176,44 +181,46 @@ class RestoredStoreTest {
       client.fork("p", "trial", Upgrade.of(null, Map.of(), Map.of("out", dir + "/trial")));
       client.cancel("trial");
       copy(cluster.store, backup);
-      client.fork("p", "lost", Upgrade.of(null, Map.of(), Map.of()));
+      client.fork("p", "lost", inPlace(republished));
       table.send();
       table.awaitPublished(client, "lost");
     }
     restore(backup);
     try (var cluster = new TestCluster(dir, 1)) {
-      cluster.client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
-      eventually(() -> {
-        PipelineStatus status = cluster.client.status("next");
-        return status.published() > 0 || String.valueOf(status.problem()).contains("backup");
-      });
-      assertThat(cluster.client.status("next").problem()).contains("upgrade next");
+      assertForkRefused(cluster.client, "reprise restore p");
+      cluster.client.restorer().restore("p", WHOLE);
+      assertForkRefused(cluster.client, "--republish");
       assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(table.sent());
+      cluster.client.fork("p", "next", inPlace(true));
+      table.awaitPublished(cluster.client, "next");
+      assertThat(Table.rows(table.folder)).hasSize(3);
     }
   }
 
-  @Test
-  void aForkCarriesOnWhereAKnownForkHasWrittenNothing() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkCarriesOnWhereAKnownForkHasWrittenNothing(boolean moved) throws Exception {
     var table = new Table(dir);
     try (var cluster = new TestCluster(dir, 1)) {
       ClusterClient client = cluster.client;
       table.submit(client, table.folder.toString());
       table.awaitPublished(client, "p");
       client.cancel("p");
+      Path folder = moved ? Files.move(table.folder, dir.resolve("moved")) : table.folder;
+      var place = Map.of("out", "" + folder);
       Duration never = Duration.ofHours(1);
       client.fork(
           "p",
           "idle",
           new Upgrade(
-              null, Map.of(), Map.of(), Map.of(), 0, never, it -> it, List.of(), 0, false,
-              List.of(), List.of()));
+              null, Map.of(), Map.of(), place, 0, never, it -> it, List.of(), 0, false, List.of(),
+              List.of()));
       eventually(() -> client.status("idle").published() == 1);
       client.cancel("idle");
-
-      client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
+      client.fork("p", "next", Upgrade.of(null, Map.of(), place));
       table.send();
       table.awaitPublished(client, "next");
-      assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(table.sent());
+      assertThat(Table.rows(folder)).containsExactlyInAnyOrderElementsOf(table.sent());
     }
   }
 
@@ -348,24 +355,14 @@ class RestoredStoreTest {
       if (how.equals("put back")) {
         Files.writeString(late, "{\"n\":-2}\n");
         due.add("{\"n\":-2}");
-        client.upgrade("p", elsewhere);
+        client
+            .restorer()
+            .restore("p", new RestoreChoice(elsewhere.outputs(), Map.of(), false, false, false));
       } else {
         var inputs = Map.of("rows", in + "?follow=true&lost=late.jsonl");
-        client.upgrade(
-            "p",
-            new Upgrade(
-                null,
-                Map.of(),
-                inputs,
-                elsewhere.outputs(),
-                0,
-                null,
-                it -> it,
-                List.of(),
-                0,
-                false,
-                List.of(),
-                List.of()));
+        client
+            .restorer()
+            .restore("p", new RestoreChoice(elsewhere.outputs(), inputs, false, false, false));
       }
       client.resume("p");
       eventually(() -> Table.rows(again).size() >= due.size());
@@ -409,6 +406,9 @@ class RestoredStoreTest {
 
       Files.writeString(late, "{\"n\":-2}\n");
       client.upgrade("p", elsewhere);
+      // A later leader than these nodes may have read more.
+      assertThat(refusal(client, "p", RestoreChoice.NONE)).contains("--inputs-whole");
+      client.restorer().restore("p", WHOLE);
       eventually(() -> Table.rows(again).size() == 2);
       assertThat(Table.rows(again)).contains("{\"n\":-2}");
     }
@@ -443,12 +443,11 @@ class RestoredStoreTest {
     }
     Files.move(dir.resolve("node-0"), dir.resolve("cache that went with the store"));
     restore(backup);
+    Restores.declare(dir);
 
     try (var cluster = new TestCluster(dir, 1)) {
       ClusterClient client = cluster.client;
-      client.resume("words");
-      eventually(() -> String.valueOf(client.status("words").problem()).contains("--from-epoch"));
-      assertThat(client.status("words").problem()).contains("while nodes ran", "--from-epoch 3 ");
+      assertThat(refusal(client, "words", WHOLE)).contains("while nodes ran", "--from-epoch 3 ");
 
       var again = Map.of("counts", dir.resolve("out-next").toString());
       client.fork(
@@ -461,6 +460,18 @@ class RestoredStoreTest {
       assertThat(TestCluster.counts(2_000)).containsAll(cluster.output("next"));
       assertThat(cluster.output("next")).contains("{\"word\":\"w0\",\"n\":20}");
     }
+  }
+
+  private static Upgrade inPlace(boolean republish) {
+    return new Upgrade(
+        null, Map.of(), Map.of(), Map.of(), 0, null, it -> it, List.of(), 0, republish, List.of(),
+        List.of());
+  }
+
+  private static void assertForkRefused(ClusterClient client, String advice) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("p", "next", inPlace(false)))
+        .withMessageContaining(advice);
   }
 
   private void restore(Store backup) throws IOException {

@@ -244,22 +244,4 @@ class WaitingOutputTest {
     assertThat(Table.rows(standby)).containsExactly(table.sent().getLast());
     assertThat(Files.deleteIfExists(table.folder.resolve("closing"))).isTrue();
   }
-
-  @Test
-  void aRedirectGetsPastAHandoverThatNeverReturns() throws Exception {
-    table.submit(client, table.url());
-    table.awaitPublished(client, "p");
-    Path fails = Files.createFile(table.folder.resolve("fails"));
-    Files.createFile(table.folder.resolve("hangs-in-handover"));
-    table.send();
-    Table.awaitProblem(client, "locked");
-
-    var standby = Upgrade.of(null, Map.of(), Map.of("out", table.url() + "?server=standby"));
-    client.upgrade("p", standby.redirecting(List.of("out")));
-    eventually(() -> Files.exists(table.folder.resolve("hanging")));
-    Files.delete(fails);
-
-    table.awaitPublished(client, "p");
-    assertThat(Files.readAllLines(table.folder.resolve("rows"))).isEqualTo(table.sent());
-  }
 }

@@ -18,6 +18,9 @@ public class Signing implements Connector {
   @Override
   public Sink sink(Address address) {
     Path folder = Path.of(address.options().get("folder"));
-    return output -> Files.writeString(folder.resolve("" + output.epoch()), getClass().getName());
+    return output -> {
+      output.commits().check(output.epoch(), output.committed());
+      Files.writeString(folder.resolve("" + output.epoch()), getClass().getName());
+    };
   }
 }

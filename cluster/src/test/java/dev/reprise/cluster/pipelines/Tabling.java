@@ -83,13 +83,6 @@ public final class Tabling implements PipelineDefinition, Connector {
     }
 
     @Override
-    public void handOver(Output next) throws IOException {
-      if (Files.exists(folder.resolve("hangs-in-handover"))) {
-        hang();
-      }
-    }
-
-    @Override
     public void close() throws IOException {
       if (Files.deleteIfExists(folder.resolve("hangs-in-close"))) {
         Files.writeString(folder.resolve("closing"), "");

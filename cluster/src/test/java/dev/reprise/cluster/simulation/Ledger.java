@@ -169,7 +169,7 @@ final class Ledger {
         case Entry.AttemptStarted started ->
             check(!stopped || restores, "a stopped pipeline starts no attempt", started);
         case Entry.EpochCommitted commit -> {
-          committed(commit);
+          committed(commit, before.pedigree().token());
           restore = restores ? commit : restore;
         }
         case Entry.CaptureListed capture -> listed(capture);
@@ -367,7 +367,7 @@ final class Ledger {
     return histories.get(Math.max(1, histories.size() - 1 - world.time.random.nextInt(12)));
   }
 
-  private void committed(Entry.EpochCommitted commit) {
+  private void committed(Entry.EpochCommitted commit, String token) {
     var epoch = new Committed();
 
     epochs.add(epoch);
@@ -389,7 +389,8 @@ final class Ledger {
             null,
             0,
             0,
-            0);
+            0,
+            token);
     for (TaskSnapshot task : commit.snapshots()) {
       task.runs()
           .forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));

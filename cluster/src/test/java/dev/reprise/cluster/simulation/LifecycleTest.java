@@ -6,11 +6,14 @@ import dev.reprise.protocol.PipelineStatus.State;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -175,9 +178,10 @@ class LifecycleTest {
   @Test
   void theMarksOfARestoreGoWithTheJar() throws IOException {
     var minute = new Retention(60_000, Retention.NO_BUDGET);
-    String told = Layout.told("p", 7, 1);
+    String told = Layout.footprints("p") + "lost";
+    var lost = new Footprint(new Stamp("f", "p", "out", "", 7, null, 1), null);
     rig.status(World.submission("p", 1, Rig.ENDLESS, 600_000, World.OPERATORS, minute));
-    rig.world.shared.put(told, new byte[0]);
+    rig.world.shared.put(told, VersionedJson.seal(lost));
     rig.time.run(120_000);
     rig.status(new Request.Cancel("p"));
 

@@ -284,7 +284,14 @@ final class ModelTasks implements Deployment {
     var outgoing =
         new OutgoingPart(
             part.object(),
-            Layout.published(pipeline, attempt, epoch, operator, task.index(), before.size())
+            Layout.published(
+                    pipeline,
+                    attempt,
+                    assignment.pedigree().token(),
+                    epoch,
+                    operator,
+                    task.index(),
+                    before.size())
                 + ".jsonl",
             task.index(),
             0,

@@ -4,12 +4,17 @@ import static dev.reprise.cluster.simulation.Violation.check;
 
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Retention;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * One seed's run of a pipeline under random faults, whose store is put back from a backup. Its user
- * redirects the output if {@code status} says to, and then nothing may be missing.
+ * One seed's run of a pipeline under random faults, whose store is put back from a backup, as a
+ * copy or in place. If {@code status} says to, its user restores it, and redirects the output at
+ * once or after a first try without. Then nothing may be missing, and nothing repeated in the first
+ * place.
  */
 final class RestoreScenario {
   private static final long PATIENCE_MILLIS = 300_000;
@@ -18,6 +23,7 @@ final class RestoreScenario {
   private final Timeline time;
   private final String name;
   private boolean lostCommits;
+
   private boolean warned;
   private boolean ended;
 
@@ -51,7 +57,7 @@ final class RestoreScenario {
     World.Backup backup = world.backUp(name);
     time.run(time.between(0, time.chance(0.3) ? 1_000 : 20_000));
     long lost = world.ledger(name).history().lastEpoch();
-    world.restore(backup);
+    world.restore(backup, time.chance(0.5));
     lostCommits = lost > world.ledger(name).history().lastEpoch();
 
     watch();
@@ -69,13 +75,34 @@ final class RestoreScenario {
         reply -> {
           if (reply instanceof Reply.Done(var status)
               && String.valueOf(status.problem()).contains("restored from a backup")) {
-            check(lostCommits, "only a store that has lost epochs is suspected", status.problem());
+            check(
+                lostCommits || world.copyWaits || warned,
+                "only a copy, or a store that has lost epochs, is suspected",
+                status.problem());
+            History now = world.ledger(name).history();
+            boolean outputLeft = !now.drained() || now.published() < now.lastEpoch();
+            boolean redirects = (warned || time.chance(0.5)) && outputLeft;
             warned = true;
             time.note("status says", status.problem());
-            Versions.redirect(world, name, world::ask, () -> {});
+            if (redirects) {
+              Versions.redirect(world, name, world::ask, this::restore);
+            } else {
+              restore();
+            }
           } else if (!ended) {
             time.after(2_000, this::watch);
           }
         });
+  }
+
+  private void restore() {
+    History seen = world.ledger(name).history();
+    var restore =
+        new Pedigree.Restore(
+            "at-" + time.now(), seen.lastEpoch(), List.of(), List.of(), List.of(), List.of());
+    world.copyWaits = false;
+    world.ask(
+        new Request.Restore(name, seen.version().request(), restore),
+        _ -> time.after(2_000, this::watch));
   }
 }

@@ -13,6 +13,7 @@ import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.List;
@@ -89,6 +90,8 @@ final class SimulatedNode extends Host implements Environment {
   @Override
   public void send(Member to, ControlMessage message) {
     if (message instanceof ControlMessage.Deploy deploy) {
+      Violation.check(
+          !world.copyWaits, "a copy runs nothing until it is restored", deploy.pipeline());
       world.ledger(deploy.pipeline()).deploying(member, deploy.assignment());
     }
     world.network.send(member, to, message);
@@ -108,6 +111,15 @@ final class SimulatedNode extends Host implements Environment {
   public Store store() {
     return store;
   }
+
+  @Override
+  public String storeHome() {
+    return world.home;
+  }
+
+  /** Its disk never outlasts a restore, which leaves the most to the marks. */
+  @Override
+  public void remember(History history) {}
 
   @Override
   public LoadedSink sink(Submission submission, String output, String url) {

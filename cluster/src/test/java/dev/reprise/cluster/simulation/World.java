@@ -61,6 +61,12 @@ final class World {
 
   int restores;
 
+  /** What tells the store from its copies. */
+  String home = "original";
+
+  /** Whether the store is a copy that nobody has yet asked to restore. */
+  boolean copyWaits;
+
   /** Pipelines whose names end so read from a {@link ModelQueue}. */
   static final String FROM_A_QUEUE = "Queued";
 
@@ -126,6 +132,7 @@ final class World {
       place.written =
           (name, _) -> {
             if (!name.startsWith(".")) {
+              Violation.check(!copyWaits, "a copy publishes nothing until it is restored", name);
               ledger(name.substring(0, name.indexOf('-'))).published(place, name);
             }
           };
@@ -212,10 +219,12 @@ final class World {
   }
 
   /** Stops every node, waits for their calls to end, puts the backup in place and starts them. */
-  void restore(Backup backup) {
+  void restore(Backup backup, boolean inPlace) {
     time.note("restore");
     nodes.forEach(node -> kill(node, false));
     restores++;
+    home = inPlace ? home : "copy " + restores;
+    copyWaits = !inPlace;
     shared.copy(backup.objects);
     ledgers.put(backup.pipeline, backup.ledger);
     backup.ledger.restored();

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Stamp;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     have, unseen. Release 0.3.0 left it out
  * @param progress how far followed folders had been read by then, which only the cluster can read.
  *     It outlasts a store that is restored
+ * @param stamp which commit it is. Release 0.4.0 left it out
  */
 record EpochMark(
     long committedMillis,
@@ -35,10 +39,23 @@ record EpochMark(
     Map<String, String> tickets,
     @Nullable String sample,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String witness,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String progress) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String progress,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stamp stamp) {
   EpochMark(
       long committedMillis, long madeMillis, Map<String, String> tickets, @Nullable String sample) {
-    this(committedMillis, madeMillis, tickets, sample, null, null);
+    this(committedMillis, madeMillis, tickets, sample, null, null, null);
+  }
+
+  static EpochMark of(
+      Footprint commit, SortedMap<String, String> tickets, @Nullable String witness) {
+    return new EpochMark(
+        commit.stamp().committedMillis(),
+        System.currentTimeMillis(),
+        tickets,
+        tickets.isEmpty() ? null : tickets.firstKey(),
+        witness,
+        commit.read(),
+        commit.stamp());
   }
 
   /** {@code files} are the epoch's, if its tickets are wanted. */
@@ -60,6 +77,6 @@ record EpochMark(
 
   /** The same, once every file has been shown. */
   EpochMark spent() {
-    return new EpochMark(committedMillis, madeMillis, Map.of(), sample, null, progress);
+    return new EpochMark(committedMillis, madeMillis, Map.of(), sample, null, progress, stamp);
   }
 }

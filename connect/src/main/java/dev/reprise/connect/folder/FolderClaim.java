@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * published there.
  */
 final class FolderClaim {
+  static final String HIDDEN = ".reprise/";
   private static final String BETWEEN = "\0";
 
   private final Store store;
@@ -49,7 +50,7 @@ final class FolderClaim {
   }
 
   static String hidden(String pipeline) {
-    return ".reprise/" + pipeline + "/";
+    return HIDDEN + pipeline + "/";
   }
 
   /** The way to the folder, which can't lead elsewhere once it has been taken or joined. */
@@ -101,7 +102,7 @@ final class FolderClaim {
   }
 
   /** Reads the store's note, and throws if it has one that this folder does not match. */
-  private void follow() throws IOException {
+  void follow() throws IOException {
     String found;
     try {
       found = new String(store.read(note), UTF_8);
@@ -156,14 +157,8 @@ final class FolderClaim {
     }
   }
 
-  /** Whether this store's pipeline has ever claimed the folder. */
-  boolean isOwn() throws IOException {
-    try {
-      checkOwner();
-      return true;
-    } catch (NoSuchFileException | OutputFolder.Taken _) {
-      return false;
-    }
+  FolderFootprints footprints(String family) throws IOException {
+    return FolderFootprints.in(folder, store, pipeline, family);
   }
 
   private void checkOwner() throws IOException {

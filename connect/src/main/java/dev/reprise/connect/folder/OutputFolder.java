@@ -6,13 +6,12 @@ import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -21,8 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
  * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
  * OUTPUT/.EPOCH-ID-moving  made just before that rename, and kept until the mark is spent
- * .fork/.EPOCH       a fork has carried on from the pipeline's end, instead of this epoch
+ * .commit, .left     see {@link FolderFootprints}
  * </pre>
  *
  * <p>Any node may write a hidden copy of a file at any time, even before its epoch commits, and
@@ -48,12 +45,6 @@ public final class OutputFolder {
   /** What follows {@link #marks} in the name of a mark, or of what belongs to one. */
   private static final Pattern NOTE = Pattern.compile("\\d{" + Layout.DIGITS + "}(-[^/]+)?");
 
-  private static final Pattern ANY_MARK =
-      Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
-
-  /** No output can have this name. */
-  private static final String FORK = ".fork";
-
   private final FolderClaim claim;
   private final Store folder;
   private final Hiding hiding;
@@ -64,8 +55,6 @@ public final class OutputFolder {
 
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
-
-  private boolean othersChecked;
 
   private OutputFolder(FolderClaim claim, String pipeline, String output, MarksUnderWay underWay)
       throws IOException {
@@ -128,8 +117,8 @@ public final class OutputFolder {
 
   /** The pipeline's committed epochs. */
   public interface Commits {
-    /** Throws if an epoch that the folder has for an output is not one of them. */
-    void check(String output, long epoch, @Nullable Instant committed) throws IOException;
+    /** Throws if an epoch that the folder has is not one of them. */
+    void check(long epoch, @Nullable Instant committed) throws IOException;
   }
 
   /** The nodes that share the work of an epoch. The leader does whatever they leave. */
@@ -230,30 +219,22 @@ public final class OutputFolder {
    * Shows an epoch's files, unless that has been done. Every earlier epoch must be out.
    *
    * @param files by name
-   * @param read as in {@link Progress}
    */
   public void publish(
-      long epoch,
-      Instant committed,
+      Footprint commit,
       Map<String, Content> files,
-      @Nullable String read,
       Commits commits,
       Helpers helpers,
       Executor threads)
       throws IOException {
     claim.note();
-    if (!othersChecked) {
-      checkMarks(name -> !name.equals(output), commits);
-      othersChecked = true;
-    }
+    long epoch = commit.stamp().epoch();
     String mark = mark(epoch);
     List<String> notes = notes();
     String newest = newestMark(notes);
     if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
       commits.check(
-          output,
-          Long.parseLong(newest.substring(marks.length())),
-          read(newest, Set.of()).committed());
+          Long.parseLong(newest.substring(marks.length())), read(newest, Set.of()).committed());
     }
     boolean wasAlone = alone;
     alone = false;
@@ -261,7 +242,10 @@ public final class OutputFolder {
     if (repeated && !notes.contains(mark)) {
       return;
     }
-    MarksUnderWay.OfMark memory = underWay.of(folder.url() + marks, mark + " " + committed);
+    MarksUnderWay.OfMark memory =
+        underWay.of(
+            folder.url() + marks,
+            mark + " " + commit.stamp().token() + " " + commit.stamp().committedMillis());
     var showing = new Showing(folder, hiding, mark, notes, memory);
     boolean allHelped = false;
     EpochMark own = null;
@@ -281,18 +265,13 @@ public final class OutputFolder {
       var tickets = new TreeMap<>(memory.gathered());
       tickets.keySet().retainAll(due.keySet());
       var made =
-          new EpochMark(
-              committed.toEpochMilli(),
-              System.currentTimeMillis(),
-              tickets,
-              tickets.isEmpty() ? null : tickets.firstKey(),
-              tickets.isEmpty() ? null : witness(mark, memory.gathered()),
-              read);
+          EpochMark.of(
+              commit, tickets, tickets.isEmpty() ? null : witness(mark, memory.gathered()));
       memory.unused().addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     }
     EpochMark named = own != null ? own : read(mark, files.keySet());
-    commits.check(output, epoch, named.committed());
+    commits.check(epoch, named.committed());
     // A slow leader may have re-created a deleted mark, so look for a later one after reading.
     notes = notesWith(mark);
     newest = newestMark(notes);
@@ -304,6 +283,9 @@ public final class OutputFolder {
         notes = notesWith(mark);
         newest = newestMark(notes);
       }
+    } else if (newest.equals(mark) && named.committed() == null && Showing.asked(mark, notes)) {
+      // An operator has emptied the mark, which must say whose it is before the question goes.
+      folder.put(mark, ByteBuffer.wrap(Json.bytes(EpochMark.of(commit, new TreeMap<>(), null))));
     }
     alone = own != null && newest.equals(mark);
     if (!(wasAlone && alone && allHelped)) {
@@ -323,63 +305,19 @@ public final class OutputFolder {
     }
   }
 
-  /**
-   * For a fork, checks the marks of its parent, and leaves one that the parent finds if its store
-   * is restored from before the fork. A folder that is not the parent's has nothing to repeat.
-   */
-  public static void handOver(
-      Store store, String parent, Store folder, long epoch, Instant ended, Commits commits)
-      throws IOException {
-    var claim = new FolderClaim(store, parent, folder);
-    if (claim.isOwn()) {
-      var forks = new OutputFolder(claim, parent, FORK, new MarksUnderWay());
-      forks.checkMarks(_ -> true, commits);
-      var mark = new EpochMark(ended.toEpochMilli(), 0, Map.of(), null);
-      forks.folder.create(forks.mark(epoch), Json.bytes(mark));
-    }
+  /** What the folder remembers of a family's commits. */
+  public List<Footprint> footprints(String family) throws IOException {
+    return claim.footprints(family).all();
   }
 
-  /** How far some history had read each followed folder when it published an epoch to an output. */
-  public record Progress(String output, long epoch, long committedMillis, String read) {}
-
-  /** What the marks say of that, if the folder is the pipeline's. It writes nothing. */
-  public static List<Progress> progress(Store store, String pipeline, Store folder)
-      throws IOException {
-    var claim = new FolderClaim(store, pipeline, folder);
-    List<Progress> found = new ArrayList<>();
-    if (claim.isOwn()) {
-      new OutputFolder(claim, pipeline, FORK, new MarksUnderWay())
-          .forEachMark(
-              _ -> true,
-              (output, epoch, mark) -> {
-                if (mark.progress() != null) {
-                  found.add(new Progress(output, epoch, mark.committedMillis(), mark.progress()));
-                }
-              });
-    }
-    return found;
+  /** Has the folder remember a commit, whether or not that has files for it. */
+  public void note(Footprint commit) throws IOException {
+    folder.put(hidden + FolderFootprints.COMMIT, ByteBuffer.wrap(Json.bytes(commit)));
   }
 
-  private interface MarkReader {
-    void take(String output, long epoch, EpochMark mark) throws IOException;
-  }
-
-  /** Another history may have published here under another output's name, or by way of a fork. */
-  private void checkMarks(Predicate<String> outputs, Commits commits) throws IOException {
-    forEachMark(outputs, (name, epoch, mark) -> commits.check(name, epoch, mark.committed()));
-  }
-
-  private void forEachMark(Predicate<String> outputs, MarkReader reader) throws IOException {
-    for (Store.Listed object : folder.list(hidden, "")) {
-      Matcher mark = ANY_MARK.matcher(object.name().substring(hidden.length()));
-      if (mark.matches() && outputs.test(mark.group(1))) {
-        try {
-          reader.take(mark.group(1), Long.parseLong(mark.group(2)), read(object.name(), Set.of()));
-        } catch (NoSuchFileException _) {
-          // Its output shares the folder, and has moved on.
-        }
-      }
-    }
+  /** Notes that the pipeline's later commits, or its forks', leave no footprints here. */
+  public void noteLeft() throws IOException {
+    folder.put(hidden + FolderFootprints.LEFT);
   }
 
   private void show(

@@ -75,8 +75,12 @@ final class Showing {
     return mark + "-witness";
   }
 
+  static String question(String mark) {
+    return mark + ASKED;
+  }
+
   static boolean asked(String mark, List<String> notes) {
-    return notes.contains(mark + ASKED);
+    return notes.contains(question(mark));
   }
 
   /** The files that these notes put in doubt. */
@@ -210,7 +214,7 @@ final class Showing {
       }
     }
     if (!asked(mark, notes)) {
-      folder.put(mark + ASKED);
+      folder.put(question(mark));
     }
     // The notes now stand for this node's doubts, and one that is deleted must not come back.
     memory.unused().removeAll(tickets(marked).values());

@@ -13,7 +13,6 @@ import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
-import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.LedgerSnapshot;
@@ -22,14 +21,12 @@ import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -229,24 +226,6 @@ public final class Ledger implements AutoCloseable {
     }
     committed = List.of();
     return found;
-  }
-
-  /** Tests whether a file of a name had left the folder, by these snapshots of its tasks. */
-  public static Predicate<String> names(Store store, List<TaskSnapshot> snapshots) {
-    var runs =
-        snapshots.stream()
-            .flatMap(it -> Stream.ofNullable(it.ledger()))
-            .flatMap(it -> it.runs().stream());
-    var rows = new SnapshotReader(store, 1, runs.toList());
-    return name -> {
-      try {
-        return rows.get(key('n', "", name)) != null
-            || rows.get(key('d', name.hashCode(), "")) != null
-            || snapshots.stream().anyMatch(it -> it.ledger() == null);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    };
   }
 
   /** Ends an epoch. The result completes once the rows so far are durable. */

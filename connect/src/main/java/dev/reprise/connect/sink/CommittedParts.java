@@ -3,10 +3,12 @@ package dev.reprise.connect.sink;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Parent;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param commits when each epoch committed, for this one, all after it and a few before
  * @param earlier what the outputs were given before this epoch
  * @param lastGiven the last earlier epoch that this output's sink can have
+ * @param vouched whether marks show that no other history has used the place, so that the sink may
+ *     skip what it likes
  */
 public record CommittedParts(
     Destination to,
@@ -28,41 +32,35 @@ public record CommittedParts(
     Map<Long, Long> commits,
     Deliveries earlier,
     long lastGiven,
-    List<OutgoingPart> parts) {
+    List<OutgoingPart> parts,
+    boolean vouched) {
   private static final int EARLIER_EPOCHS = 32;
 
   public static CommittedParts of(
+      Store store,
       Destination to,
-      String publisher,
       History history,
       Epoch given,
       Deliveries earlier,
-      List<OutgoingPart> parts) {
+      List<OutgoingPart> parts)
+      throws IOException {
     long epoch = given.number();
     Map<Long, Long> commits = new TreeMap<>();
     for (long number = epoch - EARLIER_EPOCHS; number <= history.lastEpoch(); number++) {
       history.epoch(number).ifPresent(own -> commits.put(own.number(), own.commitMillis()));
     }
-    var outputs = history.version(given.attempt()).submission().outputs().keySet();
-    return new CommittedParts(
-        to, publisher, epoch, commits, earlier, earlier.lastFor(to.output(), outputs), parts);
+    Submission submission = history.version(given.attempt()).submission();
+    String publisher = to.ownVariantOf(submission.uniqueName(store));
+    long lastGiven = earlier.lastFor(to.output(), submission.outputs().keySet());
+    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, parts, false);
   }
 
-  /** The epoch that a pipeline which has ended never had, as which its fork takes over. */
-  public static CommittedParts afterEnd(Destination to, String publisher, Parent ended) {
-    long last = ended.lastEpoch();
-    return new CommittedParts(
-        to,
-        publisher,
-        last + 1,
-        Map.of(last + 1, ended.endMillis()),
-        ended.deliveries(),
-        ended.deliveries().lastFor(to.output(), ended.outputs().keySet()),
-        List.of());
+  public CommittedParts vouchedFor() {
+    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, parts, true);
   }
 
   CommittedParts only(List<OutgoingPart> some) {
-    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, some);
+    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, some, vouched);
   }
 
   Instant committed() {
@@ -76,26 +74,17 @@ public record CommittedParts(
         epoch,
         committed(),
         StagedOutput.of(bytes, this, receipt, progress),
-        receipt.watching(this::checkOwn));
+        receipt.commits());
   }
 
   /** As {@link Sink.Commits}. A leader that has been replaced may be refused here too. */
-  private void checkOwn(long found, @Nullable Instant committed) throws ForeignEpoch {
-    check(found, committed, lastGiven);
-  }
-
-  /** The same for an epoch that a folder has under the name of any of the pipeline's outputs. */
-  void checkOwn(String output, long found, @Nullable Instant committed) throws ForeignEpoch {
-    check(found, committed, earlier.of(output).epoch());
-  }
-
-  private void check(long found, @Nullable Instant committed, long last) throws ForeignEpoch {
+  void checkOwn(long found, @Nullable Instant committed) throws ForeignEpoch {
     Long own = commits.get(found);
     boolean foreign;
     if (own != null && committed != null) {
       foreign = own != committed.toEpochMilli();
     } else {
-      foreign = found < epoch ? found > last : own == null;
+      foreign = found < epoch ? found > lastGiven : own == null;
     }
     if (foreign) {
       throw ForeignEpoch.found(to, found);

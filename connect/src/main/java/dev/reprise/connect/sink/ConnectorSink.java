@@ -1,12 +1,18 @@
 package dev.reprise.connect.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -22,6 +28,7 @@ public final class ConnectorSink implements PartSink {
   private final Executor threads;
   private final LoadedSink loaded;
   private final boolean atOnce;
+  private final Sink.@Nullable Marks marks;
   private Sink.@Nullable Writer writer;
 
   /** {@code submission} has the sink's code. */
@@ -38,47 +45,76 @@ public final class ConnectorSink implements PartSink {
     this.threads = threads;
     atOnce = OutputUrl.parse(to.url()).atOnce();
     loaded = opener.open(submission, to.output(), to.url());
+    marks = atOnce ? null : loaded.sink().marks();
   }
 
   @Override
-  public void publish(CommittedParts parts, PublishingNodes publishers, Receipt receipt)
+  public boolean keepsMarks() {
+    return marks != null;
+  }
+
+  @Override
+  public List<Footprint> footprints(String family) throws IOException {
+    return footprints(marks, family);
+  }
+
+  /** What a connector's marks say, if it has any. */
+  public static List<Footprint> footprints(Sink.@Nullable Marks marks, String family)
       throws IOException {
-    Sink.Output output = unfetched(parts, receipt);
+    List<Footprint> found = new ArrayList<>();
+    for (String mark : marks == null ? List.<String>of() : marks.read(family)) {
+      found.add(new Footprint(Json.parse(mark.getBytes(UTF_8), Stamp.class), null));
+    }
+    found.removeIf(it -> !it.stamp().family().equals(family));
+    return found;
+  }
+
+  @Override
+  public void publish(CommittedParts output, Footprint commit, PublishingNodes publishers)
+      throws IOException {
+    CommittedParts parts = keepsMarks() || atOnce ? output.vouchedFor() : output;
+    var receipt = new Receipt(here.store, parts);
+    Sink.Output unfetched =
+        parts.forSink(new FetchedParts(here.store, here.kept), receipt, () -> {});
     if (atOnce) {
-      write(output);
+      write(unfetched);
     } else if (!(loaded.sink() instanceof ParallelSink sink)) {
+      mark(parts, commit.stamp());
       try (FetchedParts bytes = here.fetch(parts, threads, () -> {})) {
         loaded.sink().publish(parts.forSink(bytes, receipt, () -> {}));
       }
-      receipt.finish(parts);
-    } else if (sink.has(output)) {
-      receipt.passOver(parts);
-    } else {
-      receipt.handOut();
-      Map<Integer, PublishingErrand> errands = new TreeMap<>();
-      Map<Integer, Integer> placeOfShare = new TreeMap<>();
-      parts
-          .parts()
-          .forEach(part -> placeOfShare.putIfAbsent(part.share(), publishers.placeOf(part)));
-      parts.parts().stream()
-          .collect(groupingBy(part -> placeOfShare.get(part.share())))
-          .forEach((place, own) ->
-              errands.put(place, new PublishingErrand.Send(submission, parts.only(own))));
-      Map<Integer, Map<String, String>> answers = publishers.run(errands);
-      errands.keySet().removeAll(answers.keySet());
-      answers.values().forEach(receipt::take);
-      // Each takes as much memory as a node's whole share.
-      for (PublishingErrand left : errands.values()) {
-        receipt.takeFromRepeat(here.run(left, opener, threads, () -> {}));
-      }
-      // A sink that is told of a refused epoch would vouch for it in the next try.
       receipt.judge();
-      sink.published(output);
+    } else if (sink.has(unfetched)) {
+      receipt.judge();
+    } else {
+      mark(parts, commit.stamp());
+      sendShares(parts, publishers);
+      sink.published(unfetched);
     }
   }
 
-  private Sink.Output unfetched(CommittedParts parts, Receipt receipt) {
-    return parts.forSink(new FetchedParts(here.store, here.kept), receipt, () -> {});
+  private void mark(CommittedParts parts, Stamp stamp) throws IOException {
+    if (marks != null) {
+      marks.write(
+          stamp.family(),
+          parts.publisher() + "-" + stamp.output(),
+          new String(Json.bytes(stamp), UTF_8));
+    }
+  }
+
+  private void sendShares(CommittedParts parts, PublishingNodes publishers) throws IOException {
+    Map<Integer, PublishingErrand> errands = new TreeMap<>();
+    Map<Integer, Integer> placeOfShare = new TreeMap<>();
+    parts.parts().forEach(part -> placeOfShare.putIfAbsent(part.share(), publishers.placeOf(part)));
+    parts.parts().stream()
+        .collect(groupingBy(part -> placeOfShare.get(part.share())))
+        .forEach((place, own) ->
+            errands.put(place, new PublishingErrand.Send(submission, parts.only(own))));
+    errands.keySet().removeAll(publishers.run(errands).keySet());
+    // Each takes as much memory as a node's whole share.
+    for (PublishingErrand left : errands.values()) {
+      here.run(left, opener, threads, () -> {});
+    }
   }
 
   /** An epoch that was committed for another kind of delivery, and has been redirected here. */
@@ -88,19 +124,6 @@ public final class ConnectorSink implements PartSink {
       part.readInto(writer);
     }
     writer.flush();
-  }
-
-  @Override
-  public void handOver(CommittedParts next) throws IOException {
-    var receipt = new Receipt(next.epoch());
-    try {
-      if (!atOnce) {
-        loaded.sink().handOver(unfetched(next, receipt));
-      }
-    } catch (IOException e) {
-      // What a connector throws has lost its type.
-      throw receipt.refused() ? ForeignEpoch.inherited(next.to(), next.to()) : e;
-    }
   }
 
   @Override

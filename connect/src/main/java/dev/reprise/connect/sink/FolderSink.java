@@ -1,8 +1,11 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.folder.OutputFolder;
 import dev.reprise.store.Content;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.History;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,27 +21,27 @@ public final class FolderSink implements PartSink {
   private final Destination to;
   private final boolean inherited;
   private final long lastEpoch;
+  private final boolean followsFiles;
   private final Executor threads;
   private @Nullable OutputFolder claimed;
   private boolean upToDate;
-  private @Nullable String read;
 
   /**
    * The sink closes the folder.
    *
    * @param inherited whether an earlier release has run the pipeline with this folder
-   * @param lastEpoch the last that the pipeline has committed
    */
   public FolderSink(
       NodeOutputs here,
       Store folder,
       Destination to,
       boolean inherited,
-      long lastEpoch,
+      History history,
       Executor threads) {
     this.here = here;
     this.inherited = inherited;
-    this.lastEpoch = lastEpoch;
+    lastEpoch = history.lastEpoch();
+    followsFiles = !FolderUrl.followed(history.version().submission().inputs()).isEmpty();
     this.folder = folder;
     this.to = to;
     this.threads = threads;
@@ -50,58 +53,61 @@ public final class FolderSink implements PartSink {
   }
 
   @Override
-  public void noteRead(@Nullable String sealed) {
-    read = sealed;
+  public boolean keepsMarks() {
+    return true;
+  }
+
+  @Override
+  public List<Footprint> footprints(String family) throws IOException {
+    return claimed().footprints(family);
+  }
+
+  @Override
+  public void note(Footprint commit) throws IOException {
+    claimed().note(commit);
   }
 
   private OutputFolder claimed() throws IOException {
     if (claimed == null) {
       claimed =
           OutputFolder.lead(
-              here.store, to.pipeline(), to.output(), folder, inherited, lastEpoch, here.underWay);
+              here.store,
+              to.pipeline(),
+              to.ownVariantOf(to.output()),
+              folder,
+              inherited,
+              lastEpoch,
+              here.underWay);
     }
     return claimed;
   }
 
   @Override
-  public void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt)
+  public void publish(CommittedParts output, Footprint commit, PublishingNodes publishers)
       throws IOException {
     Map<String, Content> files = new TreeMap<>();
-    var makers = new Makers(output.epoch(), publishers, receipt);
+    var makers = new Makers(output.epoch(), publishers);
     for (OutgoingPart part : output.parts()) {
       PartFile file = here.fileOf(part, to);
       files.put(file.name(), file);
       makers.files.computeIfAbsent(publishers.placeOf(part), _ -> new ArrayList<>()).add(file);
     }
-    OutputFolder.Commits commits =
-        (name, found, committed) -> {
-          if (name.equals(to.output())) {
-            receipt.check((_, _) -> output.checkOwn(name, found, committed), found, committed);
-          } else {
-            output.checkOwn(name, found, committed);
-          }
-        };
+
     if (!upToDate) {
       claimed().checkHas(output.earlier().of(to.output()).epochAt(to.url()));
       upToDate = true;
     }
-    claimed().publish(output.epoch(), output.committed(), files, read, commits, makers, threads);
-    if (!receipt.handedOut()) {
-      receipt.leaveUnread();
-    }
+    claimed().publish(commit, files, output::checkOwn, makers, threads);
   }
 
   @Override
   public void clear() throws IOException {
     if (claimed != null) {
+      if (followsFiles) {
+        claimed.noteLeft();
+      }
       claimed.clear();
     }
-  }
-
-  @Override
-  public void handOver(CommittedParts next) throws IOException {
-    OutputFolder.handOver(
-        here.store, to.pipeline(), folder, next.epoch(), next.committed(), next::checkOwn);
   }
 
   /** Each node hides the files of its own tasks. */
@@ -109,17 +115,15 @@ public final class FolderSink implements PartSink {
     final Map<Integer, List<PartFile>> files = new TreeMap<>();
     private final long epoch;
     private final PublishingNodes publishers;
-    private final Receipt receipt;
 
-    Makers(long epoch, PublishingNodes publishers, Receipt receipt) {
-      this.receipt = receipt;
+    Makers(long epoch, PublishingNodes publishers) {
       this.epoch = epoch;
       this.publishers = publishers;
     }
 
     @Override
     public Map<String, String> hide() throws IOException {
-      receipt.handOut();
+
       Map<Integer, PublishingErrand> errands = new TreeMap<>();
       files.forEach((place, own) ->
           errands.put(

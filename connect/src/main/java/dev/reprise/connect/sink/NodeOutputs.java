@@ -120,7 +120,10 @@ public final class NodeOutputs implements AutoCloseable {
     return switch (errand) {
       case PublishingErrand.Hide hide ->
           folders.use(hide.to(), (folder, _) -> hide(folder, hide, threads, progress));
-      case PublishingErrand.Send send -> sinks.send(send, opener, threads, progress);
+      case PublishingErrand.Send send -> {
+        sinks.send(send, opener, threads, progress);
+        yield Map.of();
+      }
     };
   }
 

@@ -51,7 +51,10 @@ final class OpenFolders {
     if (taken == null) {
       Store place = opener.open(OutputUrl.parse(to.url()).url());
       try {
-        var made = new Open(OutputFolder.join(store, to.pipeline(), to.output(), place), place);
+        var made =
+            new Open(
+                OutputFolder.join(store, to.pipeline(), to.ownVariantOf(to.output()), place),
+                place);
         taken = requireNonNull(take(to, made));
       } finally {
         if (taken == null || !taken.place.equals(place)) {

@@ -33,17 +33,15 @@ final class OpenSinks {
     this.millis = millis;
   }
 
-  /** Returns the errand's {@link Receipt#answer answer}. */
-  Map<String, String> send(
+  void send(
       PublishingErrand.Send errand, LoadedSink.Opener opener, Executor threads, Runnable progress)
       throws IOException {
     var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
-    var receipt = new Receipt(errand.shares().epoch());
+    var receipt = new Receipt(node.store, errand.shares());
     try (FetchedParts bytes = node.fetch(errand.shares(), threads, progress)) {
       send(key, errand, errand.shares().forSink(bytes, receipt, progress), opener);
     }
-    receipt.finish(errand.shares());
-    return receipt.answer();
+    receipt.judge();
   }
 
   private void send(

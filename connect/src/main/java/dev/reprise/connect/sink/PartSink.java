@@ -1,25 +1,31 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.api.connect.Sink;
+import dev.reprise.store.manifest.Footprint;
 import java.io.Closeable;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** What a leader gives one output's committed parts to, an epoch at a time. */
 public interface PartSink extends Closeable {
   /** Does ahead of time whatever the first epoch would otherwise wait for. */
   default void prepare() throws IOException {}
 
-  /** Says how far each followed folder had been read by the end of the epoch that comes next. */
-  default void noteRead(@Nullable String sealed) {}
+  /** Whether the place remembers which commits were published there. */
+  boolean keepsMarks();
 
-  /** As {@link Sink#publish}. */
-  void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt)
+  /** What the place remembers of a family's commits. */
+  List<Footprint> footprints(String family) throws IOException;
+
+  /**
+   * As {@link dev.reprise.api.connect.Sink#publish}. A place that keeps marks gets the footprint
+   * first.
+   */
+  void publish(CommittedParts output, Footprint commit, PublishingNodes publishers)
       throws IOException;
 
-  /** Deletes what was written ahead for epochs that will never come. It may follow the close. */
-  default void clear() throws IOException {}
+  /** Has a folder remember a commit, whether or not that has records for it. */
+  default void note(Footprint commit) throws IOException {}
 
-  /** As {@link Sink#handOver}. */
-  void handOver(CommittedParts next) throws IOException;
+  /** Says that no further epoch will come. It may follow the close. */
+  default void clear() throws IOException {}
 }

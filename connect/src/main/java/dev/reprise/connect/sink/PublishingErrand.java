@@ -20,11 +20,6 @@ public sealed interface PublishingErrand {
    * @param submission the one whose code has the sink
    */
   record Send(Submission submission, CommittedParts shares) implements PublishingErrand {
-    /** What the answer has under the name of each part that the sink passed over. */
-    static final String SKIPPED = "skipped";
-
-    /** The same from one that {@link Receipt#keepsTimes keeps times}, and so gets no note. */
-    static final String SKIPPED_AFTER_CHECK = "skipped after a check";
 
     @Override
     public Destination to() {

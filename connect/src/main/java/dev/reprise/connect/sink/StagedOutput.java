@@ -38,7 +38,7 @@ public final class StagedOutput implements Sink.Part {
   private final BlockingQueue<ByteWriter> buffers;
 
   private final Receipt receipt;
-  private final GivenNote given;
+
   private final StoredIntents intents;
   private final Runnable progress;
 
@@ -47,11 +47,10 @@ public final class StagedOutput implements Sink.Part {
       List<OutgoingPart> group,
       BlockingQueue<ByteWriter> buffers,
       Receipt receipt,
-      GivenNote given,
       StoredIntents intents,
       Runnable progress) {
     this.intents = intents;
-    this.given = given;
+
     this.bytes = bytes;
     this.group = group;
     this.part = group.getFirst();
@@ -67,7 +66,6 @@ public final class StagedOutput implements Sink.Part {
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
     return OutgoingPart.inGroups(parts.parts()).stream()
         .<Sink.Part>map(group -> {
-          var given = new GivenNote(bytes.store, parts.to(), group.getFirst());
           String staged = group.getFirst().object().name();
           var intents =
               new StoredIntents(
@@ -77,7 +75,7 @@ public final class StagedOutput implements Sink.Part {
                   parts.epoch(),
                   parts.committed(),
                   staged);
-          return new StagedOutput(bytes, group, buffers, receipt, given, intents, progress);
+          return new StagedOutput(bytes, group, buffers, receipt, intents, progress);
         })
         .toList();
   }
@@ -130,7 +128,7 @@ public final class StagedOutput implements Sink.Part {
 
   @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
-    receipt.touch(part, given);
+    receipt.reading(part);
     if (part.interleaved() != null) {
       Bytes order = bytes.read(part.interleaved().order(), new ByteWriter());
       Interleaving.pass(order, group, bytes, receiver, progress);

@@ -6,6 +6,7 @@ import dev.reprise.formats.OutputFile;
 import dev.reprise.store.Checked;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's parts of the open epoch, over all its routes. They are numbered as they are cut, so
@@ -33,6 +35,7 @@ public final class TaskOutput {
     private final Uploads uploads;
     private final String pipeline;
     private final long attempt;
+    private final @Nullable String token;
     private final Map<String, FolderFeed> feeds = new HashMap<>();
 
     /** The outputs whose sinks read the parts after the commit. */
@@ -43,16 +46,19 @@ public final class TaskOutput {
         Uploads uploads,
         NodeOutputs node,
         Submission submission,
-        long attempt) {
+        long attempt,
+        Pedigree pedigree) {
       this.memory = memory;
       this.uploads = uploads;
       this.pipeline = submission.name();
       this.attempt = attempt;
+      token = pedigree.token();
       submission
           .outputs()
           .forEach((output, url) -> {
             if (Connectors.isFolder(url)) {
-              feeds.put(output, new FolderFeed(node, new Destination(pipeline, output, url)));
+              feeds.put(
+                  output, new FolderFeed(node, Destination.of(pipeline, output, url, pedigree)));
             } else if (!OutputUrl.parse(url).atOnce()) {
               readBack.add(output);
             }
@@ -89,7 +95,13 @@ public final class TaskOutput {
     String operator = task.operator().name();
     String file =
         Layout.published(
-                shared.pipeline, shared.attempt, epoch, operator, task.index(), parts.size())
+                shared.pipeline,
+                shared.attempt,
+                shared.token,
+                epoch,
+                operator,
+                task.index(),
+                parts.size())
             + OutputFile.extension(port.encoding());
     FolderFeed feed = shared.feeds.get(port.target());
     ByteBuffer[] content = cut.chunks().toArray(ByteBuffer[]::new);

@@ -74,9 +74,6 @@ public final class FolderSource implements Source {
    */
   final Set<String> lost;
 
-  /** The same, lapsed or not. */
-  private final Set<String> everLost;
-
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
@@ -101,7 +98,7 @@ public final class FolderSource implements Source {
       @Nullable Encoding encoding) {
     this.lister = new FolderLister(folder, isInput);
     this.lost = new HashSet<>(lost);
-    this.everLost = Set.copyOf(lost);
+
     this.encoding = encoding;
     this.folder = folder;
     this.follow = follow;
@@ -123,8 +120,7 @@ public final class FolderSource implements Source {
   FolderWatch follow(Share share, List<FileRead> positions, List<TaskSnapshot> restored)
       throws IOException {
     Following means = requireNonNull(following);
-    var deleted = restored.stream().flatMap(task -> task.deleted().stream());
-    means.seen.startFrom(Stream.concat(positions.stream(), deleted).toList(), everLost);
+
     var made = new FolderWatch(this, means, share, positions, restored);
     watch = made;
     return made;
@@ -260,10 +256,7 @@ public final class FolderSource implements Source {
   }
 
   boolean hasHeaders() {
-    return hasHeaders(encoding);
-  }
 
-  static boolean hasHeaders(@Nullable Encoding encoding) {
     return encoding instanceof Encoding.Csv csv && csv.header() != null;
   }
 

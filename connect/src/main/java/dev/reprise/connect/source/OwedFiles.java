@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.source.FolderListing.Entry;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +26,10 @@ final class OwedFiles {
   }
 
   void check(SeenFiles seen, Predicate<String> owns) throws IOException {
-    List<String> forgotten = new ArrayList<>();
+
     for (var each : seen.claim(owns).entrySet()) {
       String name = each.getKey();
-      if (ReadByAnother.standsForForgotten(name)) {
-        if (!ReadByAnother.isGivenUp(name, source.lost)) {
-          forgotten.add(name);
-        }
-      } else if (source.lister.isInput(name)
+      if (source.lister.isInput(name)
           && !source.lost.contains(name)
           && !listing.aliases.contains(name)) {
         if (owesSeveral(name, each.getValue())) {
@@ -47,22 +42,12 @@ final class OwedFiles {
         }
       }
     }
-    if (!forgotten.isEmpty()) {
-      throw new IOException(
-          "the store was restored from a backup. Since that backup, files in %s were read and deleted whose names are forgotten%s. Put back all the files that came or grew since the backup. Then, or to go on without those records, add %s"
-              .formatted(
-                  source.folder.url(),
-                  missing.isEmpty() ? "" : ", as were those that are named here",
-                  FolderSource.lostOption(
-                      Stream.concat(forgotten.stream(), missing.stream()).toArray(String[]::new))));
-    }
+
     if (!missing.isEmpty()) {
       throw source.missing(
           List.copyOf(missing),
-          "was deleted or replaced%s, and what was read of it must be read again%s"
-              .formatted(
-                  missing.size() == 1 ? "" : ", like the others that are named here",
-                  seen.followsRestore() ? ", since the store was restored from a backup" : ""));
+          "was deleted or replaced%s, and what was read of it must be read again"
+              .formatted(missing.size() == 1 ? "" : ", like the others that are named here"));
     }
   }
 

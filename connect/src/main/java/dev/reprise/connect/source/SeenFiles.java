@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
@@ -43,25 +42,14 @@ public final class SeenFiles {
    *
    * @param failedAt a file at whose first records the task failed or waits, and which may so be
    *     mended
-   * @param beforeRestore whether a history that a restore has lost saw them
    */
   private record Note(
-      String input,
-      @Nullable String folder,
-      List<Sighting> sightings,
-      @Nullable String failedAt,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeRestore) {
+      String input, @Nullable String folder, List<Sighting> sightings, @Nullable String failedAt) {
     Stream<FileRead> files() {
       return Stream.concat(
           sightings.stream()
               .map(it -> new FileRead(it.file, it.reached.offset(), it.reached.note(), 0, 0)),
           Stream.ofNullable(failedAt).map(FileRead::mendable));
-    }
-  }
-
-  private record Stored(Note note, long epoch) {
-    boolean isOvertakenAt(long openEpoch) {
-      return note.beforeRestore && epoch < openEpoch;
     }
   }
 
@@ -75,10 +63,6 @@ public final class SeenFiles {
   private final Map<String, Integer> noted = new HashMap<>();
 
   private final Set<String> begun = new HashSet<>();
-  private boolean restored;
-
-  /** What a lost history had read, by notes that a commit has overtaken. */
-  private final List<FileRead> overtaken = new ArrayList<>();
 
   private @Nullable String failedAt;
   private final List<Sighting> unwritten = new ArrayList<>();
@@ -95,9 +79,8 @@ public final class SeenFiles {
 
   /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
-    for (Stored stored : notes(store, pipeline, attempt, epoch, input, folder)) {
-      restored |= stored.note.beforeRestore;
-      stored.note.files().forEach(stored.isOvertakenAt(epoch) ? overtaken::add : this::recall);
+    for (Note note : notes(store, pipeline, attempt, epoch, input, folder)) {
+      note.files().forEach(this::recall);
     }
   }
 
@@ -108,42 +91,19 @@ public final class SeenFiles {
     }
   }
 
-  /** Takes what the last commit had read and given up, which a node's note may not have known. */
-  void startFrom(List<FileRead> committed, Set<String> lost) {
-    ReadByAnother.further(overtaken, committed.stream().filter(it -> it.offset() > 0).toList())
-        .stream()
-        .filter(it -> !ReadByAnother.isGivenUp(it.name(), lost))
-        .forEach(this::recall);
-    overtaken.clear();
-  }
-
-  /** A note that has an input find these files, which were read before its store was restored. */
-  public static byte[] noteOfLostHistory(String input, String folder, List<FileRead> files) {
-    List<Sighting> sightings =
-        files.stream()
-            .map(it -> new Sighting(it.name(), new Cursor(it.offset(), it.note())))
-            .toList();
-    return Json.bytes(new Note(input, folder, sightings, null, true));
-  }
-
-  /** Whether it recalled such a note. */
-  boolean followsRestore() {
-    return restored;
-  }
-
   /** What those notes say of one input. */
   public static List<FileRead> since(
       Store store, String pipeline, long attempt, long epoch, String input, String folder)
       throws IOException {
     return notes(store, pipeline, attempt, epoch, input, folder).stream()
-        .flatMap(it -> it.note.files())
+        .flatMap(Note::files)
         .toList();
   }
 
-  private static List<Stored> notes(
+  private static List<Note> notes(
       Store store, String pipeline, long attempt, long epoch, String input, String folder)
       throws IOException {
-    List<Stored> notes = new ArrayList<>();
+    List<Note> notes = new ArrayList<>();
     for (Store.Listed object :
         store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
       Layout.Data data = Layout.parseData(object.name()).orElse(null);
@@ -164,7 +124,7 @@ public final class SeenFiles {
       }
       // Until an input has been committed, an upgrade may give it another folder.
       if (note.input.equals(input) && (note.folder == null || note.folder.equals(folder))) {
-        notes.add(new Stored(note, data.epoch()));
+        notes.add(note);
       }
     }
     return notes;
@@ -265,7 +225,7 @@ public final class SeenFiles {
 
   private void write() {
     if (!unwritten.isEmpty() || failedAt != null) {
-      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt, false)));
+      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt)));
       failedAt = null;
       unwritten.clear();
       written =

@@ -16,7 +16,9 @@ import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoreIdentity;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Stamp;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +53,7 @@ class OutputFolderTest {
   /** If set, all leaders are on one node. */
   private MarksUnderWay sameNode;
 
-  private OutputFolder.Commits commits = (_, _, _) -> {};
+  private OutputFolder.Commits commits = (_, _) -> {};
 
   @Test
   void ofTwoStoresThatClaimOneNameInOneFolderOnlyTheFirstHasIt(@TempDir Path dir)
@@ -121,8 +124,7 @@ class OutputFolderTest {
     Map<String, Content> files =
         Map.of("p-0", to -> to.put(ByteBuffer.wrap("p-0".getBytes(UTF_8))));
     OutputFolder.claim(store, "p", "out", folder)
-        .publish(
-            1, Instant.EPOCH, files, null, commits, helper(local, "out", 1, files), Runnable::run);
+        .publish(commit(1), files, commits, helper(local, "out", 1, files), Runnable::run);
     takeFiles(folder);
     assertThat(taken).containsExactly("p-0");
   }
@@ -356,14 +358,7 @@ class OutputFolderTest {
     OutputFolder led = lead(folder, "out", false);
     Interruption publish =
         () ->
-            led.publish(
-                1,
-                Instant.EPOCH,
-                files,
-                null,
-                commits,
-                helper(folder, "out", 1, files),
-                Runnable::run);
+            led.publish(commit(1), files, commits, helper(folder, "out", 1, files), Runnable::run);
     while (refusals.get() > 0) {
       assertThatIOException().isThrownBy(publish::run);
       assertThat(folder.list(".reprise/p/out/", "")).hasSize(2);
@@ -448,11 +443,34 @@ class OutputFolderTest {
     publish(folder, "out", 1);
     publish(folder, "out", 2);
     commits =
-        (_, number, committed) -> {
+        (number, committed) -> {
           throw new IOException(number + " at " + committed.toEpochMilli());
         };
     assertThatIOException().isThrownBy(() -> publish(folder, "out", epoch)).withMessage("2 at 2");
     assertThat(folder.list("p-", "")).hasSize(4);
+  }
+
+  /** The leader died when its next system call would have shown the file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatGoesAtTheInstantOfItsMoveIsNotTakenForShown(boolean deleted, @TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    publish(folder, "out", 1);
+    takeFiles(folder);
+    String copy = dieAfterMarking(folder, 2).get("p-out-2-0");
+    Path claimed =
+        Files.move(dir.resolve(copy), dir.resolve(copy + "-moving-" + UUID.randomUUID()));
+    if (deleted) {
+      Files.delete(claimed);
+      assertThatIOException()
+          .isThrownBy(() -> publish(folder, "out", 2))
+          .withMessageContaining("can't tell whether p-out-2-0 in");
+      folder.delete(".reprise/p/out/.0000000002");
+    }
+    publish(folder, "out", 2);
+    takeFiles(folder);
+    assertThat(taken).containsExactlyInAnyOrder("p-out-1-0", "p-out-1-1", "p-out-2-0", "p-out-2-1");
   }
 
   @Test
@@ -651,13 +669,7 @@ class OutputFolderTest {
     }
     lead(folder, output, false)
         .publish(
-            epoch,
-            Instant.ofEpochMilli(epoch),
-            files,
-            null,
-            commits,
-            helper(folder, output, epoch, files),
-            Runnable::run);
+            commit(epoch), files, commits, helper(folder, output, epoch, files), Runnable::run);
   }
 
   /** Another node hides the first file, and leaves the rest to the leader. */
@@ -705,5 +717,9 @@ class OutputFolderTest {
                 throw e.getCause();
               }
             });
+  }
+
+  private static Footprint commit(long epoch) {
+    return new Footprint(new Stamp("p-1", "p", "out", "", epoch, "token", epoch), null);
   }
 }

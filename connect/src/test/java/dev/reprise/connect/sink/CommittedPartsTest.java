@@ -35,11 +35,12 @@ class CommittedPartsTest {
             Map.of(99L, 99L, 100L, 100L, 101L, 101L),
             new Deliveries(0, Map.of()),
             7,
-            List.of());
+            List.of(),
+            false);
     var output =
         parts.forSink(
             new FetchedParts(new MemoryStore(), new KeptParts(() -> 0)),
-            new Receipt(100),
+            new Receipt(new MemoryStore(), parts),
             () -> {});
     Instant time = millis == null ? null : Instant.ofEpochMilli(millis);
     assertThat(catchIOException(() -> output.commits().check(found, time)) == null)

@@ -2,6 +2,7 @@ package dev.reprise.connect.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
@@ -11,9 +12,12 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Deliveries;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,7 @@ class ConnectorSinkTest {
 
   @TempDir Path disk;
   private final Store store = new MemoryStore();
+  private String url = "own://place";
 
   @Test
   void aCallThatHasBegunCanReadPartsThatAreCollectedMeanwhile() throws IOException {
@@ -77,7 +82,7 @@ class ConnectorSinkTest {
   @Test
   void sharesThatAreSkippedCountEvenIfTheLeaderStandsInForTheirNode() throws IOException {
     ParallelSink skipping = shares -> assertThat(shares.epoch()).isOne();
-    assertThat(publish(disk, skipping).skipped()).isTrue();
+    assertRefused(skipping);
   }
 
   @Test
@@ -87,7 +92,7 @@ class ConnectorSinkTest {
           assertThat(output.epoch()).isOne();
           assertThat(output.parts().stream().mapToLong(Sink.Part::records).sum()).isEqualTo(PARTS);
         };
-    assertThat(publish(disk, counting).skipped()).isTrue();
+    assertRefused(counting);
     assertThat(store.list("", "")).noneMatch(it -> it.name().contains("-given-"));
   }
 
@@ -101,10 +106,34 @@ class ConnectorSinkTest {
             }
           }
         };
-    assertThat(publish(disk, allButOne).skippedWhatNoCallRead(store, staged())).isTrue();
+    assertRefused(allButOne);
 
     publish(disk, output -> output.parts().get(3).readInto((_, _) -> {}));
-    assertThat(publish(disk, allButOne).skippedWhatNoCallRead(store, staged())).isFalse();
+    publish(disk, allButOne);
+  }
+
+  @Test
+  void whatOnePlaceHasReadExcusesNoOther() throws IOException {
+    Sink skipping = output -> assertThat(output.epoch()).isOne();
+    publish(
+        disk,
+        output -> Parallel.forEach(Runnable::run, output.parts(), it -> it.readInto((_, _) -> {})));
+    url = "own://place?password=changed";
+    publish(disk, skipping);
+    url = "own://another";
+    assertRefused(skipping);
+  }
+
+  @Test
+  void checkingThisEpochShowsThatASinkHasItButCheckingAnEarlierOneDoesNot() throws IOException {
+    assertRefused(output -> output.commits().check(0, Instant.EPOCH));
+    publish(disk, output -> output.commits().check(output.epoch(), output.committed()));
+  }
+
+  private void assertRefused(Sink sink) {
+    assertThatIOException()
+        .isThrownBy(() -> publish(disk, sink))
+        .withMessageContaining("never been given");
   }
 
   @Test
@@ -146,11 +175,12 @@ class ConnectorSinkTest {
           new OutgoingPart(
               Checked.describe("staged" + i, line), "" + i, i, 0, 1, i + ".", 0, null));
     }
-    var to = new Destination("p", "out", "own://place");
-    return new CommittedParts(to, "p-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts);
+    var to = new Destination("p", "out", url);
+    return new CommittedParts(
+        to, "p-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts, false);
   }
 
-  private Receipt publish(Path nodesDisk, Sink sink) throws IOException {
+  private void publish(Path nodesDisk, Sink sink) throws IOException {
     CommittedParts epoch = staged();
     Destination to = epoch.to();
     var submission =
@@ -170,9 +200,10 @@ class ConnectorSinkTest {
         var open =
             new ConnectorSink(
                 node, (_, _, _) -> new LoadedSink(sink, () -> {}), submission, to, Runnable::run)) {
-      var receipt = new Receipt(1);
-      open.publish(epoch, new SilentNodes(), receipt);
-      return receipt;
+      open.publish(
+          epoch,
+          new Footprint(new Stamp("p-1", "p", "out", "", 1, "token", 1), null),
+          new SilentNodes());
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.reprise.connect.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.connect.folder.MarksUnderWay;
 import dev.reprise.connect.folder.OutputFolder;
 import dev.reprise.fixtures.Fuzz;
@@ -11,12 +12,13 @@ import dev.reprise.store.Content;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Stamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -82,14 +84,7 @@ class NotesFuzzTest {
     store.put(name, bytes);
     Content content = target -> target.copy(store, Checked.describe(name, bytes));
     OutputFolder.lead(store, "p", "out", folder, false, 0, new MarksUnderWay())
-        .publish(
-            epoch,
-            Instant.ofEpochMilli(epoch),
-            Map.of(name, content),
-            "sealed",
-            (_, _, _) -> {},
-            Map::of,
-            Runnable::run);
+        .publish(commit(epoch), Map.of(name, content), (_, _) -> {}, Map::of, Runnable::run);
   }
 
   @Test
@@ -107,7 +102,7 @@ class NotesFuzzTest {
                   .orElseThrow();
           folder.put(mark, ByteBuffer.wrap(damaged(folder.read(mark), fuzz)));
           try {
-            assertThat(OutputFolder.progress(store, "p", folder)).hasSizeLessThan(2);
+            assertThat(FolderFootprints.read(store, "p", "p-1", folder).all()).hasSizeLessThan(2);
             publish(folder, 1);
             publish(folder, 2);
             assertThat(folder.read("p-out-2")).asString(UTF_8).isEqualTo("p-out-2");
@@ -116,5 +111,9 @@ class NotesFuzzTest {
           }
           assertThat(folder.read("p-out-1")).asString(UTF_8).isEqualTo("p-out-1");
         });
+  }
+
+  private static Footprint commit(long epoch) {
+    return new Footprint(new Stamp("p-1", "p", "out", "", epoch, "token", epoch), "sealed");
   }
 }

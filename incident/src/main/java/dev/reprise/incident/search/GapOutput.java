@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output of gaps that have been swept. The manifest no longer lists their parts, so they are
@@ -31,7 +33,8 @@ import java.util.stream.Stream;
 final class GapOutput {
   private static final int MAX_PART_BYTES = 1 << 30;
   private static final Pattern NAME =
-      Pattern.compile("-e(\\d{10})-a(\\d{1,18})-(.+)-t(\\d{1,4})-p(\\d{6})\\.jsonl(.*)");
+      Pattern.compile(
+          "-e(\\d{10})-a(\\d{1,18})-(.+)-t(\\d{1,4})-p(\\d{6})(?:\\.([0-9a-f]+))?\\.jsonl(.*)");
 
   /**
    * A published part, which was the task's {@code place}th of the epoch.
@@ -46,6 +49,7 @@ final class GapOutput {
       List<String> outputs,
       long epoch,
       long attempt,
+      @Nullable String token,
       String operator,
       int task,
       int place) {
@@ -56,7 +60,7 @@ final class GapOutput {
     /** The same file, which another output's folder has too. */
     Part orOf(Part other) {
       var all = Stream.concat(outputs.stream(), other.outputs.stream()).sorted().toList();
-      return new Part(folder, file, compression, all, epoch, attempt, operator, task, place);
+      return new Part(folder, file, compression, all, epoch, attempt, token, operator, task, place);
     }
 
     /** That of its lines. */
@@ -82,10 +86,10 @@ final class GapOutput {
     Version version = archive.history().version(epoch.attempt());
     Map<String, Part> byName = new TreeMap<>();
     for (String output : version.submission().outputs().keySet()) {
-      String url = archive.history().destination(epoch, output).submission().outputs().get(output);
-      if (url != null && Connectors.isFolder(url)) {
+      String url = archive.history().placeOf(epoch, output);
+      if (Connectors.isFolder(url)) {
         listing(output, url).getOrDefault(epoch.number(), List.of()).stream()
-            .filter(it -> it.attempt == epoch.attempt())
+            .filter(it -> it.attempt == epoch.attempt() && Objects.equals(it.token, epoch.token()))
             .filter(it -> routesTo(output, version.plan(), it.operator).length > 0)
             .forEach(it -> byName.merge(it.file.name(), it, Part::orOf));
       }
@@ -117,7 +121,7 @@ final class GapOutput {
       Store folder = committed.folder(to.url());
       for (Store.Listed file : folder.list(archive.pipeline() + "-e", "")) {
         Matcher name = NAME.matcher(file.name().substring(archive.pipeline().length()));
-        if (name.matches() && name.group(6).equals(to.compression().extension())) {
+        if (name.matches() && name.group(7).equals(to.compression().extension())) {
           var part =
               new Part(
                   folder,
@@ -126,6 +130,7 @@ final class GapOutput {
                   List.of(output),
                   Long.parseLong(name.group(1)),
                   Long.parseLong(name.group(2)),
+                  name.group(6),
                   name.group(3),
                   Integer.parseInt(name.group(4)),
                   Integer.parseInt(name.group(5)));

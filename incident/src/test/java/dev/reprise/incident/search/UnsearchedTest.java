@@ -92,6 +92,21 @@ class UnsearchedTest {
   }
 
   @Test
+  void aFileOfTheSameEpochInAnotherHistoryIsNotTheGaps() throws Exception {
+    Path other =
+        dir.resolve("posted")
+            .resolve(
+                Layout.published(Recording.NAME, 2, "0123456789ab", 3, "ledger", 0, 0) + ".jsonl");
+    Files.writeString(other, "{\"account\":\"lost\"}\n");
+    try {
+      assertThat(run.find("\"lost\"")).isEmpty();
+      assertThat(find("\"lost\"", false, during(3)).complete()).isTrue();
+    } finally {
+      Files.delete(other);
+    }
+  }
+
+  @Test
   void aSweptGapsLinesKeepTheirIdsAndAreUnknownOnceAReaderTakesThem() throws Exception {
     assertThat(inGap).hasSize(4);
     assertThat(dir.resolve(Recording.COMPRESSED)).isDirectoryContaining("glob:**.jsonl.zst");

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The lines that a pipeline has committed. A capture pins them in the store; a gap's are there only
@@ -131,8 +130,7 @@ public final class CommittedOutput implements AutoCloseable {
     try {
       return StagedOutput.read(archive.store(), object, buffer);
     } catch (NoSuchFileException e) {
-      var outputs = archive.history().destination(epoch, part.output()).submission().outputs();
-      String url = Objects.requireNonNull(outputs.get(part.output()));
+      String url = archive.history().placeOf(epoch, part.output());
       if (!Connectors.isFolder(url)) {
         throw e;
       }

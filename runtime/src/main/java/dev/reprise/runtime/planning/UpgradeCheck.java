@@ -2,6 +2,7 @@ package dev.reprise.runtime.planning;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
+import dev.reprise.connect.Servers;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
@@ -217,16 +218,11 @@ public final class UpgradeCheck {
     if (!Connectors.isFolder(url)) {
       // Any broker leads to a topic, whose id is in each position.
       return List.of(
-          place(url).replaceFirst("^kafka://[^/]*", "kafka://"),
+          Servers.place(url).replaceFirst("^kafka://[^/]*", "kafka://"),
           url.matches(".*[?&]follow=false(&.*)?"));
     }
     // A bounded folder's files were chosen when it was submitted.
     FolderUrl folder = FolderUrl.parse(url);
     return List.of(folder, folder.follow() ? "" : FolderUrl.pattern(url));
-  }
-
-  /** A URL without its options. */
-  public static String place(String url) {
-    return url.replaceFirst("/*(\\?.*)?$", "");
   }
 }

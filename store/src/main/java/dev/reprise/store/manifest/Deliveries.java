@@ -1,6 +1,10 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param outputs by name, including those that later versions lack
  */
 public record Deliveries(long floor, Map<String, Delivery> outputs) {
-  /** What a sink does with an epoch that nobody has been given before. */
-  public enum Habit {
-    UNKNOWN,
-    READS,
-    /** It leaves parts unread even then, so nothing follows from its doing so again. */
-    DISCARDS
-  }
+  /** Where an output's epochs went from {@code firstEpoch} on. */
+  public record Place(long firstEpoch, String url) {}
 
   /**
    * One output's record.
@@ -30,23 +29,68 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
    * @param epoch the last that its place can have from this history
    * @param url where the last published epoch went; null if that had no such output
    * @param epochAtUrl the last that had output for that very URL, or 0
-   * @param owedEpoch one that its sink claimed to have, though nobody had given it; otherwise 0
+   * @param owedEpoch one at which release 0.4.0 stopped the output, as its sink skipped it; or 0
+   * @param places oldest first. Release 0.4.0 and earlier recorded none
    */
   public record Delivery(
-      long epoch, @Nullable String url, long epochAtUrl, Habit habit, long owedEpoch) {
+      long epoch,
+      @Nullable String url,
+      long epochAtUrl,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedEpoch,
+      @Nullable List<Place> places) {
     public long epochAt(String other) {
       return other.equals(url) ? epochAtUrl : 0;
+    }
+
+    /** Where a published epoch went, or null if that was not recorded. */
+    @Nullable String urlOf(long number) {
+      return Objects.requireNonNullElse(places, List.<Place>of()).reversed().stream()
+          .filter(place -> place.firstEpoch <= number)
+          .map(Place::url)
+          .findFirst()
+          .orElse(null);
+    }
+
+    private Delivery after(long number, String to, boolean given, long oldestEpoch) {
+      List<Place> all = new ArrayList<>(places == null ? List.of() : places);
+      if (!to.equals(urlOf(number))) {
+        all.add(new Place(number, to));
+      }
+      while (all.size() > 1 && all.get(1).firstEpoch <= oldestEpoch) {
+        all.removeFirst();
+      }
+      return new Delivery(given ? number : epoch, to, given ? number : epochAt(to), 0, all);
     }
   }
 
   public Delivery of(String output) {
-    return outputs.getOrDefault(output, new Delivery(floor, null, 0, Habit.UNKNOWN, 0));
+    return outputs.getOrDefault(output, new Delivery(floor, null, 0, 0, null));
   }
 
-  public Deliveries with(String output, Delivery delivery) {
-    Map<String, Delivery> changed = new TreeMap<>(outputs);
-    changed.put(output, delivery);
-    return new Deliveries(floor, changed);
+  /**
+   * The record once an epoch is published.
+   *
+   * @param urls where each of its outputs went
+   * @param given the outputs for which it had records
+   * @param oldestEpoch the first whose place is still of use
+   */
+  public Deliveries after(
+      long epoch, Map<String, String> urls, Set<String> given, long oldestEpoch) {
+    Map<String, Delivery> next = new TreeMap<>();
+    outputs.forEach((name, was) -> next.put(name, new Delivery(was.epoch, null, 0, 0, was.places)));
+    urls.forEach((name, url) ->
+        next.put(name, of(name).after(epoch, url, given.contains(name), oldestEpoch)));
+    return new Deliveries(floor, next);
+  }
+
+  /** The same, but that these outputs expect to find nothing of their own in their places. */
+  Deliveries afresh(List<String> names) {
+    Map<String, Delivery> next = new TreeMap<>(outputs);
+    next.replaceAll((name, was) ->
+        names.contains(name)
+            ? new Delivery(was.epoch, was.url, 0, was.owedEpoch, was.places)
+            : was);
+    return new Deliveries(floor, next);
   }
 
   /**

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Finished.class),
   @JsonSubTypes.Type(Entry.Cancelled.class),
   @JsonSubTypes.Type(Entry.Held.class),
+  @JsonSubTypes.Type(Entry.Housed.class),
+  @JsonSubTypes.Type(Entry.Restored.class),
   @JsonSubTypes.Type(Entry.Expired.class),
   @JsonSubTypes.Type(Entry.Purged.class),
   @JsonSubTypes.Type(Entry.Collected.class)
@@ -51,12 +53,18 @@ public sealed interface Entry {
    * @param nodes those that it runs on, in the order of their seats
    * @param reason why the attempt before it ended
    * @param vacancies the seats that have no node; null in release 0.2.0 and earlier
+   * @param token what no other attempt has, in any copy of the store; null up to release 0.4.0, and
+   *     if the attempt runs no tasks
    */
   record AttemptStarted(
-      long attempt, List<String> nodes, String reason, @Nullable List<Integer> vacancies)
+      long attempt,
+      List<String> nodes,
+      String reason,
+      @Nullable List<Integer> vacancies,
+      @Nullable String token)
       implements Entry {
     public AttemptStarted(long attempt, List<String> nodes, String reason) {
-      this(attempt, nodes, reason, List.of());
+      this(attempt, nodes, reason, List.of(), null);
     }
   }
 
@@ -115,6 +123,12 @@ public sealed interface Entry {
 
   /** Replaces any hold on the same range. */
   record Held(Hold hold) implements Entry {}
+
+  /** Replaces {@link Pedigree#homes}. Anywhere else the store is a copy, and nothing runs. */
+  record Housed(List<String> homes) implements Entry {}
+
+  /** Begins a new timeline. No attempt that has started commits again. */
+  record Restored(Pedigree.Restore restore) implements Entry {}
 
   /**
    * Gives up these epochs. Their objects stay until {@code deleteAtMillis}, for running fetches.

@@ -1,8 +1,10 @@
 package dev.reprise.store.manifest;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed epoch in brief. {@link Manifest} reads its snapshots and logs.
@@ -12,6 +14,7 @@ import java.util.Map;
  * @param commitChange the number of the change that holds its snapshots, or 0 once collected
  * @param listChange the number of the change that listed it, or 0
  * @param deleteAtMillis for an expired epoch, when its objects may go
+ * @param token its attempt's, as in {@link Entry.AttemptStarted}
  */
 public record Epoch(
     long number,
@@ -24,12 +27,41 @@ public record Epoch(
     Sizes sizes,
     long commitChange,
     long listChange,
-    long deleteAtMillis) {
+    long deleteAtMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String token) {
 
   /** How the reason begins and ends for the gap that a restored epoch is. */
   public static final String RESTORED = "it was restored from ";
 
   public static final String NO_EVENTS = ", and has no events";
+
+  /** One whose attempt has no token. */
+  public Epoch(
+      long number,
+      long attempt,
+      long startMillis,
+      long commitMillis,
+      Status status,
+      List<String> operators,
+      Map<String, String> gaps,
+      Sizes sizes,
+      long commitChange,
+      long listChange,
+      long deleteAtMillis) {
+    this(
+        number,
+        attempt,
+        startMillis,
+        commitMillis,
+        status,
+        operators,
+        gaps,
+        sizes,
+        commitChange,
+        listChange,
+        deleteAtMillis,
+        null);
+  }
 
   public enum Status {
     PENDING,
@@ -93,7 +125,8 @@ public record Epoch(
         sizes,
         0,
         listChange,
-        deleteAtMillis);
+        deleteAtMillis,
+        token);
   }
 
   private Epoch settled(
@@ -114,6 +147,7 @@ public record Epoch(
         size,
         commitChange,
         change,
-        at);
+        at,
+        token);
   }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.store.manifest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursorsOwed as the last {@link Entry.CursorsOwed} said
  * @param lastHold the last change that made, changed or released a hold, or 0
  * @param lastRescale the last change that rescaled it, or 0
+ * @param storedPedigree null in a summary of release 0.4.0 or earlier
  */
 public record History(
     long change,
@@ -57,7 +60,8 @@ public record History(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long departedRecords,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cursorsOwed,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastHold,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastRescale) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastRescale,
+    @Nullable Pedigree storedPedigree) {
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -92,7 +96,8 @@ public record History(
           0,
           false,
           0,
-          0);
+          0,
+          null);
 
   /**
    * This history with the next change.
@@ -114,6 +119,10 @@ public record History(
 
   public Setbacks setbacks() {
     return storedSetbacks == null ? Setbacks.NONE : storedSetbacks;
+  }
+
+  public Pedigree pedigree() {
+    return storedPedigree == null ? Pedigree.NONE : storedPedigree;
   }
 
   public Deliveries deliveries() {
@@ -150,6 +159,15 @@ public record History(
     return redirected != null && own.firstAttempt() <= redirected.getOrDefault(output, 0L)
         ? version()
         : own;
+  }
+
+  /** The URL at which an output of an epoch was published, or else is to be. */
+  public String placeOf(Epoch epoch, String output) {
+    String recorded =
+        epoch.number() <= published ? deliveries().of(output).urlOf(epoch.number()) : null;
+    return recorded != null
+        ? recorded
+        : requireNonNull(destination(epoch, output).submission().outputs().get(output));
   }
 
   /** The attempt that took {@link #snapshots}, or 0 if there are none. */

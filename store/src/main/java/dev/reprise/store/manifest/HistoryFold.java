@@ -47,6 +47,7 @@ final class HistoryFold {
   private long replacedAttempt;
   private long switches;
   private Setbacks setbacks;
+  private Pedigree pedigree;
 
   HistoryFold(History base) {
     versions = new ArrayList<>(base.versions());
@@ -73,6 +74,7 @@ final class HistoryFold {
     replacedAttempt = base.replacedAttempt();
     switches = base.switches();
     setbacks = base.setbacks();
+    pedigree = base.pedigree();
   }
 
   HistoryFold apply(Change next) {
@@ -130,7 +132,8 @@ final class HistoryFold {
         departedRecords,
         cursorsOwed,
         lastHold,
-        lastRescale);
+        lastRescale,
+        pedigree.equals(Pedigree.NONE) ? null : pedigree);
   }
 
   private void apply(Entry entry, long now) {
@@ -164,6 +167,7 @@ final class HistoryFold {
             "misnumbers an attempt");
         attempt = started.attempt();
         nodes = started.nodes();
+        pedigree = pedigree.withToken(started.token());
         vacancies = Objects.requireNonNullElse(started.vacancies(), List.of());
         if (!first) {
           setbacks = setbacks.with(new Setbacks.Restart(attempt, now, started.reason()));
@@ -202,6 +206,13 @@ final class HistoryFold {
         end(State.FINISHED, now);
       }
       case Entry.Cancelled _ -> end(State.CANCELLED, now);
+      case Entry.Housed(List<String> homes) -> pedigree = pedigree.housedAt(homes);
+      case Entry.Restored(Pedigree.Restore restore) -> {
+        require(restore.afterEpoch() == lastEpoch, "restores from another epoch than the last");
+        pedigree = pedigree.after(restore);
+        replacedAttempt = attempt;
+        deliveries = deliveries == null ? null : deliveries.afresh(restore.republished());
+      }
       case Entry.Held(Hold hold) -> {
         holds.removeIf(hold::sameRange);
         holds.add(hold);
@@ -258,7 +269,8 @@ final class HistoryFold {
             sizes,
             change + 1,
             0,
-            0));
+            0,
+            pedigree.token()));
   }
 
   private long recordsRead(List<TaskSnapshot> closing) {

@@ -3,6 +3,7 @@ package dev.reprise.store.manifest;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The names of a pipeline's objects. A data object's name holds its attempt and its epoch. */
 public final class Layout {
@@ -49,14 +50,9 @@ public final class Layout {
     return pipeline(pipeline) + "forks/";
   }
 
-  /** Holds the marks that nodes have left after restores. */
-  public static String told(String pipeline) {
-    return pipeline(pipeline) + "told/";
-  }
-
-  /** Says that a node has told this store, after a restore, what a lost epoch had read. */
-  public static String told(String pipeline, long epoch, long committedMillis) {
-    return told(pipeline) + epoch + "-" + committedMillis;
+  /** Holds each {@link Footprint} of another history that has been reported. */
+  public static String footprints(String pipeline) {
+    return pipeline(pipeline) + "footprints/";
   }
 
   /** Padding, which a leader deletes to get a change into a full store. */
@@ -108,13 +104,25 @@ public final class Layout {
   public static String published(
       String pipeline, Epoch epoch, TaskSnapshot snapshot, int part, String extension) {
     return published(
-            pipeline, epoch.attempt(), epoch.number(), snapshot.operator(), snapshot.index(), part)
+            pipeline,
+            epoch.attempt(),
+            epoch.token(),
+            epoch.number(),
+            snapshot.operator(),
+            snapshot.index(),
+            part)
         + extension;
   }
 
-  /** The same, less its extension. */
+  /** The same, less its extension. The token keeps any other history from using the name. */
   public static String published(
-      String pipeline, long attempt, long epoch, String operator, int task, int part) {
+      String pipeline,
+      long attempt,
+      @Nullable String token,
+      long epoch,
+      String operator,
+      int task,
+      int part) {
     return String.join(
         "-",
         pipeline,
@@ -122,7 +130,7 @@ public final class Layout {
         "a" + attempt,
         operator,
         "t" + task,
-        "p" + number(part).substring(DIGITS - 6));
+        "p" + number(part).substring(DIGITS - 6) + (token == null ? "" : "." + token));
   }
 
   /** What the ids of a route's outputs in an epoch start with. Each ends in its count from 0. */

@@ -236,6 +236,16 @@ public final class Manifest {
     delete(unused.stream().filter(name -> numberOf(name) != 1));
   }
 
+  /** Makes this, which must be empty, a manifest that reads as a history of {@code source}'s. */
+  public void copy(Manifest source, History history) throws IOException {
+    Parallel.forEach(
+        executor,
+        changesUsed(history).stream().filter(number -> number != 0).map(this::changeName).toList(),
+        name -> store.put(name, ByteBuffer.wrap(source.store.read(name))));
+    store.put(marks + BOUNDARY + Layout.number(history.change()));
+    summarise(history);
+  }
+
   private static Set<Long> changesUsed(History history) {
     Set<Long> used = new HashSet<>();
     for (Epoch epoch : history.epochs()) {

@@ -1,7 +1,10 @@
 package dev.reprise.store.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     versions left unpublished goes where this one publishes
  * @param id tells the pipeline from any other that had its name, and is the same in all its
  *     versions. One that release 0.2.0 or earlier first submitted has none
- * @param parent in the first version of a fork that carries on from its parent's end
+ * @param ancestry null unless it is a fork that a release after 0.4.0 made
  * @param family the name of the submitted pipeline that it is, or descends from by forks. There is
  *     none if release 0.3.0 or earlier submitted that one
  */
@@ -34,7 +37,7 @@ public record Submission(
     Retention retention,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ancestry ancestry,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String family) {
 
   /** An epoch ends once it holds enough work, or else after 30 s. */
@@ -47,7 +50,12 @@ public record Submission(
     return epochMillis == BY_WORK ? QUIET_EPOCH_MILLIS : epochMillis;
   }
 
-  public Submission following(Parent ended) {
+  /** Tells the pipeline from every other, in any store, even one that has or had its name. */
+  public String uniqueName(Store store) throws IOException {
+    return name + "-" + (id != null ? id : StoreIdentity.shortOf(store));
+  }
+
+  public Submission withAncestry(@Nullable Ancestry descent) {
     return new Submission(
         name,
         code,
@@ -59,7 +67,7 @@ public record Submission(
         retention,
         redirected,
         id,
-        ended,
+        descent,
         family);
   }
 
@@ -71,7 +79,7 @@ public record Submission(
             .formatted(name);
   }
 
-  /** A submission that has no parent. */
+  /** A submission that has no ancestry. */
   public Submission(
       String name,
       StoredObject code,

@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,39 @@ class ManifestTest {
   void aStrayChangeWithAHugeNumberIsDamage() throws IOException {
     store.put("pipelines/p/manifest/changes/9999999999");
     assertThatThrownBy(manifest::read).isInstanceOf(Damaged.class).hasMessageContaining("has lost");
+  }
+
+  @Test
+  void aStampIsTheHistorysOwnOnlyIfThatCommittedAndDeliveredIt() throws IOException {
+    append(new Entry.AttemptStarted(2, List.of("node"), "test", List.of(), "drawn"));
+    Deliveries onlyTheFirst = history.deliveries().after(1, Map.of("out", "url"), Set.of("out"), 1);
+    for (long epoch = 1; epoch <= 4; epoch++) {
+      append(
+          commit(2, epoch),
+          new Entry.Gap(epoch, Map.of()),
+          new Entry.Published(epoch, onlyTheFirst));
+    }
+    append(new Entry.Expired(1, 2, 0), new Entry.Collected(List.of(1L, 2L)));
+    assertThat(history.epoch(2)).isEmpty();
+
+    assertThat(new Stamp("f", "p", "out", "", 1, "drawn", 1_000).isOf(history)).isTrue();
+    assertThat(new Stamp("f", "p", "out", "", 2, "drawn", 1_000).isOf(history)).isFalse();
+    assertThat(new Stamp("f", "p", "out", "", 4, "drawn", 1_000).isOf(history)).isTrue();
+    assertThat(new Stamp("f", "p", "out", "", 4, "other", 1_000).isOf(history)).isFalse();
+    assertThat(new Stamp("f", "p", "out", "unknown", 1, "drawn", 1_000).isOf(history)).isFalse();
+  }
+
+  @Test
+  void anEpochsPlaceIsTheOneAtWhichItWasPublished() throws IOException {
+    for (String url : List.of("first", "first", "second")) {
+      long epoch = history.lastEpoch() + 1;
+      Deliveries given = history.deliveries().after(epoch, Map.of("out", url), Set.of("out"), 1);
+      append(commit(1, epoch), new Entry.Published(epoch, given));
+    }
+    History read = manifest.read();
+    assertThat(read.epochs())
+        .map(it -> read.placeOf(it, "out"))
+        .containsExactly("first", "first", "second");
   }
 
   @Test

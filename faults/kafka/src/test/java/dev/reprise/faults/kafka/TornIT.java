@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -193,15 +192,18 @@ class TornIT {
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void anEpochWithWhichAnotherNameTookOverIsCheckedAndNotSkipped() throws Exception {
-    var out = keyed("handed");
+  void aTopicKeepsTheLastMarkOfEachOfAFamilysWriters() throws Exception {
+    var out = keyed("marked");
     try (Sink sink = out.open()) {
-      sink.handOver(new Sink.Output("test", 9, Instant.ofEpochMilli(77), List.of()));
+      sink.marks().write("family", "parent", "first");
+      sink.marks().write("family", "parent", "second");
+      sink.marks().write("family", "fork", "third");
+      sink.marks().write("strangers", "parent", "fourth");
     }
-    List<String> checked = new CopyOnWriteArrayList<>();
-    out.commits = (epoch, time) -> checked.add(epoch + " at " + time.toEpochMilli());
+    try (Sink sink = out.open()) {
+      assertThat(sink.marks().read("family")).containsExactlyInAnyOrder("second", "third");
+    }
     out.publish(1);
-    assertThat(checked).containsExactly("9 at 77");
     out.assertHolds(1);
   }
 

@@ -1,4 +1,4 @@
-package dev.reprise.s3;
+package dev.reprise.store;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -17,7 +17,7 @@ import java.util.Arrays;
  * A system call of Linux. On x86-64 and AArch64 the first six integers and pointers of any call
  * travel in registers, so one signature serves them all.
  */
-record Libc(String name, MemorySegment function) {
+public record Libc(String name, MemorySegment function) {
   private static final int EINTR = 4;
   private static final int EAGAIN = 11;
   private static final int EINPROGRESS = 115;
@@ -32,12 +32,12 @@ record Libc(String name, MemorySegment function) {
       LINKER.downcallHandle(
           LINKER.defaultLookup().findOrThrow("strerror"), FunctionDescriptor.of(ADDRESS, JAVA_INT));
 
-  Libc(String name) {
+  public Libc(String name) {
     this(name, LINKER.defaultLookup().findOrThrow(name));
   }
 
   /** Makes the call, again if a signal cuts it short. Its result must fit an int. */
-  int call(long... arguments) throws IOException {
+  public int call(long... arguments) throws IOException {
     long[] a = Arrays.copyOf(arguments, 6);
     try (var arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());

@@ -1,0 +1,123 @@
+package dev.reprise.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.folder.FolderFootprints;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Stamp;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one output's place remembers of a pipeline's family, as a command finds it.
+ *
+ * @param foreign the footprints that the store did not commit
+ * @param complete whether they say all that their history had read when it ended
+ * @param doubt why the place may have been used although it shows no sign of that, or null
+ */
+record PlaceSurvey(Place place, List<Footprint> foreign, boolean complete, @Nullable String doubt) {
+  /** A place may be left just because it hangs. */
+  private static final long PATIENCE_SECONDS = 10;
+
+  /** {@code code} has its connector, if it has one. */
+  record Place(String output, String url, StoredObject code) {}
+
+  /** Those that the pipeline has yet to publish to. */
+  static List<Place> placesAhead(History history) {
+    Set<Place> places = new LinkedHashSet<>();
+    Submission newest = history.version().submission();
+    new TreeMap<>(newest.outputs())
+        .forEach((output, url) -> places.add(new Place(output, url, newest.code())));
+    for (Epoch epoch : history.epochs()) {
+      if (epoch.number() > history.published()) {
+        for (String output : history.version(epoch.attempt()).submission().outputs().keySet()) {
+          places.add(
+              new Place(
+                  output,
+                  history.placeOf(epoch, output),
+                  history.destination(epoch, output).submission().code()));
+        }
+      }
+    }
+    return List.copyOf(places);
+  }
+
+  static List<PlaceSurvey> of(
+      ClusterClient client, Store store, History history, List<Place> places) throws IOException {
+    return Parallel.map(
+        Thread::startVirtualThread,
+        places,
+        place -> {
+          var reading = new FutureTask<>(() -> read(client, store, history, place));
+          Thread.ofPlatform().daemon().start(reading);
+          try {
+            return reading.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+          } catch (ExecutionException e) {
+            return unread(place, "it can't be read: " + requireNonNull(e.getCause()).getMessage());
+          } catch (TimeoutException _) {
+            return unread(place, "it does not answer");
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while reading " + place.url);
+          }
+        });
+  }
+
+  private static PlaceSurvey unread(Place place, String why) {
+    return new PlaceSurvey(place, List.of(), false, why);
+  }
+
+  private static PlaceSurvey read(ClusterClient client, Store store, History history, Place place)
+      throws IOException {
+    Submission submission = history.version().submission();
+    String family = Ancestry.familyOf(store, submission);
+    OutputUrl url = OutputUrl.parse(place.url);
+    if (Connectors.isFolder(place.url)) {
+      try (Store folder = Stores.open(url.url())) {
+        var found = FolderFootprints.read(store, submission.name(), family, folder);
+        return new PlaceSurvey(
+            place, Footprint.foreign(store, history, found.all()), found.complete(), null);
+      }
+    }
+    if (url.atOnce()) {
+      return unread(place, "at-least-once output leaves no marks");
+    }
+    List<Footprint> marks =
+        new MarkSurvey(submission.name(), place.code, place.output, place.url, family).ask(client);
+    return marks.isEmpty()
+        ? unread(place, "it has no mark of this pipeline")
+        : new PlaceSurvey(place, Footprint.foreign(store, history, marks), false, null);
+  }
+
+  /** Why the pipeline may not simply go on publishing here, or null if it may. */
+  @Nullable String obstacle(History history) {
+    return foreign.stream()
+        .filter(it -> it.stamp().hasOutput() && it.barsItsPlace(history))
+        .map(Footprint::stamp)
+        .max(Comparator.comparingLong(Stamp::epoch))
+        .map(it ->
+            "has an epoch %d of %s that this store did not commit"
+                .formatted(it.epoch(), it.pipeline()))
+        .orElse(doubt == null ? null : "may have been written to since the backup (" + doubt + ")");
+  }
+}

@@ -1,0 +1,264 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.folder.FolderFootprints;
+import dev.reprise.protocol.Request;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
+import dev.reprise.store.StoreIdentity;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.Stores;
+import dev.reprise.store.backup.NeededObjects;
+import dev.reprise.store.manifest.AwaitedRestore;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Pedigree;
+import dev.reprise.store.manifest.Stamp;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out what a pipeline's store has lost, and what the operator must decide before it goes on.
+ * Each check says yes, no or unknown, and only a choice of the operator's gets past the last two.
+ */
+final class RestoreCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreCheck.class);
+
+  private final Store store;
+  private final History history;
+  private final String name;
+
+  /** The places that the pipeline has yet to publish to, and then the folders that it has left. */
+  private final List<PlaceSurvey> ahead;
+
+  private final List<PlaceSurvey> folders;
+  private final List<Footprint> lost;
+
+  RestoreCheck(ClusterClient client, Store store, History history) throws IOException {
+    this.store = store;
+    this.history = history;
+    name = history.version().submission().name();
+    List<PlaceSurvey.Place> places = new ArrayList<>(PlaceSurvey.placesAhead(history));
+    int count = places.size();
+    for (String url : OutputPlaces.of(store, history).urls()) {
+      if (Connectors.isFolder(url) && places.stream().noneMatch(it -> it.url().equals(url))) {
+        places.add(
+            new PlaceSurvey.Place(Stamp.NO_OUTPUT, url, history.version().submission().code()));
+      }
+    }
+    List<PlaceSurvey> surveys = PlaceSurvey.of(client, store, history, places);
+    ahead = surveys.subList(0, count);
+    folders = surveys.stream().filter(it -> Connectors.isFolder(it.place().url())).toList();
+    lost =
+        Stream.concat(
+                surveys.stream().flatMap(it -> it.foreign().stream()),
+                Footprint.reported(store, name).stream())
+            .filter(it -> it.awaitsRestore(history))
+            .distinct()
+            .toList();
+  }
+
+  /**
+   * Says why a pipeline waits for a restore, or returns null. It first looks in these places, as
+   * its leader may not have yet, and reports what it finds.
+   */
+  static @Nullable String whyWaiting(
+      ClusterClient client, Store store, History history, Predicate<String> urls)
+      throws IOException {
+    String name = history.version().submission().name();
+    var places =
+        PlaceSurvey.placesAhead(history).stream().filter(it -> urls.test(it.url())).toList();
+    for (PlaceSurvey survey : PlaceSurvey.of(client, store, history, places)) {
+      for (Footprint footprint : survey.foreign()) {
+        if (footprint.awaitsRestore(history)) {
+          footprint.report(store, name);
+        }
+      }
+    }
+    return AwaitedRestore.reason(history, StoreHome.of(store), Footprint.reported(store, name));
+  }
+
+  /**
+   * Throws if a job with these inputs could not read all that the lost history is known to have.
+   */
+  void refuseMissingInputs(Map<String, String> inputs) throws IOException {
+    refuse(new LostInputs(store, history, inputs).missing(lost));
+  }
+
+  /**
+   * The request that lets the pipeline go on. It throws all that stands in the way at once.
+   *
+   * @param redirected the outputs to which this command has given a place
+   */
+  Request.Restore request(RestoreChoice choice, Collection<String> redirected) throws IOException {
+    List<String> objections = new ArrayList<>(missingObjects().stream().toList());
+    if (choice.moved()) {
+      lost.stream()
+          .map(Footprint::stamp)
+          .limit(1)
+          .forEach(it ->
+              objections.add(
+                  "The store was not just moved: it lacks an epoch %d that %s committed. Leave out --moved."
+                      .formatted(it.epoch(), it.pipeline())));
+      refuse(objections);
+      return new Request.Restore(name, history.version().request(), null);
+    }
+    boolean publishes =
+        !(history.ended() || history.drained()) || history.published() < history.lastEpoch();
+    List<PlaceSurvey> used =
+        ahead.stream()
+            .filter(it -> it.obstacle(history) != null && !isNew(it, redirected))
+            .toList();
+    if (publishes && !choice.republish()) {
+      used.stream().map(this::objection).distinct().forEach(objections::add);
+    }
+    objections.addAll(aboutInputs(choice));
+    refuse(objections);
+    List<Stamp> met =
+        used.stream().flatMap(it -> it.foreign().stream()).map(Footprint::stamp).toList();
+    List<Stamp> all =
+        Stream.concat(lost.stream().map(Footprint::stamp), met.stream()).distinct().toList();
+    var restore =
+        new Pedigree.Restore(
+            StoreIdentity.fresh(),
+            history.lastEpoch(),
+            all,
+            all.stream()
+                .filter(it -> !it.hasOutput() || (choice.republish() && met.contains(it)))
+                .toList(),
+            choice.republish()
+                ? used.stream().map(it -> it.place().output()).distinct().toList()
+                : List.of(),
+            choice.republish()
+                ? List.of()
+                : used.stream().map(it -> it.place().url()).distinct().toList());
+    return new Request.Restore(name, history.version().request(), restore);
+  }
+
+  /**
+   * Tells the folders that have a lost history's footprints that the pipeline goes on elsewhere, so
+   * that a second restore does not take those for the last.
+   */
+  void leaveAllBut(Collection<String> kept) {
+    for (PlaceSurvey survey : folders) {
+      String url = survey.place().url();
+      if (!survey.foreign().isEmpty() && !kept.contains(url)) {
+        try (Store folder = Stores.open(OutputUrl.parse(url).url())) {
+          FolderFootprints.noteLeft(folder, survey.foreign());
+        } catch (IOException e) {
+          LOG.warn(
+              "Can't note in {} that {} has left it, so another restore of this backup may not ask"
+                  + " about files that are read from now on: {}",
+              url,
+              name,
+              e.toString());
+        }
+      }
+    }
+  }
+
+  /**
+   * Whether the operator has just chosen a place that shows no use, and to which no attempt wrote.
+   */
+  private boolean isNew(PlaceSurvey survey, Collection<String> redirected) {
+    return survey.foreign().isEmpty()
+        && redirected.contains(survey.place().output())
+        && history.versions().stream()
+            .filter(it -> it.firstAttempt() <= history.attempt())
+            .flatMap(it -> it.submission().outputs().values().stream())
+            .noneMatch(url -> OutputPlaces.areSame(url, survey.place().url()));
+  }
+
+  private String objection(PlaceSurvey survey) {
+    return "The output '%1$s' goes to %2$s, which %3$s. Redirect it with --out %1$s=URL, or add --republish to write there again."
+        .formatted(survey.place().output(), survey.place().url(), survey.obstacle(history));
+  }
+
+  /**
+   * Only the output folders that were in use have the last footprint, and only if all of them do. A
+   * node's may be an earlier leader's, so it can show that a file is missing, but not that none is.
+   */
+  private List<String> aboutInputs(RestoreChoice choice) throws IOException {
+    var inputs = new LostInputs(store, history, history.version().submission().inputs());
+    Collection<String> inUse = history.committed().submission().outputs().values();
+    List<PlaceSurvey> keepers =
+        folders.stream().filter(it -> inUse.contains(it.place().url())).toList();
+    List<Footprint> last =
+        keepers.stream().allMatch(PlaceSurvey::complete)
+            ? keepers.stream().flatMap(it -> it.foreign().stream()).filter(lost::contains).toList()
+            : List.of();
+    // Release 0.4.0 noted nothing of an epoch that had no file for the folder.
+    boolean current = last.stream().anyMatch(it -> it.stamp().token() != null);
+    List<String> objections = new ArrayList<>();
+    for (String input :
+        choice.inputsWhole()
+            ? List.<String>of()
+            : inputs.unaccountedFor(current ? last : List.of())) {
+      objections.add(
+          "Nothing lists all the files that input '%s' read since the backup, so any that have been deleted would be skipped unnoticed. Put back every file that came or grew since then, and add --inputs-whole."
+              .formatted(input));
+    }
+    objections.addAll(inputs.missing(lost));
+    return objections;
+  }
+
+  private Optional<String> missingObjects() throws IOException {
+    Set<Store.Listed> present = Set.copyOf(store.list(Layout.pipeline(name), ""));
+    Predicate<StoredObject> absent =
+        it -> !present.contains(new Store.Listed(it.name(), it.length()));
+    var needs = new NeededObjects(new Manifest(store, name), history);
+    long wholeStart = 0;
+    int torn = 0;
+    for (Epoch epoch : needs.captures()) {
+      try {
+        // Going on from a later epoch would skip output that has yet to be published.
+        if (epoch.number() <= history.published() + 1
+            && needs.toStart(epoch).stream().noneMatch(absent)) {
+          wholeStart = epoch.number();
+        }
+        torn += needs.toReplay(epoch).stream().anyMatch(absent) ? 1 : 0;
+      } catch (NoSuchFileException _) {
+        torn++;
+      }
+    }
+    if (torn > 0) {
+      LOG.warn("The store lacks objects of {} captures of {}, which can't be verified", torn, name);
+    }
+    List<StoredObject> missing = needs.toRun().stream().filter(absent).toList();
+    return missing.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "The store lacks %d of the objects that its commits need, such as %s. They were deleted, or the store was copied while nodes ran, which only `reprise backup` can do. Put them back, or restore another backup%s."
+                .formatted(
+                    missing.size(),
+                    missing.getFirst().name(),
+                    wholeStart == 0
+                        ? ""
+                        : ", or go on from the last epoch whose start is whole: `reprise fork %s NEW --from-epoch %d --out NAME=URL`"
+                            .formatted(name, wholeStart)));
+  }
+
+  private void refuse(List<String> objections) {
+    if (!objections.isEmpty()) {
+      throw new IllegalArgumentException(
+          name
+              + " can't go on yet from a store that was restored from a backup:\n  "
+              + String.join("\n  ", objections));
+    }
+  }
+}

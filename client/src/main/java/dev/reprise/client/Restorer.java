@@ -1,0 +1,117 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.sink.ForeignEpoch;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets pipelines go on whose store is a copy, or has lost commits. Calls block. */
+public final class Restorer {
+  private static final Logger LOG = LoggerFactory.getLogger(Restorer.class);
+
+  private final ClusterClient client;
+  private final Store store;
+
+  Restorer(ClusterClient client, Store store) {
+    this.client = client;
+    this.store = store;
+  }
+
+  /** The pipelines that wait for a restore, or only those of them that have work left. */
+  public List<String> waiting(boolean evenIfDone) throws IOException {
+    List<String> names = Manifest.pipelines(store);
+    List<Boolean> waits =
+        Parallel.map(
+            Thread::startVirtualThread,
+            names,
+            name -> {
+              History history = new Manifest(store, name).read();
+              boolean done =
+                  history.ended()
+                      && history.published() == history.lastEpoch()
+                      && !history.cursorsOwed();
+              return history.state() != History.State.ABSENT
+                  && (evenIfDone || !done)
+                  && RestoreCheck.whyWaiting(client, store, history, _ -> !done) != null;
+            });
+    return IntStream.range(0, names.size()).filter(waits::get).mapToObj(names::get).toList();
+  }
+
+  /**
+   * Restores a pipeline if it waits for that, or throws all that must still be decided. New URLs
+   * take effect either way, but nothing runs until this returns.
+   */
+  public PipelineStatus restore(String name, RestoreChoice choice) throws IOException {
+    History before = client.history(name);
+    if (RestoreCheck.whyWaiting(client, store, before, _ -> true) == null) {
+      PipelineStatus status = client.status(name);
+      if (choice.moved() || !ForeignEpoch.isIn(status.problem())) {
+        LOG.warn("{} does not wait for a restore, so it is left as it is", name);
+        return status;
+      }
+      // Only a sink has noticed. It gives no stamp, so the loss is reported as one of the next
+      // epoch.
+      Footprint.ofUnknownCommit(store, before).report(store, name);
+    }
+    if (!choice.outputs().isEmpty() || !choice.inputs().isEmpty()) {
+      var change =
+          new Upgrade(
+              null,
+              Map.of(),
+              choice.inputs(),
+              choice.outputs(),
+              0,
+              null,
+              it -> it,
+              List.of(),
+              0,
+              false,
+              List.copyOf(choice.outputs().keySet()),
+              List.of());
+      ClusterClient.untilCurrent(
+          () -> new Upgrader(client, store, client.history(name), name, change).run());
+    }
+    return release(name, choice, choice.outputs().keySet());
+  }
+
+  private PipelineStatus release(String name, RestoreChoice choice, Collection<String> redirected)
+      throws IOException {
+    return ClusterClient.untilCurrent(() -> {
+      History history = client.history(name);
+      var check = new RestoreCheck(client, store, history);
+      PipelineStatus status = client.ask(check.request(choice, redirected));
+      check.leaveAllBut(
+          history.ended() ? List.of() : history.version().submission().outputs().values());
+      return status;
+    });
+  }
+
+  /**
+   * A redirect that leaves nothing else to decide stands for the restore that a pipeline awaits.
+   */
+  PipelineStatus afterRedirect(PipelineStatus status, Upgrade change) throws IOException {
+    String name = status.name();
+    if (RestoreCheck.whyWaiting(client, store, client.history(name), _ -> false) == null) {
+      return status;
+    }
+    try {
+      return release(name, RestoreChoice.NONE, change.redirected());
+    } catch (IllegalArgumentException refusal) {
+      LOG.warn(
+          "The redirect is made, but `reprise restore {}` has more to ask. {}",
+          name,
+          refusal.getMessage());
+      return client.status(name);
+    }
+  }
+}

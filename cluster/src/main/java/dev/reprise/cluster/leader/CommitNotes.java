@@ -1,0 +1,102 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.cluster.leader.OutputSinks.Target;
+import dev.reprise.connect.ReadSince;
+import dev.reprise.connect.sink.ForeignEpoch;
+import dev.reprise.protocol.Environment;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Stamp;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has an output folder remember the commits that its own marks would not show in time, for a store
+ * that loses them. Those are the ones that read on in followed files, and the ones that go to a
+ * sink which keeps no marks. Its calls block.
+ */
+final class CommitNotes {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitNotes.class);
+
+  private record Read(Map<String, List<FileRead>> files, @Nullable String sealed) {}
+
+  private final Environment env;
+  private final RestoreGuard guard;
+  private volatile Read last = new Read(Map.of(), null);
+
+  /** What a folder was last given of that. */
+  private volatile @Nullable String noted;
+
+  CommitNotes(Environment env, RestoreGuard guard) {
+    this.env = env;
+    this.guard = guard;
+  }
+
+  Footprint footprint(History history, Epoch epoch, List<TaskSnapshot> snapshots)
+      throws IOException {
+    var files =
+        ReadSince.followedFiles(history.version(epoch.attempt()).submission().inputs(), snapshots);
+    Read read = last;
+    if (!read.files.equals(files)) {
+      read = new Read(files, env.sealRead(files));
+      last = read;
+    }
+    return new Footprint(Stamp.of(env.store(), history, epoch), read.sealed);
+  }
+
+  /**
+   * Call it before any of the outputs that are {@code due} gets the epoch.
+   *
+   * @return whether a folder now vouches for the sinks that keep no marks
+   */
+  boolean leave(
+      History history, Footprint commit, List<Target> all, List<Target> due, OutputSinks sinks)
+      throws IOException {
+    Target folder = all.stream().filter(Target::isFolder).findFirst().orElse(null);
+    if (folder == null) {
+      return false;
+    }
+    boolean vouches = due.stream().anyMatch(it -> !keepsMarks(history, it, sinks));
+    if (vouches
+        || (!Objects.equals(commit.read(), noted) && due.stream().noneMatch(Target::isFolder))) {
+      try {
+        sinks.use(
+            history,
+            folder,
+            sink -> {
+              guard.checkPlace(history, folder.to(), sink);
+              sink.note(commit);
+            });
+      } catch (IOException | IllegalArgumentException e) {
+        if (vouches || e instanceof ForeignEpoch) {
+          throw e;
+        }
+        LOG.warn("Can't note in {} which files were read: {}", folder.url(), e.toString());
+        return false;
+      }
+    }
+    noted = commit.read();
+    return vouches;
+  }
+
+  private static boolean keepsMarks(History history, Target target, OutputSinks sinks) {
+    var keeps = new AtomicBoolean(target.isFolder());
+    try {
+      if (!target.isFolder()) {
+        sinks.use(history, target, sink -> keeps.set(sink.keepsMarks()));
+      }
+    } catch (IOException _) {
+      // It fails again when it is given the epoch, which the other outputs then still get.
+    }
+    return keeps.get();
+  }
+}

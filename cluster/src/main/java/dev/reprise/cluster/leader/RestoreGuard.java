@@ -1,0 +1,154 @@
+package dev.reprise.cluster.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.connect.sink.Destination;
+import dev.reprise.connect.sink.ForeignEpoch;
+import dev.reprise.connect.sink.PartSink;
+import dev.reprise.protocol.BlockingJob;
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Request;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.AwaitedRestore;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Pedigree;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a pipeline from reading or publishing while its store may have lost history. That is so if
+ * the store is a copy, or if a {@link Footprint} has been reported that the store did not commit.
+ * Only a {@link Request.Restore} ends it.
+ */
+final class RestoreGuard {
+  private static final int TOKEN_DIGITS = 12;
+
+  /** What the store says of itself, outside the manifest. */
+  record Evidence(String home, List<Footprint> reported) {}
+
+  private record Checked(Destination to, String timeline) {}
+
+  private final Context context;
+  private final String pipeline;
+  private final BlockingJob job;
+  private final Set<Footprint> reported = new CopyOnWriteArraySet<>();
+  private final Set<Checked> checked = ConcurrentHashMap.newKeySet();
+  private String home = "";
+
+  /** Nodes report before they join, and commands before they upgrade. */
+  private Set<Member> heardMembers;
+
+  private long heardRoster = -1;
+  private @Nullable String heardVersion;
+
+  RestoreGuard(Context context, String pipeline, Runnable wake) {
+    this.context = context;
+    this.pipeline = pipeline;
+    job = new BlockingJob(context, "look for signs of a restore", wake);
+    heardMembers = Set.copyOf(context.roster().members());
+  }
+
+  /** Blocks. */
+  Evidence gather() throws IOException {
+    return new Evidence(context.env.storeHome(), Footprint.reported(context.env.store(), pipeline));
+  }
+
+  void adopt(Evidence evidence) {
+    home = evidence.home;
+    reported.addAll(evidence.reported);
+  }
+
+  void step(History history) {
+    String version = history.version().request();
+    heardVersion = heardVersion == null ? version : heardVersion;
+    long roster = context.roster().version();
+    if (!job.idle() || (roster == heardRoster && version.equals(heardVersion))) {
+      return;
+    }
+    Set<Member> members = Set.copyOf(context.roster().members());
+    if (heardMembers.containsAll(members) && version.equals(heardVersion)) {
+      heardRoster = roster;
+      return;
+    }
+    job.run(
+        () -> Footprint.reported(context.env.store(), pipeline),
+        found -> {
+          reported.addAll(found);
+          heardMembers = members;
+          heardVersion = version;
+        });
+  }
+
+  /** Whether the pipeline may read its inputs and write its outputs. */
+  boolean allows(History history) {
+    return history.version().request().equals(heardVersion) && problem(history) == null;
+  }
+
+  /** Why the pipeline waits for a restore, or null if it does not. */
+  @Nullable String problem(History history) {
+    return AwaitedRestore.reason(history, home, reported);
+  }
+
+  /** Ties a pipeline that is new, or that an earlier release made, to the store that it is in. */
+  void propose(ChangeDraft draft) {
+    if (draft.history().pedigree().homes().isEmpty()) {
+      draft.add(new Entry.Housed(List.of(home)));
+    }
+  }
+
+  /** The entries that a request still needs. */
+  List<Entry> needed(Request.Restore request, History history) {
+    Pedigree pedigree = history.pedigree();
+    Pedigree.Restore restore = request.restore();
+    if (restore == null) {
+      // Nodes that mount one directory in different ways may each see another home.
+      var homes = Stream.concat(pedigree.homes().stream(), Stream.of(home)).toList();
+      return pedigree.isCopyAt(home) ? List.of(new Entry.Housed(homes)) : List.of();
+    }
+    return pedigree.restores().contains(restore)
+        ? List.of()
+        : List.of(new Entry.Housed(List.of(home)), new Entry.Restored(restore));
+  }
+
+  /** Throws if another history has written to a place. It blocks, and any thread may call it. */
+  void checkPlace(History history, Destination to, PartSink sink) throws IOException {
+    var key = new Checked(to, history.pedigree().timeline());
+    if (checked.contains(key)) {
+      return;
+    }
+    Store store = context.env.store();
+    var found = sink.footprints(Ancestry.familyOf(store, history.version().submission()));
+    List<Footprint> barring =
+        Footprint.foreign(store, history, found).stream()
+            .filter(it -> it.barsItsPlace(history))
+            .toList();
+    for (Footprint footprint : barring) {
+      footprint.report(store, pipeline);
+      reported.add(footprint);
+    }
+    if (!barring.isEmpty()) {
+      throw ForeignEpoch.marked(to, barring.getLast().stamp());
+    }
+    checked.add(key);
+  }
+
+  /** A process's id is random, and it leads under each fence once, so no token comes twice. */
+  String token(Fence fence, long attempt) {
+    String unique = context.self.id() + "/" + fence + "/" + attempt;
+    return HexFormat.of()
+        .toHexDigits(
+            UUID.nameUUIDFromBytes(unique.getBytes(UTF_8)).getLeastSignificantBits(), TOKEN_DIGITS);
+  }
+}

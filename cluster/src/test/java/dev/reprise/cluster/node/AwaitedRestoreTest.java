@@ -1,0 +1,153 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.Restores.MOVED;
+import static dev.reprise.cluster.node.Restores.REPUBLISH;
+import static dev.reprise.cluster.node.Restores.WHOLE;
+import static dev.reprise.cluster.node.Restores.refusal;
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.RestoreChoice;
+import dev.reprise.client.Upgrade;
+import dev.reprise.store.manifest.Manifest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a pipeline waits for a restore, and what that asks about its input. */
+class AwaitedRestoreTest {
+  @TempDir Path dir;
+  private Table table;
+  private Path backup;
+
+  /** The pipeline is stopped in the backup, and publishes no negative number. */
+  @BeforeEach
+  void backUpAfterOneRecord() throws Exception {
+    table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString(), "unsigned");
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.stop("p");
+    }
+    backup = Restores.copy(dir.resolve("store"), dir.resolve("backup"));
+  }
+
+  @Test
+  void aCopyThatLostNothingGoesOnOnceItIsSaidToHaveMoved() throws Exception {
+    Restores.putBack(backup, dir, false);
+    table.send();
+    try (var cluster = new TestCluster(dir, 1)) {
+      assertThat(cluster.client.resume("p").problem()).contains("is a copy", "reprise restore p");
+      assertThat(cluster.client.restorer().waiting(false)).containsExactly("p");
+      assertThat(refusal(cluster.client, "p", RestoreChoice.NONE))
+          .contains("--inputs-whole")
+          .doesNotContain("--republish");
+      assertThat(refusal(cluster.client, "p", MOVED)).isNull();
+      table.awaitPublished(cluster.client, "p");
+      assertThat(cluster.client.restorer().waiting(false)).isEmpty();
+    }
+    assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderNamesADeletedFileThatGaveNoOutput(boolean inPlace) throws Exception {
+    readAndDelete("a.jsonl");
+    Restores.putBack(backup, dir, inPlace);
+    Restores.loseDisks(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      Table.awaitProblem(cluster.client, "reprise restore p");
+      assertThat(refusal(cluster.client, "p", MOVED)).contains("not just moved");
+      assertThat(refusal(cluster.client, "p", WHOLE)).endsWith(" lost=a.jsonl");
+      Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
+      assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).isNull();
+      cluster.client.resume("p");
+      eventually(() -> cluster.client.status("p").sourceRecords() == 2);
+    }
+  }
+
+  @Test
+  void aFolderThatTheLostHistoryLeftDoesNotSpeakForTheInput() throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      table.send();
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("unsigned", dir + "/later")));
+      eventually(() -> Files.exists(table.folder.resolve(".reprise/p/.left")));
+    }
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      var repeat = new RestoreChoice(Map.of(), Map.of(), true, false, false);
+      assertThat(refusal(cluster.client, "p", repeat)).contains("--inputs-whole");
+    }
+  }
+
+  @Test
+  void norDoesOneThatAnEarlierRestoreLeft() throws Exception {
+    readAndDelete("a.jsonl");
+    Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      var elsewhere =
+          new RestoreChoice(Map.of("unsigned", dir + "/later"), Map.of(), false, false, false);
+      assertThat(refusal(cluster.client, "p", elsewhere)).isNull();
+    }
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).contains("--inputs-whole");
+    }
+  }
+
+  @Test
+  void aNodeThatJoinsLateStopsAPipelineThatWasRolledBackOnce() throws Exception {
+    readAndDelete("a.jsonl");
+    Restores.putBack(backup, dir, true);
+    Files.delete(table.folder.resolve(".reprise/p/.commit"));
+    Files.move(dir.resolve("node-0"), dir.resolve("node-1"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      awaitCommits(cluster.client);
+      cluster.addNode();
+      Table.awaitProblem(cluster.client, "reprise restore p");
+      assertThat(refusal(cluster.client, "p", WHOLE)).endsWith(" lost=a.jsonl");
+      var givenUp = Map.of("rows", dir + "/in?follow=true&lost=a.jsonl");
+      cluster
+          .client
+          .restorer()
+          .restore("p", new RestoreChoice(Map.of(), givenUp, false, true, false));
+      awaitCommits(cluster.client);
+    }
+    try (var cluster = new TestCluster(dir, 2)) {
+      awaitCommits(cluster.client);
+    }
+  }
+
+  @Test
+  void aRestoreOfAPipelineThatDoesNotWaitChangesNothing() throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.restorer().restore("p", REPUBLISH);
+      assertThat(new Manifest(cluster.store, "p").read().pedigree().restores()).isEmpty();
+    }
+  }
+
+  private void readAndDelete(String name) throws Exception {
+    Path file = Files.writeString(dir.resolve("in").resolve(name), "{\"n\":-2}\n");
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      eventually(() -> cluster.client.status("p").sourceRecords() == 2);
+      cluster.client.stop("p");
+    }
+    Files.delete(file);
+  }
+
+  private static void awaitCommits(ClusterClient client) throws Exception {
+    long epoch = client.status("p").epoch();
+    eventually(() -> client.status("p").epoch() > epoch + 1);
+  }
+}

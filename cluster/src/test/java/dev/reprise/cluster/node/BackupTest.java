@@ -1,0 +1,137 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.client.Backup;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.client.RestoreChoice;
+import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.FileTrees;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup of a running store is whole, however slowly it is made. */
+class BackupTest {
+  @TempDir Path dir;
+
+  @Test
+  void whatNoCaptureKeepsOutlastsSweepsUntilItIsCopied() throws Exception {
+    var target = new DirectoryStore(dir.resolve("backup"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      Job job = cluster.job("words", cluster.jar(Counting.class), 1, 2_000, 200);
+      client.submit(
+          new Job(
+              job.name(),
+              job.jar(),
+              Map.of(),
+              job.inputs(),
+              job.outputs(),
+              1,
+              job.epoch(),
+              List.of()));
+      eventually(() -> client.status("words").sourceRecords() > 0);
+      // The first run is copied only once the pipeline has ended, and a sweep has followed.
+      var ended =
+          new FutureTask<>(() -> {
+            client.await("words");
+            Epoch last =
+                new Manifest(cluster.store, "words")
+                    .read().epochs().reversed().stream()
+                        .filter(it -> it.sizes().outputBytes() > 0)
+                        .findFirst()
+                        .orElseThrow();
+            String staged =
+                Layout.data("words", last.attempt(), last.number(), Layout.Kind.OUTPUT, "");
+            eventually(() -> cluster.store.list(staged, "").isEmpty());
+            return true;
+          });
+      Backup.take(
+          cluster.store,
+          before(
+              "copy",
+              target,
+              () -> {
+                ended.run();
+                return ended.get();
+              }),
+          _ -> {});
+      assertThat(ended).isDone();
+      assertThat(client.status("words").holds()).isEmpty();
+    }
+    FileTrees.delete(dir.resolve("store"));
+    Restores.loseDisks(dir);
+    Restores.backUp(dir.resolve("backup"), dir.resolve("store"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      var faster = Map.of("words", dir + "/in-2000");
+      cluster
+          .client
+          .restorer()
+          .restore("words", new RestoreChoice(Map.of(), faster, true, false, false));
+      cluster.client.await("words");
+      assertThat(cluster.output("words"))
+          .hasSizeGreaterThan(2_000)
+          .hasSameElementsAs(TestCluster.counts(2_000));
+    }
+  }
+
+  @Test
+  void nothingRunsOnABackupThatWasCutShortAndNothingIsOverwritten() throws Exception {
+    Path cut = dir.resolve("cut");
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString());
+      table.awaitPublished(cluster.client, "p");
+      Store failing =
+          before(
+              "copy",
+              new DirectoryStore(cut),
+              () -> {
+                throw new IOException("the link is down");
+              });
+      assertThatIOException().isThrownBy(() -> Backup.take(cluster.store, failing, _ -> {}));
+      assertThat(cluster.client.status("p").holds()).isEmpty();
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Restores.backUp(dir.resolve("store"), cut))
+          .withMessageContaining("not empty");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Restores.backUp(dir.resolve("store"), dir.resolve("store/in")))
+          .withMessageContaining("inside");
+    }
+    assertThatIOException()
+        .isThrownBy(() -> Node.start(Node.Options.local("" + cut, dir.resolve("trial"))))
+        .withMessageContaining("has not finished");
+    assertThatIOException()
+        .isThrownBy(() -> Restores.backUp(cut, dir.resolve("second")))
+        .withMessageContaining("has not finished");
+  }
+
+  private static Store before(String call, Store store, Callable<?> hook) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals(call)) {
+            hook.call();
+          }
+          return method.invoke(store, arguments);
+        };
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.reprise.connect.folder;
+
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Json;
+import dev.reprise.store.RenamingStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Pedigree;
+import dev.reprise.store.manifest.Stamp;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an output folder remembers of the commits of a family of forks. Each {@link EpochMark} is a
+ * footprint, and a pipeline may have two more objects beside its marks in {@code
+ * .reprise/PIPELINE/}:
+ *
+ * <pre>
+ * .commit   the footprint of a commit that need not have had files for this folder
+ * .left     empty: the pipeline has gone on elsewhere, so it may have read more than is noted here
+ * </pre>
+ *
+ * @param complete whether every pipeline that left them kept them up to date for as long as it ran
+ */
+public record FolderFootprints(List<Footprint> all, boolean complete) {
+  static final String COMMIT = ".commit";
+  static final String LEFT = ".left";
+
+  /** The output under whose name release 0.4.0 noted that a fork had taken over. */
+  private static final String OLD_FORK = ".fork";
+
+  private static final Pattern MARK = Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
+
+  /** Writes nothing, and throws if the folder is not the one that the pipeline has claimed. */
+  public static FolderFootprints read(Store store, String pipeline, String family, Store place)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, place);
+    claim.follow();
+    return in(claim.folder(), store, pipeline, family);
+  }
+
+  /** Notes that the pipelines which left these footprints, or their forks, go on elsewhere. */
+  public static void noteLeft(Store place, List<Footprint> footprints) throws IOException {
+    Store folder = place instanceof RenamingStore directory ? directory.withoutLinks() : place;
+    List<String> writers = footprints.stream().map(it -> it.stamp().pipeline()).toList();
+    for (String writer : folder.folders(FolderClaim.HIDDEN)) {
+      if (writers.contains(writer)) {
+        folder.put(FolderClaim.hidden(writer) + LEFT);
+      }
+    }
+  }
+
+  static FolderFootprints in(Store folder, Store store, String pipeline, String family)
+      throws IOException {
+    List<Footprint> all = new ArrayList<>();
+    boolean complete = true;
+    for (String writer : folder.folders(FolderClaim.HIDDEN)) {
+      boolean own = writer.equals(pipeline);
+      List<Footprint> found;
+      try {
+        found = ofWriter(folder, writer, own ? family : null);
+      } catch (AccessDeniedException | Damaged e) {
+        if (own) {
+          throw e;
+        }
+        continue; // What a stranger keeps in a shared folder must not stop this pipeline.
+      }
+      found.removeIf(it -> !it.stamp().family().equals(family));
+      complete &= found.isEmpty() || !folder.has(FolderClaim.hidden(writer) + LEFT);
+      all.addAll(found);
+    }
+    Predicate<Footprint> oldFork = it -> it.stamp().output().equals(OLD_FORK);
+    if (all.stream().anyMatch(oldFork) && store.has(Layout.forks(pipeline) + "handover")) {
+      all.removeIf(oldFork); // The store knows of that fork.
+    }
+    return new FolderFootprints(all, complete && all.stream().noneMatch(oldFork));
+  }
+
+  /** Marks that have no stamp count as {@code family}'s, or are left out if that is null. */
+  private static List<Footprint> ofWriter(Store folder, String writer, @Nullable String family)
+      throws IOException {
+    String hidden = FolderClaim.hidden(writer);
+    List<Footprint> found = new ArrayList<>();
+    for (Store.Listed object : folder.list(hidden, "")) {
+      String name = object.name();
+      Matcher parts = MARK.matcher(name.substring(hidden.length()));
+      try {
+        if (name.equals(hidden + COMMIT)) {
+          found.add(Json.parse(folder.read(name), Footprint.class));
+        } else if (parts.matches()) {
+          EpochMark mark = EpochMark.parse(name, folder.read(name), Set.of());
+          if (mark.stamp() != null) {
+            found.add(new Footprint(mark.stamp(), mark.progress()));
+          } else if (family != null
+              && (mark.committed() != null || !folder.has(Showing.question(name)))) {
+            // An empty mark beside a question is an operator's answer, and not an old mark.
+            var stamp =
+                new Stamp(
+                    family,
+                    writer,
+                    parts.group(1),
+                    Pedigree.FIRST_TIMELINE,
+                    Long.parseLong(parts.group(2)),
+                    null,
+                    mark.committedMillis());
+            found.add(new Footprint(stamp, mark.progress()));
+          }
+        }
+      } catch (NoSuchFileException _) {
+        // Its writer is running, and has moved on.
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,55 @@
+# Knowing that a store has lost history
+
+## The problem
+
+A store that was put back from a backup simply ran. It gave the same epoch numbers and the same file names to other records, and Reprise then inferred the restore from how sinks behaved
+and from the times in nodes' notes. Each fix added a guess: whether a sink had the habit of discarding, whether an epoch was owed, whether two paths were one place, whether a note was
+ten minutes too old. Thirteen cases in `faults/known` were open, among them four that lost or doubled records in silence. A running store could not be backed up at all.
+
+## What is recorded now
+
+| Fact | Who records it | What it replaces |
+|---|---|---|
+| Which store a pipeline lives in | Its first leader, in the manifest: a random object, with its folder's inode and time of birth, or its time on S3 | Waiting for a sink to notice |
+| Which attempt made a part | A token in the manifest, and in the part's name | Names that came again |
+| Who wrote to a place last | A stamp in each folder's mark, and in `Sink.Marks` | `handOver`, the `-next` group and `forks/handover` |
+| That a commit was lost | Whoever finds its stamp, in `footprints/` | Owed epochs, `told/`, and comparisons of times |
+| What the operator accepted | `Entry.Restored`, which begins a timeline | Deciding when a note was "settled" |
+| Where an epoch was published | `Deliveries` | Working it out from the newest version |
+
+## Options
+
+**One mark for a whole family** was the plan. With a parent and a fork in one place, the parent's mark could cover the only sign of a lost fork, and a backup has no common instant for two
+pipelines. So each writer has its own. In a folder that costs nothing, since the stamp rides in the epoch's mark. In Kafka it is one more offset commit for each epoch, and a leader lists the
+groups once, which also finds marks under another `prefix`.
+
+**Keeping every token for ever** would answer exactly for any old stamp, but grows with each restart. An expired epoch is instead known by its timeline and by how far the deliveries got.
+That is sound for places, since nothing is delivered before they are checked. A node's stamp of an expired epoch counts as the store's own.
+
+**Deleting a lost history's marks under `--republish`** would hide them from the restore of a second backup. The output takes a new name in the place instead, and the restore lists the stamps
+that it accepted.
+
+**A note of what was read** stands in for the operator's word only if it is surely the last. A node's may be an earlier leader's, so it can only name files. A folder's marks missed every epoch
+that had no output, such as an hour's worth before a window closes, so those epochs now write `.commit`. Our first version also trusted a folder that the lost history, or an earlier restore,
+had left. Both now write `.left`.
+
+**A backup under an ordinary hold** fails for a pipeline that records nothing, since a hold keeps only captures. Copying again from a later position never ends if the link is slower than the
+staged output. So a backup's hold also keeps the state and the output of gaps. `BackupTest` stalls a copy until its pipeline has ended and been swept.
+
+**A plain `RENAME_WHITEOUT`** lets a slow leader move another's whiteout into view, where a reader finds a device. So each try first renames the copy to a name of its own.
+
+**The token follows the part's number, after a dot.** Patterns that take a name apart up to its first dot, or that end in `*.jsonl`, still work.
+
+**`upgrade --redirect` still ends the wait** if it leaves nothing else to decide, so the steps of release 0.4.0 work for a pipeline that publishes to folders.
+
+## An aborted upload behind a reader can't be told from a file that was taken
+
+A leader has marked an epoch, sends the request that completes a file's upload, and dies before any answer. A reader deletes each file that it has read.
+
+- In run A the request is lost, and somebody aborts that one upload. No reader has had the records.
+- In run B the request arrives, and the reader reads the file and deletes it.
+
+The dead leader wrote the same in both, as it heard nothing in either. S3 has the same objects and the same uploads in both, and answers `NoSuchUpload` in both. The reader tells Reprise
+nothing. So the next leader does the same in both: writing again doubles B, going on loses A, and asking stops B, which is a plain kill. No other protocol avoids the pair. Some one request
+makes the file visible, it changes only that key and its upload, and the reader's delete and the abort each erase all of that. A bucket with versioning, or a server that remembers completed
+uploads, has more evidence, but neither can be assumed. Reprise goes on, and assumes that nobody aborts a single upload of its own. A sweep of all uploads takes the witness too, and is noticed.

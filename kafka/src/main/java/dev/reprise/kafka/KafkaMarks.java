@@ -1,0 +1,40 @@
+package dev.reprise.kafka;
+
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * A topic's {@link Sink.Marks}. Each is the metadata of an offset in the topic's first partition,
+ * in a consumer group of its own, {@code PREFIX-mark-FAMILY-WRITER}. An upgrade may change the
+ * prefix, so a family's marks are looked for under every prefix.
+ */
+record KafkaMarks(Topics topics, String prefix, TopicPartition partition) implements Sink.Marks {
+  @Override
+  public List<String> read(String family) throws IOException {
+    List<String> marks = new ArrayList<>();
+    for (String group : topics.groups()) {
+      OffsetAndMetadata mark =
+          group.contains(infix(family)) ? topics.offsetsOf(group).get(partition) : null;
+      if (mark != null && !mark.metadata().isEmpty()) { // Resetting an offset empties it.
+        marks.add(mark.metadata());
+      }
+    }
+    return marks;
+  }
+
+  @Override
+  public void write(String family, String writer, String mark) throws IOException {
+    topics.await(
+        topics.setOffsets(
+            prefix + infix(family) + writer, Map.of(partition, new OffsetAndMetadata(0, mark))));
+  }
+
+  private static String infix(String family) {
+    return "-mark-" + family + "-";
+  }
+}
