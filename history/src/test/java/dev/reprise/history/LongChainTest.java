@@ -27,12 +27,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A chain that crosses rescales, upgrades and gaps gives the line that the whole pipeline would.
  */
+@Tag("slow")
 class LongChainTest {
   private static final Set<String> PURSE = Set.of("in", "purse");
 

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record with the wrong year stops the pipeline, and its crash bundle throws the same. */
 @Timeout(60)
+@Tag("slow")
 class FutureRecordTest {
   private static final long NOW = System.currentTimeMillis();
   private static final long WRONG = NOW + Duration.ofDays(730).toMillis();

@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.assertj.core.util.Throwables;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Damages what is stored, and then makes every checksum valid again. Some damage changes nothing
  * that matters, so a replay may be identical, but only with production's own outputs.
  */
+@Tag("slow")
 class FuzzTest {
   private static final String SAMPLE = "0.1.0/small.zip";
   private static final Selection TASK = new Selection.Task("ledger", 2, 2, 0);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Logs of many segments. In epoch 2 the ledger's consumer is not captured. Epoch 3 starts with a
  * backlog.
  */
+@Tag("slow")
 class IndexTest {
   @TempDir static Path dir;
   private static Recording run;

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Joins, sessions, lateness, timers and broadcast tables replay whole, by key and by output. */
+@Tag("slow")
 class OperatorsReplayTest {
   private static final String OPERATORS = "dev.reprise.replay.sample.EveryOperator#BY_ACCOUNT";
   private static final Set<String> ALL =

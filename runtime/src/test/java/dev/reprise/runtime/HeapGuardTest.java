@@ -13,9 +13,11 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each case has a JVM of its own, with a node's collector and a clock that counts collections. */
+@Tag("slow")
 class HeapGuardTest {
   private static final int MOST_COLLECTIONS = 20;
   private static final Set<String> SEEN = new HashSet<>();

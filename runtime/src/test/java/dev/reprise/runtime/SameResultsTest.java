@@ -28,6 +28,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * and rescales at random points. {@code -Dseeds=N} tries more.
  */
 @Timeout(300)
+@Tag("slow")
 class SameResultsTest {
   private static final StateField<ListState<Long>> TIMES = StateField.list("times", Long.class);
   private static final StateField<TimerState<Long>> CLOCK =

@@ -11,11 +11,13 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** So many keys of one hash take seconds. In quadratic time they would take many minutes. */
 @Timeout(value = 45, threadMode = SEPARATE_THREAD)
+@Tag("slow")
 class CollidingKeysTest {
   private static final int KEYS = 150_000;
 

@@ -40,12 +40,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** State's limits, and what it does when its disk or its store lets it down. */
 @Timeout(60)
+@Tag("slow")
 class StateFaultsTest {
   private static final int MIB = 1 << 20;
   private static final int KEYS = 40_000;

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random work against a plain model, with snapshots, rollbacks, rescales, evictions and compactions
  * at random points. {@code -Dstate.seeds=N} runs more seeds.
  */
+@Tag("slow")
 class StateModelTest {
   private static final Comparator<Cell> WAKE_ORDER =
       Comparator.comparingLong(Cell::wake).thenComparing(Runs.ORDER);

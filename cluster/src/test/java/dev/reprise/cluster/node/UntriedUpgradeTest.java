@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Changed code takes over only the state that it was tried against, or is told to keep. */
 @Timeout(120)
+@Tag("slow")
 class UntriedUpgradeTest {
   @TempDir Path dir;
   private TestCluster cluster;

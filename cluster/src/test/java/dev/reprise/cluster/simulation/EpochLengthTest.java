@@ -9,11 +9,13 @@ import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Submission;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** How often a pipeline commits if it was not told. */
+@Tag("slow")
 class EpochLengthTest {
   private final Rig rig = new Rig(1, 2);
 

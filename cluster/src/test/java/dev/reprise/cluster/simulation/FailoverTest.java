@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What each fault costs, in simulated time, while it lasts. */
+@Tag("slow")
 class FailoverTest {
   static LongStream seeds() {
     return LongStream.rangeClosed(1, 12);

@@ -7,12 +7,14 @@ import dev.reprise.protocol.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Work leaves a node that is sick, and only such a node. */
+@Tag("slow")
 class SickNodeTest {
   private final Rig rig = new Rig(1, 4);
   private final Ledger ledger = rig.start("p", 4);

@@ -7,9 +7,11 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the real control plane through seeded faults. {@link Ledger} has the invariants. */
+@Tag("slow")
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
 

@@ -12,11 +12,13 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention and a full store, in simulated time. */
+@Tag("slow")
 class StorageTest {
   private final Rig rig = new Rig(1, 3);
   private final World world = rig.world;

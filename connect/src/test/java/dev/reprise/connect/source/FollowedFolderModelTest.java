@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * are restarted and rescaled. An operator does only what a message asks. The model is the list of
  * the lines that were written, each of which must be committed once.
  */
+@Tag("slow")
 class FollowedFolderModelTest {
   private static final Pattern RENAMED =
       Pattern.compile("(\\S+) in .* (?:have been|was) renamed (\\S+), .*");

@@ -22,9 +22,11 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Holds rows and their packing to the plain model: each record written by its codec. */
+@Tag("slow")
 class RowsTest {
   record Scan(long id, String parcel, long ts, String depot, boolean delivered) {}
 

@@ -22,9 +22,11 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Jackson is the judge of what is JSON, and of what it says. */
+@Tag("slow")
 class AgainstJacksonTest {
   enum Status {
     IN,

@@ -32,9 +32,11 @@ import java.util.function.Supplier;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class RedirectsTest {
   private static final long NOW = Instant.parse("2001-12-31T20:00:00Z").toEpochMilli();
   private static final Origin ORIGIN = new Origin(NOW, 1, 2, true);

@@ -40,9 +40,11 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whatever has been learned, a line reads as the general parser reads it, and unpacks exactly. */
+@Tag("slow")
 class SkeletonTest {
   private static final Decoders AS_BYTES = (_, _) -> Bytes::toArray;
   private static final byte[] LIKELY =

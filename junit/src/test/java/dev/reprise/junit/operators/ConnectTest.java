@@ -14,10 +14,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Tag("slow")
 class ConnectTest {
   // Each has an entry type of its own, and the two must not be confused within one schema.
   record Credit(Map<Long, Long> amounts) {}

@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Windows and sessions over a union, with and without an allowed lateness. */
+@Tag("slow")
 class LatenessTest {
   private static final String SEEDS = "dev.reprise.junit.operators.Script#seeds";
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * One ordered input gives every operator the same results, whether each record is handled before
  * the next is read, or all are there at once and are cut into batches at random.
  */
+@Tag("slow")
 class ReadingSpeedTest {
   private static final StateField<ListState<Long>> IDS = StateField.list("ids", Long.class);
   private static final StateField<TimerState<Long>> DUE = StateField.timers("due", Long.class);
