@@ -232,7 +232,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Backups | A | `restores/repair-from-before-a-restore-is-taken.sh` | right: [journal](bugs/repair-from-before-a-restore-is-taken.md) |
 | Backups | A | `restores/old-release-deletes-unshown-files.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
 | Backups | A | `restores/refused-node-locks-out-old-release.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
-| Backups | C | `admin/backup-of-a-running-store-cannot-run.sh` | open: [case](../faults/known/admin/backup-of-a-running-store-cannot-run.sh) |
+| Backups | C | `admin/backup-of-a-running-store-cannot-run.sh` | open: case `backup-of-a-running-store-cannot-run.sh` |
 | Backups | C | `restores/backup-across-elections-never-runs.sh` | right: [journal](bugs/backup-across-elections-never-runs.md) |
 | Backups | C | `admin/output-beside-spread-store-blocks-it.sh` | right: [journal](bugs/output-beside-spread-store-blocks-it.md) |
 | Backups | C | `admin/longer-list-of-servers-starts-empty.sh` | right: [journal](bugs/output-beside-spread-store-blocks-it.md) |
@@ -730,7 +730,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `late-group-topic-drops-the-offsets` | mended, or narrowed to another case: [journal](bugs/late-group-topic-drops-the-offsets.md) |
 | Found in landing 3 | | `woken-task-moves-the-group-back` | mended, or narrowed to another case: [journal](bugs/woken-task-moves-the-group-back.md) |
 | Found in landing 3 | | `wait-begun-in-a-restart-gives-up` | mended, or narrowed to another case: [journal](bugs/wait-begun-in-a-restart-gives-up.md) |
-| Found in landing 3 | | `logging-dry-run-sink-stops` | open: [case](../faults/known/sinks/logging-dry-run-sink-stops.sh), [journal](bugs/logging-dry-run-sink-stops.md) |
+| Found in landing 3 | | `logging-dry-run-sink-stops` | open: case `logging-dry-run-sink-stops.sh`, [journal](bugs/logging-dry-run-sink-stops.md) |
 | Found in landing 3 | | `skip-on-the-leader-goes-unnoticed` | mended, or narrowed to another case: [journal](bugs/skip-on-the-leader-goes-unnoticed.md) |
 | Found in landing 3 | | `status-names-one-stopped-output` | mended, or narrowed to another case: [journal](bugs/status-names-one-stopped-output.md) |
 | Found in landing 3 | | `large-part-is-shared` | open then, and [mended since](making-records-again.md), [journal](bugs/large-part-is-shared.md) |
@@ -788,7 +788,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found or mended in landing 4 | | `late-write-moves-the-group-back` | open then, and [mended since](kafka-group-membership.md), [journal](bugs/late-write-moves-the-group-back.md) |
 | Found or mended in landing 4 | | `overdue-timer-makes-windows-depend-on-speed` | open: [mended since](bugs/overdue-timer-makes-windows-depend-on-speed.md), [journal](bugs/overdue-timer-makes-windows-depend-on-speed.md) |
 | Found or mended in landing 4 | | `race-decides-what-a-fork-shares` | mended, or narrowed to another case: [journal](bugs/race-decides-what-a-fork-shares.md) |
-| Found or mended in landing 4 | | `redirect-hides-earlier-gaps-from-find` | open: [case](../faults/known/admin/redirect-hides-earlier-gaps-from-find.sh), [journal](bugs/redirect-hides-earlier-gaps-from-find.md) |
+| Found or mended in landing 4 | | `redirect-hides-earlier-gaps-from-find` | open: case `redirect-hides-earlier-gaps-from-find.sh`, [journal](bugs/redirect-hides-earlier-gaps-from-find.md) |
 | Found or mended in landing 4 | | `restart-stops-a-moved-output` | mended, or narrowed to another case: [journal](bugs/restart-stops-a-moved-output.md) |
 | Found or mended in landing 4 | | `result-walks-its-catalogue-for-each-record` | mended, or narrowed to another case: [journal](bugs/result-walks-its-catalogue-for-each-record.md) |
 | Found or mended in landing 4 | | `sigterm-waits-out-held-logs` | mended, or narrowed to another case: [journal](bugs/sigterm-waits-out-held-logs.md) |
@@ -798,20 +798,20 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found or mended in landing 4 | | `step-changes-state-that-is-set-after-the-emit` | open then, and [mended since](making-records-again.md), [journal](bugs/step-changes-state-that-is-set-after-the-emit.md) |
 | Found or mended in landing 4 | | `told-mark-outlives-the-pipeline` | mended, or narrowed to another case: [journal](bugs/told-mark-outlives-the-pipeline.md) |
 | Found or mended in landing 4 | | `unsigned-arrays-and-bytes-are-signed` | mended, or narrowed to another case: [journal](bugs/unsigned-arrays-and-bytes-are-signed.md) |
-| Found or mended in landing 4 | | `upgrade-from-0.3.0-stops-a-moved-output` | open: [case](../faults/known/restores/upgrade-from-0.3.0-stops-a-moved-output.sh), [journal](bugs/upgrade-from-0.3.0-stops-a-moved-output.md) |
+| Found or mended in landing 4 | | `upgrade-from-0.3.0-stops-a-moved-output` | open: case `upgrade-from-0.3.0-stops-a-moved-output.sh`, [journal](bugs/upgrade-from-0.3.0-stops-a-moved-output.md) |
 | Found during the round | | `aborted-upload-behind-a-reader` | open: [case](../faults/known/restores/aborted-upload-behind-a-reader.sh) |
 | Found during the round | | `accepted-logs-delay-records` | open: [case](../faults/known/load/accepted-logs-delay-records.sh) |
 | Found during the round | | `cache-in-a-static-final-map-is-torn` | open then, and [mended since](making-records-again.md) |
-| Found during the round | | `destroyed-copy-at-the-instant-of-its-rename` | open: [case](../faults/known/restores/destroyed-copy-at-the-instant-of-its-rename.sh) |
+| Found during the round | | `destroyed-copy-at-the-instant-of-its-rename` | open: case `destroyed-copy-at-the-instant-of-its-rename.sh` |
 | Found during the round | | `fork-cuts-a-view-from-its-collection` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `fork-shares-a-builder-in-a-char-sequence` | mended in landing 5, or narrowed to another case: [journal](bugs/fork-shares-a-builder-in-a-char-sequence.md) |
 | Found during the round | | `iterator-of-a-stream-is-shared` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `late-cache-is-copied-without-its-lock` | open then, and [mended since](making-records-again.md) |
-| Found during the round | | `late-node-skips-a-file-whose-name-was-used-again` | open: [case](../faults/known/restores/late-node-skips-a-file-whose-name-was-used-again.sh) |
+| Found during the round | | `late-node-skips-a-file-whose-name-was-used-again` | open: case `late-node-skips-a-file-whose-name-was-used-again.sh` |
 | Found during the round | | `late-table-is-copied-for-each-record` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `made-key-hides-dropped-lines` | open: case `made-key-hides-dropped-lines.sh` |
 | Found during the round | | `other-writers-batch-outgrows-the-quota` | open then, and [mended since](kafka-intents.md) |
-| Found during the round | | `restore-without-any-note-skips-deleted-input` | open: [case](../faults/known/restores/restore-without-any-note-skips-deleted-input.sh) |
+| Found during the round | | `restore-without-any-note-skips-deleted-input` | open: case `restore-without-any-note-skips-deleted-input.sh` |
 | Found during the round | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
 | Found during the round | | `step-changes-state-through-a-list` | open then, and [mended since](making-records-again.md) |
 | Found in landing 4 | | `tie-behind-a-table-is-cut` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
@@ -819,7 +819,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 4 | | `long-result-hides-a-tie` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
 | Found in landing 5 | | `added-record-in-time-order-takes-a-uuid` | open: case `added-record-in-time-order-takes-a-uuid.sh`, [journal](bugs/added-record-in-time-order-takes-a-uuid.md) |
 | Found in landing 5 | | `added-record-takes-the-next-ones-uuid` | mended, or narrowed to another case: [journal](bugs/added-record-takes-the-next-ones-uuid.md) |
-| Found in landing 5 | | `backup-of-a-running-store-cannot-run` | open: [case](../faults/known/admin/backup-of-a-running-store-cannot-run.sh), [journal](bugs/backup-of-a-running-store-cannot-run.md) |
+| Found in landing 5 | | `backup-of-a-running-store-cannot-run` | open: case `backup-of-a-running-store-cannot-run.sh`, [journal](bugs/backup-of-a-running-store-cannot-run.md) |
 | Found in landing 5 | | `chain-drops-all-behind-an-added-operator` | mended, or narrowed to another case: [journal](bugs/chain-drops-all-behind-an-added-operator.md) |
 | Found in landing 5 | | `chain-mixes-up-channels-after-a-union` | mended, or narrowed to another case: [journal](bugs/chain-mixes-up-channels-after-a-union.md) |
 | Found in landing 5 | | `changed-total-field-passes-upgrade` | mended, or narrowed to another case: [journal](bugs/changed-total-field-passes-upgrade.md) |
@@ -830,11 +830,11 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `fast-broker-clock-doubles-an-epoch-of-0.3.0` | open then, and [mended since](kafka-intents.md) |
 | Found in landing 5 | | `fast-broker-clock-repeats-compacted-records` | open then, and [mended since](kafka-intents.md) |
 | Found in landing 5 | | `file-deleted-under-0.3.0-copied-back-is-read-twice` | open: since [fixed](file-ledger.md), [journal](bugs/file-deleted-under-0.3.0-copied-back-is-read-twice.md) |
-| Found in landing 5 | | `find-takes-lost-history-for-a-gap` | open: [case](../faults/known/restores/find-takes-lost-history-for-a-gap.sh), [journal](bugs/find-takes-lost-history-for-a-gap.md) |
+| Found in landing 5 | | `find-takes-lost-history-for-a-gap` | open: case `find-takes-lost-history-for-a-gap.sh`, [journal](bugs/find-takes-lost-history-for-a-gap.md) |
 | Found in landing 5 | | `fork-after-restore-repeats-lost-fork` | mended, or narrowed to another case: [journal](bugs/fork-after-restore-repeats-lost-fork.md) |
-| Found in landing 5 | | `fork-repeats-a-lost-fork-that-republished` | open: [case](../faults/known/restores/fork-repeats-a-lost-fork-that-republished.sh) |
+| Found in landing 5 | | `fork-repeats-a-lost-fork-that-republished` | open: case `fork-repeats-a-lost-fork-that-republished.sh` |
 | Found in landing 5 | | `fork-reuses-record-ids` | mended, or narrowed to another case: [journal](bugs/fork-reuses-record-ids.md) |
-| Found in landing 5 | | `half-written-epoch-hides-a-restore` | open: [case](../faults/known/sinks/half-written-epoch-hides-a-restore.sh), [journal](bugs/half-written-epoch-hides-a-restore.md) |
+| Found in landing 5 | | `half-written-epoch-hides-a-restore` | open: case `half-written-epoch-hides-a-restore.sh`, [journal](bugs/half-written-epoch-hides-a-restore.md) |
 | Found in landing 5 | | `hold-up-shows-a-secret` | mended, or narrowed to another case: [journal](bugs/hold-up-shows-a-secret.md) |
 | Found in landing 5 | | `ignored-field-still-published` | open: case `ignored-field-still-published.sh`, [journal](bugs/ignored-field-still-published.md) |
 | Found in landing 5 | | `late-node-repeats-an-epoch-whose-note-is-swept` | open then, and [mended since](kafka-intents.md), [journal](bugs/late-node-repeats-an-epoch-whose-note-is-swept.md) |
@@ -847,7 +847,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `odd-scheme-becomes-a-folder` | mended, or narrowed to another case: [journal](bugs/odd-scheme-becomes-a-folder.md) |
 | Found in landing 5 | | `one-keys-timers-hold-the-epoch` | open: [case](../faults/known/load/one-keys-timers-hold-the-epoch.sh), [journal](bugs/one-keys-timers-hold-the-epoch.md) |
 | Found in landing 5 | | `published-idle-window-holds-later-windows` | open: [case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
-| Found in landing 5 | | `redirect-after-restore-refuses-a-repeat` | open: [case](../faults/known/sinks/redirect-after-restore-refuses-a-repeat.sh), [journal](bugs/redirect-after-restore-refuses-a-repeat.md) |
+| Found in landing 5 | | `redirect-after-restore-refuses-a-repeat` | open: case `redirect-after-restore-refuses-a-repeat.sh`, [journal](bugs/redirect-after-restore-refuses-a-repeat.md) |
 | Found in landing 5 | | `refused-epoch-is-said-to-be-published` | mended, or narrowed to another case: [journal](bugs/refused-epoch-is-said-to-be-published.md) |
 | Found in landing 5 | | `repair-cannot-pass-an-outage-of-0.3.0` | open: case, [journal](bugs/repair-cannot-pass-an-outage-of-0.3.0.md) |
 | Found in landing 5 | | `repair-does-not-pace-added-records-after-waking` | open: case `repair-does-not-pace-added-records-after-waking.sh`, [journal](bugs/repair-does-not-pace-added-records-after-waking.md) |
@@ -859,7 +859,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `repair-reads-csv-without-its-header` | mended, or narrowed to another case: [journal](bugs/repair-reads-csv-without-its-header.md) |
 | Found in landing 5 | | `repair-runs-without-an-added-input` | mended, or narrowed to another case: [journal](bugs/repair-runs-without-an-added-input.md) |
 | Found in landing 5 | | `replay-ignores-a-new-header` | open: case, [journal](bugs/replay-ignores-a-new-header.md) |
-| Found in landing 5 | | `second-fork-in-a-moved-folder-stops` | open: [case](../faults/known/admin/second-fork-in-a-moved-folder-stops.sh), [journal](bugs/second-fork-in-a-moved-folder-stops.md) |
+| Found in landing 5 | | `second-fork-in-a-moved-folder-stops` | open: case `second-fork-in-a-moved-folder-stops.sh`, [journal](bugs/second-fork-in-a-moved-folder-stops.md) |
 | Found in landing 5 | | `shorter-csv-object-is-never-read` | mended, or narrowed to another case: [journal](bugs/shorter-csv-object-is-never-read.md) |
 | Found in landing 5 | | `sink-that-counts-loses-after-restore` | mended, or narrowed to another case: [journal](bugs/sink-that-counts-loses-after-restore.md) |
 | Found in landing 5 | | `skipping-parallel-sink-stops-for-good` | mended, or narrowed to another case: [journal](bugs/skipping-parallel-sink-stops-for-good.md) |
