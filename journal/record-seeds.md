@@ -17,4 +17,4 @@ one more record through therefore gave it the next record's UUID, and a repair w
 Only the last was built. The seed is at the end of the entry's key in the tree, so the state's schema is unchanged, an upgrade leaves the seed alone, and old entries simply have none.
 A record's reads of the clock are numbered from a place that its seed gives. Once the clock has moved within an event, each later reader gets a tick of its own, so dropping one loses no other's time.
 
-In a log of 0.4.0, a record that only the fix sends gets a seed, and so takes no other's values. A record that the fix removes still shifts the draws of those of its key and time.
+In a log of 0.4.0, a record that only the fix sends gets a seed, and so takes no other's values. A record that the fix removes would shift the draws of those of its key and time, so `try` and `repair` then cannot verify.

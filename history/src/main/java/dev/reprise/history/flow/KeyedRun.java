@@ -6,10 +6,13 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.TaskStart;
@@ -63,6 +66,9 @@ final class KeyedRun extends TaskRun {
 
   /** Null for production's own code. */
   private @Nullable KeyedDriver driver;
+
+  /** Null unless its records wait for their time, in a log that has no seeds for them. */
+  private @Nullable SharedDraws sharedDraws;
 
   private @Nullable Capture capture;
 
@@ -134,6 +140,9 @@ final class KeyedRun extends TaskRun {
     if (first) {
       open(production);
     }
+    if (sharedDraws != null) {
+      player().watchDraws(sharedDraws::noteDraw);
+    }
     visits = 0;
     nextEvent = 0;
     capture = run.capture();
@@ -170,6 +179,12 @@ final class KeyedRun extends TaskRun {
     Wiring wiring = setting.wiring();
     scheduler = new Scheduler(wiring, self, production, task().recordedWatermark(), this::receive);
     if (setting.isOtherCode()) {
+      if (!production.follows(Rule.RECORD_SEEDS)
+          && player().dataflow().stage(self.operator().name()).logic()
+              instanceof Logic.Processed<?, ?, ?, ?> it
+          && it.outOfOrder() != null) {
+        sharedDraws = new SharedDraws();
+      }
       driver =
           new KeyedDriver(
               player().dataflow(), wiring.is, self, scheduler.inbox, task(), clockTimers);
@@ -200,6 +215,7 @@ final class KeyedRun extends TaskRun {
       case LogEntry.Timers _ -> {
         if (mayFire()) {
           pairTimers(step, handled(play(step)));
+          checkDraws(step);
         }
       }
       case LogEntry.DueKeys due -> visit(step, due);
@@ -247,9 +263,21 @@ final class KeyedRun extends TaskRun {
     } else {
       boolean moves = isMove(step);
       scheduler().deliver(step, batch, departures().clock);
+      if (sharedDraws != null && !scheduler().feed.is(step.firstEvent(), step.events())) {
+        sharedDraws.noteInput(Rows.canonical(batch.records()), step.firstEvent(), scheduler().feed);
+      }
       if (moves) {
         var _ = receive();
       }
+    }
+  }
+
+  private void checkDraws(Step timers) {
+    if (sharedDraws != null && sharedDraws.areShifted(timers.inputs(), timers.firstEvent())) {
+      throw new CodeStopped(
+          "in epoch %s, this code drops a record of %s that shared its random values with others of its key and time, and the release that recorded them did not note which were whose. Start from a later epoch, or read the input again with `reprise fork --from-epoch`"
+              .formatted(epoch(), self),
+          true);
     }
   }
 

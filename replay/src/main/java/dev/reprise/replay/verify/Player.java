@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -305,6 +306,11 @@ public final class Player {
   /** Draws the random values that a log's own rules gave, though the task follows newer ones. */
   public void drawAsIn(LogHeader recorded) {
     outside.begin(recorded);
+  }
+
+  /** Hears the number of each event that draws a random value. It must precede the first step. */
+  public void watchDraws(LongConsumer events) {
+    outside.watchDraws((_, drawn) -> events.accept(drawn.event()));
   }
 
   /** Takes answers for questions that production's event did not ask. */
