@@ -152,6 +152,16 @@ class FormatsTest {
     }
   }
 
+  @Test
+  void aRowsLastCellMayHaveALoneCarriageReturnInQuotes() {
+    byte[] file = "scan_id,depot\n1,\"A\rB\"\n2,\"C\r\"\r\n3,\"D\"\n".getBytes(UTF_8);
+    try (var test = copying(Row.class, Format.csv(), Format.json()).sendFile("in", file)) {
+      assertThat(test.output("out", Row.class))
+          .extracting(Row::depot)
+          .containsExactly("A\rB", "C\r", "D");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
