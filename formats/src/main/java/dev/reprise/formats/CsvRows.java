@@ -29,7 +29,8 @@ public final class CsvRows {
   public List<@Nullable String> split(String text) {
     Iterator<?> rows = parser == null ? open() : parser;
     parser = null; // One that throws is not used again.
-    // After a quoted cell that has a lone CR, FastCSV passes over a bare LF as that CR's other half.
+    // After a quoted cell that has a lone CR, FastCSV passes over a bare LF as that CR's other
+    // half.
     row = text + "\r\n";
     fed = 0;
     starved = false;

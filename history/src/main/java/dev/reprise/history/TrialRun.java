@@ -4,7 +4,6 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.history.flow.CodeStopped;
 import dev.reprise.history.flow.PipelineRun;
 import dev.reprise.history.flow.RunFindings;
-import dev.reprise.history.lines.EarlierLines;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Code;
@@ -71,6 +70,7 @@ final class TrialRun implements Closeable {
   /** Runs those of some epochs that are listed, which must come after any that it has run. */
   void add(Archive archive, long from, long to) throws IOException, CannotVerify {
     this.archive = archive;
+    lines.learnOutputs(archive.history());
     first = Math.min(first, from);
     last = to;
     List<Epoch> more = between(from, to).stream().filter(it -> !it.operators().isEmpty()).toList();
@@ -103,8 +103,7 @@ final class TrialRun implements Closeable {
     if (stopped == null) {
       flow.checkWhole();
     }
-    LineChanges.Sum sum =
-        lines.finish(isWhole(), new EarlierLines(archive, first, progress), progress);
+    LineChanges.Sum sum = lines.finish(isWhole(), archive, first, progress);
     RunFindings findings = flow.findings();
     List<Epoch> done = flow.done();
     var changes =

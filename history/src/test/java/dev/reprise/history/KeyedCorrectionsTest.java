@@ -44,6 +44,7 @@ class KeyedCorrectionsTest {
     @Override
     public void define(Pipeline pipeline) {
       boolean fixed = Boolean.parseBoolean(pipeline.parameter("fixed", "false"));
+      String output = pipeline.parameter(fixed ? "fixed-output" : "output", "posted");
       var rows =
           pipeline
               .read("in", Step.class)
@@ -56,14 +57,16 @@ class KeyedCorrectionsTest {
                   (step, _, out) -> rows(step, fixed).forEach(out::emit));
       rows.filter(it -> it.value > 0)
           .writeTo(
-              "posted",
+              output,
               Format.envelope(
                   Format.csv().withoutHeader(), (Row it, Envelope to) -> to.key(it.key)));
       rows.filter(it -> it.value == 0)
           .writeTo(
-              "posted",
+              output,
               Format.envelope(Format.json(), (Row it, Envelope to) -> to.key(it.key).tombstone()));
-      List.of("large", "running", "turnover").forEach(rows.filter(_ -> false)::writeTo);
+      Stream.of("posted", "large", "running", "turnover")
+          .filter(it -> !it.equals(output))
+          .forEach(rows.filter(_ -> false)::writeTo);
     }
 
     static Stream<Row> rows(Step step, boolean fixed) {
@@ -214,6 +217,45 @@ class KeyedCorrectionsTest {
     try (var run = record("a1 a2", "a1", "", "a2")) {
       assertThat(attempt(run, 1).changes().changed()).isZero();
       assertThat(corrections).isEmpty();
+    }
+  }
+
+  @Test
+  void outputsThatShareAPlaceShareTheirKeys() throws Exception {
+    try (var run = record("a1 b1 c1", "a1 b2")) {
+      run.restartWith(Map.of("output", "large", "fixed-output", "large"))
+          .writing("large", dir.resolve("posted").toString())
+          .start(1, Set.of("in", "ledger"));
+      commit(run, List.of(new Script.Step("", "a2 b3 c3", "b3 c3")));
+      run.stop();
+      for (int from = 1; from <= 2; from++) {
+        attempt(run, from);
+        check(from);
+      }
+    }
+  }
+
+  @Test
+  void outputsInTwoPlacesKeepTheirKeysApart() throws Exception {
+    try (var run = record("a1", "a1")) {
+      run.restartWith(Map.of("output", "large", "fixed-output", "large"))
+          .start(1, Set.of("in", "ledger"));
+      commit(run, List.of(new Script.Step("", "a2", "")));
+      attempt(run.stop(), 2);
+      assertThat(only("add"))
+          .map(KeyedCorrectionsTest::row)
+          .containsExactly(new Script.Row("a", 0));
+    }
+  }
+
+  @Test
+  void aFixThatRenamesAnOutputDeletesNoKeyThatItWrites() throws Exception {
+    try (var run = new Recording(dir, 1, Script.class)) {
+      run.restartWith(Map.of("fixed-output", "large")).start(1, Set.of("in", "ledger"));
+      commit(run, List.of(new Script.Step("", "", "a1")));
+      commit(run, List.of(new Script.Step("", "a2 b2", "a2")));
+      attempt(run.stop(), 1);
+      assertThat(upserted(written(Integer.MAX_VALUE), only("add"))).isEqualTo(Map.of("a", 2));
     }
   }
 

@@ -149,6 +149,22 @@ public final class Recording implements AutoCloseable {
     return this;
   }
 
+  /** Has the next attempt write an output to this URL. */
+  public Recording writing(String output, String url) {
+    Map<String, String> outputs = new HashMap<>(submission.outputs());
+    outputs.put(output, url);
+    submission =
+        new Submission(
+            NAME,
+            submission.code(),
+            submission.parameters(),
+            submission.inputs(),
+            outputs,
+            1,
+            List.copyOf(ALL));
+    return this;
+  }
+
   /** A jar of a sample pipeline, and those that it extends. */
   public static Path jar(Path dir, Class<? extends PipelineDefinition> definition)
       throws IOException {

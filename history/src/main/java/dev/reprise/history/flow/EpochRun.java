@@ -2,7 +2,6 @@ package dev.reprise.history.flow;
 
 import dev.reprise.history.lines.ChangedLines;
 import dev.reprise.history.lines.LineChanges;
-import dev.reprise.history.lines.RouteIds;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.Epoch;
@@ -73,7 +72,9 @@ record EpochRun(
         lineChanges.open(
             task.operator().name(),
             task.index(),
-            new RouteIds(output, ids(task, recordedRoute), ids(task, route) + "c"));
+            output,
+            ids(task, recordedRoute),
+            ids(task, route) + "c");
     changed.add(lines);
     return lines;
   }

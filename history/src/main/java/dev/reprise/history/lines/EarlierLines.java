@@ -18,33 +18,34 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * What a pipeline published before a range, an epoch at a time and the newest first. It ends at an
  * epoch with no capture. Such a one keeps no output, or stands for a repair or a fork, before which
  * the sinks hold other lines than the store does.
  */
-public final class EarlierLines {
+final class EarlierLines {
   interface Listener {
     /** {@code text} lacks its line feed. */
     void line(RouteIds route, long number, Bytes text);
   }
 
   private final Archive archive;
+  private final OutputTables tables;
   private final long firstOfRange;
   private final Progress progress;
   private long epoch;
-  private Set<String> outputs = Set.of();
+  private Set<String> wanted = Set.of();
 
-  public EarlierLines(Archive archive, long firstOfRange, Progress progress) {
+  EarlierLines(Archive archive, OutputTables tables, long firstOfRange, Progress progress) {
     this.archive = archive;
     this.firstOfRange = firstOfRange;
+    this.tables = tables;
     this.progress = progress;
     this.epoch = firstOfRange;
   }
 
-  /** Moves to these outputs' lines of the epoch before, and says whether there is one to read. */
+  /** Moves to these tables' lines of the epoch before, and says whether there is one to read. */
   boolean stepBack(Set<String> wanted) {
     if (archive
         .history()
@@ -54,7 +55,7 @@ public final class EarlierLines {
       return false;
     }
     epoch--;
-    outputs = new TreeSet<>(wanted);
+    this.wanted = Set.copyOf(wanted);
     progress.counted(
         "looking for keys' earlier values, epoch", firstOfRange - epoch, firstOfRange - 1);
     return true;
@@ -68,8 +69,10 @@ public final class EarlierLines {
   void forEachLine(Listener listener) throws IOException {
     Epoch at = archive.history().epoch(epoch).orElseThrow();
     for (TaskSnapshot task : archive.manifest().snapshots(at)) {
-      for (String output : outputs) {
-        read(at, task, output, listener);
+      for (String output : task.staged().stream().map(StagedPart::output).distinct().toList()) {
+        if (wanted.contains(tables.of(output))) {
+          read(at, task, output, listener);
+        }
       }
     }
   }
@@ -107,7 +110,7 @@ public final class EarlierLines {
     private long number;
 
     Route(String output, String published) {
-      this.ids = new RouteIds(output, published, "");
+      this.ids = new RouteIds(output, tables.of(output), published, "");
     }
 
     boolean passOne(Listener listener) throws IOException {

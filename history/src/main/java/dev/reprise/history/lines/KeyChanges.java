@@ -46,6 +46,9 @@ final class KeyChanges implements Closeable {
   /** Whether the output before the range has been read back to the pipeline's first line. */
   private boolean knowsAllEarlierLines;
 
+  /** Whether the run writes no line for some key that production wrote. */
+  private boolean hasUnwrittenKeys;
+
   KeyChanges(Scratch scratch) {
     this.table = new KeyTable(scratch);
     this.listed = new Spool(scratch);
@@ -131,18 +134,19 @@ final class KeyChanges implements Closeable {
     Map<String, Long> lacking = new HashMap<>();
     forEachDiffering((row, route) -> {
       if (!row.hasValue) {
-        lacking.merge(route.output(), 1L, Long::sum);
+        lacking.merge(route.table(), 1L, Long::sum);
       }
     });
+    hasUnwrittenKeys = !lacking.isEmpty();
     Map<RouteIds, Integer> numbers = new HashMap<>();
     while (!lacking.isEmpty() && earlier.stepBack(lacking.keySet())) {
       int firstOfEpoch = routes.size();
       earlier.forEachLine((route, number, text) -> {
-        OutputKey key = OutputKey.of(route.output(), text);
+        OutputKey key = OutputKey.of(route.table(), text);
         Row row = key == null ? null : table.select(key);
         if (row != null && row.listed && (!row.hasValue || row.route >= firstOfEpoch)) {
           if (!row.hasValue) {
-            lacking.computeIfPresent(route.output(), (_, keys) -> keys == 1 ? null : keys - 1);
+            lacking.computeIfPresent(route.table(), (_, keys) -> keys == 1 ? null : keys - 1);
           }
           if (numbers.putIfAbsent(route, routes.size()) == null) {
             routes.add(route);
@@ -174,7 +178,7 @@ final class KeyChanges implements Closeable {
   }
 
   private @Nullable Row rowOf(RouteIds route, Line line) {
-    OutputKey key = OutputKey.of(route.output(), requireNonNull(line.text()));
+    OutputKey key = OutputKey.of(route.table(), requireNonNull(line.text()));
     return key == null ? null : table.select(key);
   }
 
@@ -189,20 +193,32 @@ final class KeyChanges implements Closeable {
     return !row.hasValue && !knowsAllEarlierLines;
   }
 
-  /** A last line that was published is withdrawn and added, so the count of lines stays right. */
+  /**
+   * The keys that the run writes come after those that it doesn't. The code may have renamed an
+   * output, whose place is not yet known, and the old name's tombstones must not undo its values.
+   */
   void writeLastValues(CorrectionWriter out) throws IOException {
-    forEachDiffering((row, route) -> {
-      String published = route.published() + row.number;
-      if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
-        var line = new Line(idOfLast(row), table.text(row));
-        out.add(route.output(), line, row.replaces ? published : null, false);
-      } else if (row.hasValue) {
-        out.withdraw(route.output(), new Line(published, table.text(row)), false);
-        out.add(route.output(), new Line(published + "c", table.text(row)), published, false);
-      } else if (!isUnknown(row)) {
-        out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, false);
-      }
-    });
+    for (boolean written : hasUnwrittenKeys ? List.of(false, true) : List.of(true)) {
+      forEachDiffering((row, route) -> {
+        if (row.isWritten() == written) {
+          writeLastValue(row, route, out);
+        }
+      });
+    }
+  }
+
+  /** A last line that was published is withdrawn and added, so the count of lines stays right. */
+  private void writeLastValue(Row row, RouteIds route, CorrectionWriter out) throws IOException {
+    String published = route.published() + row.number;
+    if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
+      var line = new Line(idOfLast(row), table.text(row));
+      out.add(route.output(), line, row.replaces ? published : null, false);
+    } else if (row.hasValue) {
+      out.withdraw(route.output(), new Line(published, table.text(row)), false);
+      out.add(route.output(), new Line(published + "c", table.text(row)), published, false);
+    } else if (!isUnknown(row)) {
+      out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, false);
+    }
   }
 
   private static Bytes tombstone(Bytes line) {
@@ -218,9 +234,9 @@ final class KeyChanges implements Closeable {
     Map<String, LineChanges.Keys> sums = new TreeMap<>();
     forEachDiffering((row, route) ->
         sums.merge(
-            route.output(),
+            route.table(),
             new LineChanges.Keys(
-                route.output(),
+                route.table(),
                 1,
                 row.wasLast == row.isLast ? 0 : 1,
                 corrected && isUnknown(row) ? 1 : 0),

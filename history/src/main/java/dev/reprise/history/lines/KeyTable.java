@@ -55,6 +55,11 @@ final class KeyTable implements AutoCloseable {
     /** The last line, or null if it is so long that it has a part of its own. */
     private @Nullable Bytes text = Bytes.EMPTY;
 
+    /** Whether the run has any line for the key. */
+    boolean isWritten() {
+      return is != 0;
+    }
+
     boolean differs() {
       return was != is || (changed && contested);
     }

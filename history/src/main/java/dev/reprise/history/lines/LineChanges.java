@@ -2,6 +2,8 @@ package dev.reprise.history.lines;
 
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.store.manifest.History;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +43,7 @@ public final class LineChanges implements Closeable {
   private final Scratch scratch;
   private final @Nullable Path corrections;
   private final List<ChangedLines> all = new ArrayList<>();
+  private final OutputTables tables = new OutputTables();
   private final KeyChanges keys;
 
   /** {@code corrections} is the file that {@link #finish} may write, if any. */
@@ -50,8 +53,15 @@ public final class LineChanges implements Closeable {
     this.keys = new KeyChanges(scratch);
   }
 
-  /** Starts one route's epoch. */
-  public ChangedLines open(String operator, int task, RouteIds ids) {
+  /** Call it before any of this history's epochs is run. */
+  public void learnOutputs(History history) {
+    tables.learn(history);
+  }
+
+  /** Starts one route's epoch. The ids are as in {@link RouteIds}. */
+  public ChangedLines open(
+      String operator, int task, String output, String published, String added) {
+    var ids = new RouteIds(output, tables.of(output), published, added);
     return new ChangedLines(operator, task, ids, scratch, corrections != null);
   }
 
@@ -70,12 +80,13 @@ public final class LineChanges implements Closeable {
    *
    * @param whole whether they are all that there are, so that corrections can be written
    */
-  public Sum finish(boolean whole, EarlierLines earlier, Progress progress) throws IOException {
+  public Sum finish(boolean whole, Archive archive, long firstEpoch, Progress progress)
+      throws IOException {
     long moved = MovedLines.mark(all, Runtime.getRuntime().maxMemory() / 4) + markMovedByKey();
     Map<List<String>, OutputChange.Tally> tallies = new LinkedHashMap<>();
     try (var out = corrections == null || !whole ? null : new CorrectionWriter(corrections)) {
       if (out != null) {
-        keys.findEarlierValues(earlier);
+        keys.findEarlierValues(new EarlierLines(archive, tables, firstEpoch, progress));
       }
       for (int i = 0; i < all.size(); i++) {
         ChangedLines some = all.get(i);

@@ -10,10 +10,10 @@ import java.io.DataOutput;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The hash of an output's name and of one of its messages' keys. */
+/** The hash of a table's name and of one of its messages' keys. */
 record OutputKey(long high, long low) {
   /** Null if the line has no key. */
-  static @Nullable OutputKey of(String output, Bytes line) {
+  static @Nullable OutputKey of(String table, Bytes line) {
     Bytes key = bytesOf(line);
     if (key == null) {
       return null;
@@ -21,7 +21,7 @@ record OutputKey(long high, long low) {
     HashValue128 hash =
         Hashing.xxh3_128().hashBytesTo128Bits(key.array(), key.from(), key.length());
     return new OutputKey(
-        hash.getMostSignificantBits() ^ Hashing.wyhashFinal4().hashCharsToLong(output),
+        hash.getMostSignificantBits() ^ Hashing.wyhashFinal4().hashCharsToLong(table),
         hash.getLeastSignificantBits());
   }
 
