@@ -32,21 +32,35 @@ final class AvroDefaults {
       Map<String, String> byName = new HashMap<>();
       AvroClasses.schemasIn(type)
           .forEach((held, schema) -> byName.put(Codecs.of(held).schema().getFullName(), schema));
-      addInside(own, byName, new HashSet<>());
+      new Search(byName, AvroClasses.fixedSchemasIn(type)).visit(own, "");
     }
   }
 
-  private void addInside(Shape own, Map<String, String> generated, Set<Shape> visited) {
-    String schema = generated.get(own.fullName());
-    if (schema != null) {
-      add(own, AvroDecoder.lenientParser().parse(schema));
-    } else if (visited.add(own)) {
-      switch (own.kind()) {
-        case NULLABLE, LIST, SET, MAP -> {
-          addInside(own.key(), generated, visited);
-          addInside(own.element(), generated, visited);
+  /** Looks through classes of the user's own for the generated ones that they hold. */
+  private final class Search {
+    private final Map<String, String> byName;
+    private final Map<String, String> fixedByField;
+    private final Set<Shape> visited = new HashSet<>();
+
+    Search(Map<String, String> byName, Map<String, String> fixedByField) {
+      this.byName = byName;
+      this.fixedByField = fixedByField;
+    }
+
+    void visit(Shape own, String field) {
+      String schema =
+          own.kind() == Kind.BYTES ? fixedByField.get(field) : byName.get(own.fullName());
+      if (schema != null) {
+        add(own, AvroDecoder.lenientParser().parse(schema));
+      } else if (visited.add(own)) {
+        switch (own.kind()) {
+          case NULLABLE, LIST, SET, MAP -> {
+            visit(own.element(), field);
+            visit(own.key(), field + " keys");
+          }
+          default ->
+              own.members().forEach(it -> visit(it.shape(), own.fullName() + "." + it.name()));
         }
-        default -> own.members().forEach(it -> addInside(it.shape(), generated, visited));
       }
     }
   }
@@ -69,6 +83,11 @@ final class AvroDefaults {
   /** The schema that a record, an enum or a scalar was generated from, if it was. */
   @Nullable Schema declared(Shape record) {
     return declared.get(record);
+  }
+
+  /** The shapes that have such a schema. */
+  Set<Shape> shapes() {
+    return declared.keySet();
   }
 
   /**

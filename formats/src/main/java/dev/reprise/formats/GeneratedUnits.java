@@ -4,12 +4,13 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.record.Rule;
-import dev.reprise.types.AvroClasses;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -19,43 +20,77 @@ import org.jspecify.annotations.Nullable;
  * has only those bytes and numbers, so an upgrade must not change what they mean.
  */
 public final class GeneratedUnits {
-  private GeneratedUnits() {}
+  private static final Set<Kind> COLLECTIONS = Set.of(Kind.LIST, Kind.SET, Kind.MAP);
 
-  /** Words for a field whose unit differs between two versions' types, or null if none does. */
-  public static @Nullable String change(List<Class<?>> was, List<Class<?>> is) {
-    Map<String, String> before = in(was);
-    for (var field : in(is).entrySet()) {
-      String old = before.get(field.getKey());
-      if (old != null && !old.equals(field.getValue())) {
-        return "%s was stored %s, and would be read %s"
-            .formatted(field.getKey(), old, field.getValue());
-      }
+  private final Version was;
+  private final Version is;
+  private final Set<List<Shape>> compared = new HashSet<>();
+
+  private record Version(Shape shape, AvroDefaults declared) {
+    static Version of(Class<?> type) {
+      Shape shape = Shape.of(Codecs.of(type).schema());
+      return new Version(shape, new AvroDefaults(type, shape, Rule.CURRENT));
     }
-    return null;
   }
 
-  /** The unit of each such field in these types, by its record's name and its own. */
-  public static Map<String, String> in(List<Class<?>> types) {
-    Map<String, String> units = new TreeMap<>();
-    for (Class<?> root : types) {
-      for (Class<?> type : AvroClasses.schemasIn(root).keySet()) {
-        Shape shape = Shape.of(Codecs.of(type).schema());
-        var declared = new AvroDefaults(type, shape, Rule.CURRENT);
-        for (Shape.Member field : shape.members()) {
-          String unit = unitOf(field.shape(), declared);
-          if (unit != null) {
-            units.put(type.getSimpleName() + "." + field.name(), unit);
-          }
-        }
+  private GeneratedUnits(Class<?> was, Class<?> is) {
+    this.was = Version.of(was);
+    this.is = Version.of(is);
+  }
+
+  /** Whether a type holds any such bytes or numbers. */
+  public static boolean areIn(Class<?> type) {
+    AvroDefaults declared = Version.of(type).declared;
+    return declared.shapes().stream().anyMatch(it -> unitOf(it, declared) != null);
+  }
+
+  /**
+   * Words for a field whose unit differs between two versions, or null if none does. Each version's
+   * types are given by their place in the state. Fields are paired as an upgrade pairs them, so the
+   * names of their classes do not count.
+   */
+  public static @Nullable String change(Map<String, Class<?>> was, Map<String, Class<?>> is) {
+    List<String> changes = new ArrayList<>();
+    is.forEach((place, type) -> {
+      Class<?> old = was.get(place);
+      if (old != null) {
+        var units = new GeneratedUnits(old, type);
+        units.compare(units.was.shape, units.is.shape, type.getSimpleName(), changes);
       }
+    });
+    return changes.stream().sorted().findFirst().orElse(null);
+  }
+
+  private void compare(Shape old, Shape now, String field, List<String> changes) {
+    if (!compared.add(List.of(old, now))) {
+      return;
     }
-    return units;
+    if (now.kind() == Kind.NULLABLE) {
+      compare(old.kind() == Kind.NULLABLE ? old.element() : old, now.element(), field, changes);
+    } else if (COLLECTIONS.contains(old.kind()) && COLLECTIONS.contains(now.kind())) {
+      compare(old.key(), now.key(), field, changes);
+      compare(old.element(), now.element(), field, changes);
+    } else if (old.kind() == Kind.RECORD && now.kind() == Kind.SEALED) {
+      compareMember(new Shape.Member(old.toString(), old.toString(), false, old), now, changes);
+    } else {
+      old.members().forEach(it -> compareMember(it, now, changes));
+    }
+    String before = unitOf(old, was.declared);
+    String after = unitOf(now, is.declared);
+    if (before != null && after != null && !before.equals(after)) {
+      changes.add("%s was stored %s, and would be read %s".formatted(field, before, after));
+    }
+  }
+
+  private void compareMember(Shape.Member old, Shape now, List<String> changes) {
+    int index = now.indexOf(old.name(), old.jsonName());
+    if (index >= 0) {
+      Shape.Member member = now.member(index);
+      compare(old.shape(), member.shape(), now + "." + member.name(), changes);
+    }
   }
 
   private static @Nullable String unitOf(Shape held, AvroDefaults declared) {
-    if (held.kind() == Kind.NULLABLE || held.kind() == Kind.LIST || held.kind() == Kind.MAP) {
-      return unitOf(held.element(), declared);
-    }
     Schema own = declared.declared(held);
     if (own == null) {
       return null;

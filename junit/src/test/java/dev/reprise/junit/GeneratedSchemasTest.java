@@ -3,6 +3,7 @@ package dev.reprise.junit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Format;
@@ -13,11 +14,14 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
+import dev.reprise.junit.generated.Price;
 import dev.reprise.junit.generated.Shipment;
 import dev.reprise.junit.generated.ShipmentStatus;
+import dev.reprise.junit.generated.finer.Consignment;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,14 @@ class GeneratedSchemasTest {
   private static final int SENT = 1;
 
   record Change(List<Shipment> after) {}
+
+  record Consigned(Optional<List<Consignment>> after) {}
+
+  record Both(List<Shipment> after, List<dev.reprise.junit.generated.finer.Shipment> finer) {}
+
+  record Prices(List<Price> after) {}
+
+  record FinerPrices(List<dev.reprise.junit.generated.finer.Price> after) {}
 
   record Flagged(ShipmentStatus after) {}
 
@@ -140,5 +152,51 @@ class GeneratedSchemasTest {
               test.upgrade(() -> keeping(dev.reprise.junit.generated.finer.Shipment.class, finer)))
           .withMessageContaining("Shipment.fee was stored with a scale of 2");
     }
+  }
+
+  @Test
+  void aGeneratedFixedKeepsItsScaleOutsideItsRecord() {
+    String decimal = "{'type':'bytes','logicalType':'decimal','precision':20,'scale':4}";
+    var value = new ByteWriter();
+    value.writeZigzag(1);
+    Scalars.write(Kind.BYTES, BigInteger.valueOf(125_000).toByteArray(), value);
+    value.writeZigzag(0);
+    String schema = around("{'type':'array','items':" + decimal + "}");
+    Price price = read(Prices.class, Rule.CURRENT, schema, value).after().getFirst();
+    assertThat(new BigInteger(price.bytes())).isEqualTo(1250);
+  }
+
+  private static <A, B> void upgrade(Class<A> was, A stored, Class<B> is, B next) {
+    try (var test = TestPipeline.of(() -> keeping(was, stored))) {
+      test.send("in", "a").upgrade(() -> keeping(is, next));
+    }
+  }
+
+  @Test
+  void renamingAClassDoesNotHideAChangeOfScale() {
+    Shipment kept = read(BigDecimal.ONE, SENT, Rule.CURRENT);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(Shipment.class, kept, Consignment.class, new Consignment()))
+        .withMessageContaining("Consignment.fee was stored with a scale of 2");
+    var next = new Consigned(Optional.empty());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(Change.class, new Change(List.of(kept)), Consigned.class, next))
+        .withMessageContaining("Consignment.fee was stored with a scale of 2");
+  }
+
+  @Test
+  void anUpgradeCannotChangeTheScaleOfAFixedOutsideItsRecord() {
+    var kept = new Prices(List.of(new Price(new byte[8])));
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> upgrade(Prices.class, kept, FinerPrices.class, new FinerPrices(List.of())))
+        .withMessageContaining("FinerPrices.after was stored with a scale of 2");
+  }
+
+  @Test
+  void aNewFieldMayHaveAnotherScale() {
+    var kept = new Change(List.of(read(BigDecimal.ONE, SENT, Rule.CURRENT)));
+    assertThatNoException()
+        .isThrownBy(() -> upgrade(Change.class, kept, Both.class, new Both(List.of(), List.of())));
   }
 }

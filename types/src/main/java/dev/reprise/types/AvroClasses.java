@@ -36,6 +36,33 @@ public final class AvroClasses {
     return schemas;
   }
 
+  /**
+   * The schemas of the generated fixed classes in a type, by the field that holds each, alone or in
+   * a collection. A field is its record's full name, a dot and its own name. The type itself is "".
+   */
+  public static Map<String, String> fixedSchemasIn(Class<?> root) {
+    var graph = new TypeGraph(root);
+    Map<String, String> schemas = new HashMap<>();
+    addFixed("", graph.root, schemas);
+    for (NamedType named : graph.namedTypes()) {
+      for (int i = 0; i < named.fields.size(); i++) {
+        String field = named.standInName() + "." + named.members.get(i).name();
+        addFixed(field, named.fields.get(i), schemas);
+      }
+    }
+    return schemas;
+  }
+
+  private static void addFixed(String field, TypeNode node, Map<String, String> schemas) {
+    if (Reflected.extendsClass(node.type().raw(), FIXED)) {
+      schemas.put(field, classSchema(node.type().raw()));
+    } else if (node instanceof TypeNode.Holder holder) {
+      addFixed(field, holder.held().getLast(), schemas);
+    } else if (node instanceof TypeNode.Converted converted) {
+      addFixed(field, converted.stored(), schemas);
+    }
+  }
+
   private static String classSchema(Class<?> generated) {
     return Reflected.ofStatic(generated, "getClassSchema").object().toString();
   }

@@ -6,7 +6,9 @@ import dev.reprise.api.StateField;
 import dev.reprise.formats.ForeignAnnotations;
 import dev.reprise.types.NewTypeCheck;
 import dev.reprise.types.ProtobufClasses;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,18 +61,32 @@ final class TypeChecks {
     return places.isEmpty() ? null : places;
   }
 
-  /** The types of all that a snapshot may hold, records that wait included. */
-  static List<Class<?>> storedIn(Logic.Keyed logic) {
-    boolean holdsInput =
-        logic instanceof Joined
-            || (logic instanceof Logic.Processed<?, ?, ?, ?> it && it.outOfOrder() != null);
-    return Stream.of(
-            Stream.of(logic.keyType()),
-            logic.input().classes().stream().filter(_ -> holdsInput),
-            stateTypes(logic),
-            keysOfFields(logic))
-        .<Class<?>>flatMap(types -> types)
-        .toList();
+  /** See {@link Stage#storedTypes}. */
+  static Map<String, Class<?>> storedIn(Logic.Keyed logic) {
+    Map<String, Class<?>> types = new HashMap<>();
+    types.put("key", logic.keyType());
+    if (logic instanceof Joined
+        || (logic instanceof Logic.Processed<?, ?, ?, ?> it && it.outOfOrder() != null)) {
+      putNumbered("input ", logic.input().classes(), types);
+    }
+    if (logic instanceof Logic.Processed<?, ?, ?, ?> it) {
+      types.put("value", it.stateType());
+      for (StateField<?> field : it.fields()) {
+        types.put("field " + field.name(), typeOf(field));
+        if (field instanceof StateField.OfMap<?, ?> map) {
+          types.put("keys of " + field.name(), map.keyType());
+        }
+      }
+    } else {
+      putNumbered("state ", stateTypes(logic).toList(), types);
+    }
+    return types;
+  }
+
+  private static void putNumbered(String prefix, List<Class<?>> some, Map<String, Class<?>> types) {
+    for (int i = 0; i < some.size(); i++) {
+      types.put(prefix + i, some.get(i));
+    }
   }
 
   private static Stream<Class<?>> keysOfFields(Logic.Keyed logic) {

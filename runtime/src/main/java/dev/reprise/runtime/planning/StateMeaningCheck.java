@@ -192,8 +192,8 @@ public final class StateMeaningCheck {
   }
 
   private @Nullable String changeOfUnit(String name) {
-    List<Class<?>> types = changed.stage(name).storedTypes();
-    if (GeneratedUnits.in(types).isEmpty()) {
+    Map<String, Class<?>> types = changed.stage(name).storedTypes();
+    if (types.values().stream().noneMatch(GeneratedUnits::areIn)) {
       return null;
     }
     Dataflow old;
