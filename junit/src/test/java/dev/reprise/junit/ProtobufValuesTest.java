@@ -12,6 +12,7 @@ import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -26,6 +27,7 @@ import dev.reprise.state.Cell;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,25 @@ class ProtobufValuesTest {
 
   private static List<String> errors(TestPipeline test) {
     return test.output("dead", DeadLetter.class).stream().map(DeadLetter::error).toList();
+  }
+
+  @Test
+  void anOutputOfLateRecordsDropsNoUnknownField() {
+    PipelineDefinition ordering =
+        pipeline ->
+            pipeline
+                .read("in", Trip.class, Format.protobuf())
+                .deadLettersTo("dead")
+                .eventTime(_ -> 0, Duration.ZERO)
+                .keyBy(Trip::getCardId)
+                .inTimeOrder(late -> late.writeTo("late", Format.protobuf()))
+                .process(
+                    "cards", Long.class, String.class, (trip, _, out) -> out.emit(trip.getCardId()))
+                .writeTo("out");
+    try (var test = TestPipeline.of(() -> ordering)) {
+      test.send("in", Message.of(OUTSIDE.toByteArray()));
+      assertThat(errors(test)).singleElement().asString().contains("the number 99");
+    }
   }
 
   @Test

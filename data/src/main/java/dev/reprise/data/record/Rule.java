@@ -49,6 +49,8 @@ public enum Rule {
   AVRO_RESOLUTION(5),
   /** A schema's id may be a GUID, may be in a header, and may precede JSON. */
   SCHEMA_IDS(5),
+  /** An output of late records counts among those that would lose a message's unknown fields. */
+  LATE_OUTPUTS(5),
   /** Keys and headers become text, and text becomes them, exactly or not at all. */
   MESSAGE_TEXT(5);
 

@@ -17,16 +17,14 @@ public final class IgnoredFields {
   /** Throws if a stage writes such an output, unless its owner has allowed that. */
   public static void refuseUnlessAllowed(Stage stage, Map<String, String> parameters) {
     String allowed = parameters.getOrDefault(PUBLISHED_TO, "");
-    for (FusedStep step : FusedStep.leaves(stage.steps())) {
-      if (step instanceof FusedStep.ToSink<?> sink) {
-        String output = stage.target(sink.port());
-        String hidden = ForeignAnnotations.hiddenIn(sink.format(), sink.type(), output);
-        if (hidden != null && !List.of(allowed.split(" *, *")).contains(output)) {
-          throw new IllegalArgumentException(
-              "%s Or go on publishing it, with `reprise upgrade NAME --set %s=%s`. The input waits until you choose."
-                  .formatted(
-                      hidden, PUBLISHED_TO, allowed.isEmpty() ? output : allowed + "," + output));
-        }
+    for (FusedStep.ToSink<?> sink : stage.sinks()) {
+      String output = stage.target(sink.port());
+      String hidden = ForeignAnnotations.hiddenIn(sink.format(), sink.type(), output);
+      if (hidden != null && !List.of(allowed.split(" *, *")).contains(output)) {
+        throw new IllegalArgumentException(
+            "%s Or go on publishing it, with `reprise upgrade NAME --set %s=%s`. The input waits until you choose."
+                .formatted(
+                    hidden, PUBLISHED_TO, allowed.isEmpty() ? output : allowed + "," + output));
       }
     }
   }

@@ -23,7 +23,9 @@ public final class InputUses {
             && Formats.isProtobuf(it.format())
             && own.steps().stream().anyMatch(step -> stores(step, it.inputType()));
     Set<String> published =
-        Rule.DECODING.isIn(source.rules()) ? publishedLater(dataflow, own) : Set.of();
+        Rule.DECODING.isIn(source.rules())
+            ? publishedLater(dataflow, own, source.rules())
+            : Set.of();
     return new InputUse(stored, published);
   }
 
@@ -33,13 +35,15 @@ public final class InputUses {
         : carried(step).toList().equals(List.of(type));
   }
 
-  private static Set<String> publishedLater(Dataflow dataflow, Stage source) {
+  private static Set<String> publishedLater(Dataflow dataflow, Stage source, int rules) {
     Set<String> published = new HashSet<>();
     Set<String> reached = new HashSet<>(source.targets());
     for (Stage stage : dataflow.stages()) {
       if (reached.contains(stage.name())) {
         reached.addAll(stage.targets());
-        for (FusedStep step : FusedStep.leaves(stage.steps())) {
+        List<? extends FusedStep> ends =
+            Rule.LATE_OUTPUTS.isIn(rules) ? stage.sinks() : FusedStep.leaves(stage.steps());
+        for (FusedStep step : ends) {
           if (step instanceof FusedStep.ToSink<?> sink && Formats.isProtobuf(sink.format())) {
             published.addAll(ProtobufClasses.messagesIn(sink.type()));
           }

@@ -27,7 +27,7 @@ public final class Sharing {
     } else {
       expose(stage.steps());
     }
-    lateSteps().forEach(stage.inputMayChange() ? this::expose : this::exposeBehindFunctions);
+    stage.lateSteps().forEach(stage.inputMayChange() ? this::expose : this::exposeBehindFunctions);
   }
 
   private boolean givesFrozenInput() {
@@ -38,17 +38,6 @@ public final class Sharing {
           default -> false;
         };
     return givesInput && !stage.inputMayChange();
-  }
-
-  private List<List<FusedStep>> lateSteps() {
-    return switch (stage.logic()) {
-      case Logic.Processed<?, ?, ?, ?> it ->
-          it.outOfOrder() == null ? List.of() : List.of(it.outOfOrder());
-      case Logic.Windowed<?, ?, ?> it -> List.of(it.lateSteps());
-      case Sessions<?, ?, ?> it -> List.of(it.lateSteps());
-      case Joined<?, ?, ?, ?> it -> List.of(it.lateLeft(), it.lateRight());
-      case Logic.Source<?> _, BroadcastTable<?, ?, ?> _ -> List.of();
-    };
   }
 
   private void expose(List<FusedStep> steps) {
@@ -75,7 +64,7 @@ public final class Sharing {
   public boolean mayRemake() {
     return endangersState()
         || endangersABranch(stage.steps())
-        || lateSteps().stream().anyMatch(this::endangersABranch);
+        || stage.lateSteps().stream().anyMatch(this::endangersABranch);
   }
 
   /** Whether the steps could change a result that the operator's function goes on to use. */

@@ -12,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator as the pipeline's code defined it: its logic, and the steps fused behind it. */
@@ -74,6 +75,27 @@ public final class Stage {
   /** The steps that take each of the logic's results, in order. */
   public List<FusedStep> steps() {
     return steps;
+  }
+
+  /** The steps that take late records, for each input that can have any. */
+  List<List<FusedStep>> lateSteps() {
+    return switch (logic) {
+      case Logic.Processed<?, ?, ?, ?> it ->
+          it.outOfOrder() == null ? List.of() : List.of(it.outOfOrder());
+      case Logic.Windowed<?, ?, ?> it -> List.of(it.lateSteps());
+      case Sessions<?, ?, ?> it -> List.of(it.lateSteps());
+      case Joined<?, ?, ?, ?> it -> List.of(it.lateLeft(), it.lateRight());
+      case Logic.Source<?> _, BroadcastTable<?, ?, ?> _ -> List.of();
+    };
+  }
+
+  /** The steps that write its results, or its late records, to an output. */
+  List<FusedStep.ToSink<?>> sinks() {
+    return Stream.concat(Stream.of(steps), lateSteps().stream())
+        .flatMap(it -> FusedStep.leaves(it).stream())
+        .<FusedStep.ToSink<?>>flatMap(
+            it -> it instanceof FusedStep.ToSink<?> sink ? Stream.of(sink) : Stream.empty())
+        .toList();
   }
 
   /** The broadcast tables that its functions read. */

@@ -17,14 +17,12 @@ final class TypeChecks {
   private TypeChecks() {}
 
   static void check(Stage stage) {
-    for (FusedStep step : FusedStep.leaves(stage.steps())) {
-      if (step instanceof FusedStep.ToSink<?> it) {
-        ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
-        Format<?> format =
-            it.format() instanceof Format.Enveloped<?> outer ? outer.value() : it.format();
-        if (!(format instanceof Format.Custom)) {
-          NewTypeCheck.asEncoded(it.type());
-        }
+    for (FusedStep.ToSink<?> it : stage.sinks()) {
+      ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
+      Format<?> format =
+          it.format() instanceof Format.Enveloped<?> outer ? outer.value() : it.format();
+      if (!(format instanceof Format.Custom)) {
+        NewTypeCheck.asEncoded(it.type());
       }
     }
     if (stage.logic() instanceof Logic.Source<?> source) {
