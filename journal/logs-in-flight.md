@@ -31,3 +31,11 @@ We chose slow start. After an abort, or a second in which no log was sent, anoth
 ## What remains
 
 [The case](../faults/known/load/accepted-logs-delay-records.sh) has one object of about 3 MB on each node, so the cap does not touch it, and it stays open. A stream of logs that never pauses is limited only by the number of uploads, as before.
+
+## An independent check of the proof
+
+A model that did not write the proof checked it. The proof is sound, but it does not cover the case, so the case stays and the guarantee is unchanged.
+
+The guarantee assumes that the link still carries state and output. If those are S bytes an epoch, r is at least S/E, so logs in flight of at most S bytes delay a checkpoint by at most one epoch. That holds for every link that the guarantee admits.
+A cap of S would cost parcel-eta little, since its logs are smaller than its state and output. It would starve the capture of a pipeline that reads much and writes almost nothing, even on a healthy store, and only there does the proof bite.
+The case's link has room for about 270 kB on each node. A cap of S with a floor of 256 KiB, and objects cut to fit it, should pass it at about 18 requests a second. That is computed, and was not built.

@@ -31,4 +31,4 @@ Old captures replay by their own rules. `Message` is in the API and can't see a 
 
 ## What remains
 
-A `byte[]` in a class of the user's own gets a decimal's digits as they are, since nothing says which scale the code assumes. The check of upgrades matches fields by their record's simple name, so it misses a record that is renamed in the same step.
+A `byte[]` in a class of the user's own gets a decimal's digits as they are, since nothing says which scale the code assumes.

@@ -42,3 +42,10 @@ The owner either upgrades to code without the field, or names the output in `rep
 Holding only the publishing was dropped on paper. The epochs that committed meanwhile would have the field in their staged lines, so an owner who wants it hidden would have to lose them. An at-least-once sink would not be held at all.
 
 `OldPipelineTest.anIgnoredFieldIsPublishedOnlyOnceItsOwnerSaysSo` replaces the case. The cost is that such a pipeline is down from the upgrade of its nodes until its owner chooses.
+
+## Late records still leaked
+
+An independent check, by a model, found that both this check and the one of new code walked only the steps behind an operator's results. On real processes, `submit` accepted a pipeline whose `lateTo` output had an ignored field, and a pipeline of 0.2.0 went on publishing one.
+The same walk let a Protobuf output of late records drop unknown fields. All three now use `Stage.sinks`, which has the late steps too. `LateOutputFieldsTest` covers windows, sessions, `inTimeOrder` and both sides of a join.
+
+A fork, and an upgrade that allowed another output, stayed held. A permission that was given under 0.4.0 carried over.
