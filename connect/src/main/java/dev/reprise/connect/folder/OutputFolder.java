@@ -48,7 +48,6 @@ public final class OutputFolder {
   private final FolderClaim claim;
   private final Store folder;
   private final Hiding hiding;
-  private final String output;
   private final String hidden;
   private final String marks;
   private final MarksUnderWay underWay;
@@ -61,7 +60,6 @@ public final class OutputFolder {
     this.claim = claim;
     folder = claim.folder();
     this.underWay = underWay;
-    this.output = output;
     hidden = FolderClaim.hidden(pipeline);
     marks = hidden + output + "/.";
     hiding =
