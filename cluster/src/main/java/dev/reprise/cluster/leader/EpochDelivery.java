@@ -31,12 +31,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A leader's tries at giving one committed epoch to its sinks. */
 final class EpochDelivery {
-  private static final Logger LOG = LoggerFactory.getLogger(EpochDelivery.class);
 
   private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
