@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Production's outside, which notes all that it tells a cause's events. */
 public final class LiveOutside extends Outside implements AutoCloseable {
+  /** How long the clock stands still for records that were made ahead with its last reading. */
+  private static final long HOLD_MILLIS = 100;
+
   /** Set when an event makes a call that was not started for it. */
   public boolean surprised;
 
@@ -37,6 +40,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
 
   private long firstClock = OutsideReadings.NO_CLOCK;
   private long clock;
+  private long heldUntil;
   private long readingEvent;
   private long reads;
 
@@ -74,6 +78,12 @@ public final class LiveOutside extends Outside implements AutoCloseable {
 
   private void readClock(long read, boolean repeats) {
     long now = Math.max(clock, System.currentTimeMillis());
+    if (tape.takeClockHold()) {
+      heldUntil = now + HOLD_MILLIS;
+    }
+    if (now < heldUntil && tape.hasForecastClock()) {
+      now = clock;
+    }
     if (firstClock == OutsideReadings.NO_CLOCK) {
       firstClock = now;
     } else if (now != clock || repeats) {

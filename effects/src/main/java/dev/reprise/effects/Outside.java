@@ -124,7 +124,7 @@ public abstract class Outside {
     if (initializing()) {
       return peek() + (System.currentTimeMillis() - initializersSince);
     }
-    return tape.isRunning() ? tape.read("clock", this::millis) : millis();
+    return tape.isRunning() ? tape.read(CallTape.Kind.CLOCK, this::millis) : millis();
   }
 
   final void initializerBegan() {
@@ -219,7 +219,7 @@ public abstract class Outside {
   }
 
   final long nextLong() {
-    return tape.isRunning() ? tape.read("random", this::drawLong) : drawLong();
+    return tape.isRunning() ? tape.read(CallTape.Kind.NUMBER, this::drawLong) : drawLong();
   }
 
   private long drawLong() {
@@ -228,7 +228,12 @@ public abstract class Outside {
 
   final UUID nextUuid() {
     return tape.read(
-        "uuid", () -> recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event()));
+        CallTape.Kind.UUID, () -> recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event()));
+  }
+
+  /** What the next random value will come from. */
+  final RandomDraws currentDraws() {
+    return recordSeed != null ? recordSeed.draws() : draws().turnedTo(event());
   }
 
   private RandomDraws draws() {

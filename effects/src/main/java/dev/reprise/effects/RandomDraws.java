@@ -51,6 +51,22 @@ final class RandomDraws {
     cipher = origin.keyed() ? cipher(bytes(seedHigh, seedLow)) : null;
   }
 
+  /** Gives the same values from here on, and tells no listener of them. */
+  RandomDraws copy() {
+    var copy = new RandomDraws(origin, byEvent, null);
+    copy.drawingEvent = drawingEvent;
+    copy.draws = draws;
+    return copy;
+  }
+
+  long nextLongOfEvent() {
+    return nextLong(drawingEvent);
+  }
+
+  UUID nextUuidOfEvent() {
+    return nextUuid(drawingEvent);
+  }
+
   long nextLong(long event) {
     long value = derive(event);
     return cipher != null || !settles()
@@ -119,10 +135,17 @@ final class RandomDraws {
   }
 
   private long count(long event) {
-    seeded &= event == drawingEvent;
-    draws = event == drawingEvent ? draws + 1 : 1;
-    drawingEvent = event;
-    return draws;
+    return ++turnedTo(event).draws;
+  }
+
+  /** Starts the count afresh, unless this event was the last to draw. */
+  RandomDraws turnedTo(long event) {
+    if (event != drawingEvent) {
+      seeded = false;
+      draws = 0;
+      drawingEvent = event;
+    }
+    return this;
   }
 
   private static UUID uuid(long high, long low) {

@@ -41,7 +41,7 @@ final class RecordSeed {
     return draws().nextUuid(0);
   }
 
-  private RandomDraws draws() {
+  RandomDraws draws() {
     if (draws == null) {
       draws = new RandomDraws(new Origin(0, high, low, true), true, null);
     }

@@ -45,6 +45,14 @@ public final class Redirected {
     exit(status);
   }
 
+  /** Precedes a read of the clock or of a random value, and says which place in the code reads. */
+  public static void at(int site) {
+    Outside outside = Outside.current();
+    if (outside != null && !outside.initializing()) {
+      outside.tape.at(site);
+    }
+  }
+
   public static long currentTimeMillis() {
     Outside outside = Outside.current();
     return outside == null ? System.currentTimeMillis() : outside.now();

@@ -11,6 +11,7 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.verify.EarlierCopies;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Checked;
 import dev.reprise.store.StoredObject;
@@ -134,6 +135,10 @@ final class TrialRun implements Closeable {
     if (stopped != null && stopped.unanswered()) {
       unverified.add(why(stopped));
     }
+    boolean lacksCopies = diverged && flow.mayLackEarlierCopies();
+    if (lacksCopies) {
+      unverified.add(EarlierCopies.REASON);
+    }
     unverified.addAll(findings.unverified());
     flow.missedInputs()
         .forEach((input, epoch) ->
@@ -156,7 +161,7 @@ final class TrialRun implements Closeable {
               .formatted(start.number(), start.number()));
     }
     return new Trial(
-        diverged && (stopped == null || !stopped.unanswered())
+        diverged && !lacksCopies && (stopped == null || !stopped.unanswered())
             ? Verdict.Outcome.DIVERGED
             : unverified.isEmpty() ? Verdict.Outcome.IDENTICAL : Verdict.Outcome.CANNOT_VERIFY,
         pipeline,

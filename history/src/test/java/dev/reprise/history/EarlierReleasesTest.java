@@ -70,6 +70,17 @@ class EarlierReleasesTest {
     }
   }
 
+  /** There, a branch's copy of an order had lost the tie between a view and its list. */
+  @Test
+  void productionsOwnCodeHasNoVerdictWhereItRestedOnAnInexactCopy() throws Exception {
+    Store store = open(Path.of("../incident/src/test/resources/copies/0.4.0-store.zip"));
+    Trial trial =
+        Trial.run(store, "p", Trial.Subject.of(null), EpochRange.fromEpoch(1), null, Progress.NONE);
+
+    assertThat(trial.toString()).startsWith("cannot verify").contains("0.4.0's copies");
+    assertThat(trial.changes().changed()).isEqualTo(3);
+  }
+
   /** A plan of that release does not say that state expires. */
   @Test
   void stateThatAnOldReleaseLetExpireIsNotTakenForAnUpgrade() throws Exception {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call that starts again reads the same of the outside, and leaves a log that replays. */
 class RemadeRecordsTest {
@@ -36,9 +38,10 @@ class RemadeRecordsTest {
   }
 
   /** In this capture, a branch's copy of an order had lost the tie between a view and its list. */
-  @Test
-  void aCaptureThatRestsOnAnEarlierReleasesCopyCannotBeVerified() {
-    Verdict verdict = Replay.run(Path.of("src/test/resources/copies/0.4.0.bundle"), null, null);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0.bundle", "0.4.0-chain.bundle"})
+  void aCaptureThatRestsOnAnEarlierReleasesCopyCannotBeVerified(String name) {
+    Verdict verdict = Replay.run(Path.of("src/test/resources/copies", name), null, null);
     assertThat(verdict.verdict()).isEqualTo(Verdict.Outcome.CANNOT_VERIFY);
     assertThat(verdict.detail()).contains("0.4.0's copies", "production 100, replay 105");
   }

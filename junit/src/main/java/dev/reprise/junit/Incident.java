@@ -6,6 +6,7 @@ import dev.reprise.incident.keep.Approval;
 import dev.reprise.incident.keep.Transcript;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.verify.EarlierCopies;
 import dev.reprise.replay.EventId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -128,7 +129,7 @@ public final class Incident {
       Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp) {
     try {
       readDefaults();
-      return new Replayed(transcript(type, setUp), resources);
+      return new Replayed(transcript(type, setUp), resources, () -> noteOnCopies(type, setUp));
     } catch (CannotVerify e) {
       String why =
           String.valueOf(e.getMessage())
@@ -143,13 +144,30 @@ public final class Incident {
     }
   }
 
+  private String noteOnCopies(
+      Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp) {
+    try {
+      return EarlierCopies.wereMade(bundle, answers.givenTo(afresh(type, setUp)))
+          ? "\nThis incident was recorded with 0.4.0's copies of records, which were not always"
+              + " exact and can't be repeated. If the same code passes with release 0.4.0, that is"
+              + " the cause: check the new output, and approve it."
+          : "";
+    } catch (CannotVerify | IOException | RuntimeException _) {
+      return ""; // A note must not hide the failure that it explains.
+    }
+  }
+
+  private static Supplier<PipelineDefinition> afresh(
+      Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp) {
+    return setUp == null ? Reloaded.afresh(type) : Reloaded.afresh(setUp);
+  }
+
   /** Code whose native library an earlier test has loaded can run only on that test's classes. */
   private Transcript transcript(
       Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp)
       throws CannotVerify {
     Supplier<PipelineDefinition> earlier = Reloaded.withNativeCode(type, setUp);
-    Supplier<PipelineDefinition> fresh =
-        setUp == null ? Reloaded.afresh(type) : Reloaded.afresh(setUp);
+    Supplier<PipelineDefinition> fresh = afresh(type, setUp);
     if (earlier == null) {
       return transcript(fresh);
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What the project's code did with an incident. A bundle holds production's wrong output, so a fix
@@ -25,7 +26,11 @@ public final class Replayed {
   private final Transcript transcript;
   private final Path resources;
 
-  Replayed(Transcript transcript, Path resources) {
+  /** What to add to a failure, if something other than the code may have caused it. */
+  private final Supplier<String> note;
+
+  Replayed(Transcript transcript, Path resources, Supplier<String> note) {
+    this.note = note;
     this.resources = resources;
     this.transcript = transcript;
   }
@@ -33,7 +38,7 @@ public final class Replayed {
   /** Asserts that the code still does exactly what production did. */
   public Replayed assertMatchesProduction() {
     if (transcript.verdict().verdict() != Verdict.Outcome.IDENTICAL) {
-      throw new AssertionError(transcript.verdict().toString(), transcript.thrown());
+      throw new AssertionError(transcript.verdict() + note.get(), transcript.thrown());
     }
     return this;
   }
@@ -43,7 +48,7 @@ public final class Replayed {
     Divergence divergence = transcript.verdict().divergence();
     if (divergence == null || divergence.event() != event) {
       throw new AssertionError(
-          "expected a divergence at event " + event + ", but got " + transcript.verdict());
+          "expected a divergence at event " + event + ", but got " + transcript.verdict() + note.get());
     }
     return this;
   }
@@ -76,7 +81,7 @@ public final class Replayed {
       transcript
           .differenceFrom(Files.readAllLines(file), withState)
           .ifPresent(difference -> {
-            throw new AssertionError(file + ": " + difference + "\n" + remedy);
+            throw new AssertionError(file + ": " + difference + note.get() + "\n" + remedy);
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -106,7 +111,7 @@ public final class Replayed {
 
   private void checkRanToTheEnd() {
     if (transcript.thrown() != null) {
-      throw new AssertionError("the pipeline threw " + transcript.thrown(), transcript.thrown());
+      throw new AssertionError("the pipeline threw " + transcript.thrown() + note.get(), transcript.thrown());
     }
   }
 }

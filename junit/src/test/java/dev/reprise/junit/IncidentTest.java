@@ -1,6 +1,7 @@
 package dev.reprise.junit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.api.Pipeline;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Collections;
 import java.util.TimeZone;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -139,6 +141,32 @@ class IncidentTest {
                           eta));
                 })
             .writeTo("estimates");
+  }
+
+  @Test
+  void aFailureSaysIfAnEarlierReleasesCopiesMayBeItsCause() {
+    record Order(List<Long> items, List<Long> view) {
+      long withFee() {
+        items.add(5L);
+        return view.stream().mapToLong(it -> it).sum();
+      }
+    }
+    PipelineDefinition code =
+        pipeline -> {
+          var orders =
+              pipeline.read("in", Long.class).untimed().map(Order.class, price -> {
+                List<Long> items = new ArrayList<>(List.of(price));
+                return new Order(items, Collections.unmodifiableList(items));
+              });
+          orders.map(Long.class, Order::withFee).writeTo("out");
+          orders.map(Long.class, Order::withFee).writeTo("out");
+        };
+    Replayed replay =
+        Incident.file(Path.of("../incident/src/test/resources/copies/0.4.0.bundle")).replay(code);
+
+    assertThatThrownBy(replay::assertMatchesProduction).hasMessageContaining("0.4.0's copies");
+    assertThatThrownBy(() -> replay.assertMatchesApproved(APPROVED))
+        .hasMessageContaining("0.4.0's copies");
   }
 
   @Test

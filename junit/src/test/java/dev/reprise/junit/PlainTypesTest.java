@@ -409,6 +409,25 @@ class PlainTypesTest {
     }
   }
 
+  private enum Speed {
+    FAST
+  }
+
+  @Test
+  void aPlainClassMayHoldAnEnumOrARecordThatIsNotPublic() {
+    record Leg(long km, Speed speed) {}
+    record Route(Leg first, Speed speed, List<Speed> others, CharSequence name) {}
+    Route route =
+        survives(
+            Route.class, "{'first':{'km':2,'speed':'FAST'},'speed':'FAST','others':['FAST'],'name':'a'}");
+    assertThat(route).isEqualTo(new Route(new Leg(2, Speed.FAST), Speed.FAST, List.of(Speed.FAST), "a"));
+    assertThat(survives(Lorry.class, "{'speed':'FAST'}").speed).isEqualTo(Speed.FAST);
+  }
+
+  private static final class Lorry {
+    Speed speed;
+  }
+
   enum Colour {
     @JsonProperty("rouge")
     RED

@@ -9,8 +9,8 @@ import java.util.regex.Pattern;
 
 /** Says from a type's declaration whether code could change any of its values. */
 public final class Mutability {
-  private static final Mutability CONSTANT = new Mutability(false, false, false);
-  private static final Mutability UNKNOWN = new Mutability(true, true, true);
+  private static final Mutability CONSTANT = new Mutability(false, false, false, false);
+  private static final Mutability UNKNOWN = new Mutability(true, true, true, false);
 
   /** Calls that give a record's constructor no collection that can be changed. */
   private static final Pattern GIVES_NO_OPEN_COLLECTION =
@@ -36,11 +36,13 @@ public final class Mutability {
   private final boolean asDeclared;
   private final boolean asDecoded;
   private final boolean asMade;
+  private final boolean asWritten;
 
-  private Mutability(boolean asDeclared, boolean asDecoded, boolean asMade) {
+  private Mutability(boolean asDeclared, boolean asDecoded, boolean asMade, boolean asWritten) {
     this.asDeclared = asDeclared;
     this.asDecoded = asDecoded;
     this.asMade = asMade;
+    this.asWritten = asWritten;
   }
 
   private static Mutability of(TypeGraph graph) {
@@ -49,7 +51,7 @@ public final class Mutability {
     boolean asDecoded =
         asDeclared
             || (asMade && graph.namedTypes().stream().anyMatch(it -> mayReplaceParts(it.type())));
-    return new Mutability(asDeclared, asDecoded, asMade);
+    return new Mutability(asDeclared, asDecoded, asMade, graph.hasOwnConverter);
   }
 
   private static boolean mayReplaceParts(Class<?> type) {
@@ -92,5 +94,10 @@ public final class Mutability {
   /** Whether a value that the pipeline's code made could be changed. Its collections may be any. */
   public static boolean mayChangeAsMade(Class<?> type) {
     return ALL.get(type).asMade;
+  }
+
+  /** Whether writing a value shows a part of it to one of the pipeline's converters. */
+  public static boolean mayChangeAsWritten(Class<?> type) {
+    return ALL.get(type).asWritten;
   }
 }

@@ -17,6 +17,11 @@ public final class ProtobufClasses {
         && !Modifier.isAbstract(type.getModifiers());
   }
 
+  /** Whether it is a message or a string of bytes, in which nothing changes but caches. */
+  public static boolean isImmutable(Class<?> type) {
+    return isMessage(type) || Reflected.extendsClass(type, "com.google.protobuf.ByteString");
+  }
+
   /** Throws {@link IllegalArgumentException} for any other class than a message's. */
   public static Reflected descriptor(Class<?> message) {
     if (!isMessage(message)) {

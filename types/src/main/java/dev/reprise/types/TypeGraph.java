@@ -38,6 +38,7 @@ public final class TypeGraph {
   private final List<NamedType> all = new ArrayList<>();
   private final UnsignedField.Way unsigned;
   private boolean widensKotlins;
+  boolean hasOwnConverter;
   private final List<String> kotlinsPlaces = new ArrayList<>();
   final TypeNode root;
 
@@ -82,6 +83,7 @@ public final class TypeGraph {
     }
     Conversion conversion = Conversion.find(use, place.converter, place.name);
     if (conversion != null) {
+      hasOwnConverter |= conversion.isOwn();
       // An array's elements may be what the field's converter is for.
       var inside =
           new Place(
@@ -292,8 +294,19 @@ public final class TypeGraph {
             named.fields.stream().anyMatch(TypeNode::isReplaced)
                 || named.cases.stream().anyMatch(it -> it.replaced);
         named.cases.forEach(it -> it.replaced |= named.replaced);
+        for (TypeNode field : named.fields) {
+          // A stand-in is in another class loader, so the JVM lets it hold only public classes.
+          if (named.replaced && field.last() instanceof TypeNode.Named held) {
+            held.target().replaced |= !isVisibleEverywhere(held.target().type());
+          }
+        }
       }
     }
+  }
+
+  /** To the JVM, a protected nested class is public. */
+  private static boolean isVisibleEverywhere(Class<?> type) {
+    return Modifier.isPublic(type.getModifiers()) || Modifier.isProtected(type.getModifiers());
   }
 
   private long countReplaced() {

@@ -15,6 +15,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The calls into the JDK that are made faithful, and the instructions that replace each. */
@@ -62,6 +63,7 @@ public final class Redirects {
       };
   static final Redirect FORMAT_LOCALE = adding("formatLocale", "()" + LOCALE);
 
+  private static final AtomicInteger LAST_SITE = new AtomicInteger();
   private static final RedirectTable ALL = new RedirectTable();
 
   static {
@@ -86,19 +88,19 @@ public final class Redirects {
         "time/LocalDate time/LocalTime time/LocalDateTime time/OffsetTime time/OffsetDateTime"
             + " time/ZonedDateTime time/Year time/YearMonth time/MonthDay time/chrono/HijrahDate"
             + " time/chrono/JapaneseDate time/chrono/MinguoDate time/chrono/ThaiBuddhistDate";
-    add("lang/System", "currentTimeMillis", "", to(null));
-    add("time/Instant", "now", "", to(null));
+    add("lang/System", "currentTimeMillis", "", reading(to(null)));
+    add("time/Instant", "now", "", reading(to(null)));
     add("time/InstantSource", "system", "", to(null));
     add("time/Clock", "systemUTC systemDefaultZone", "", to(null));
     add("time/Clock", "system tickMillis tickSeconds tickMinutes", ZONE, to(null));
-    add(times, "now", "", adding("systemDefaultZone", "()" + CLOCK));
-    add(times, "now", ZONE, adding("system", "(" + ZONE + ")" + CLOCK));
-    add("util/Date", "<init>", "", adding("currentTimeMillis", "()J"));
+    add(times, "now", "", reading(adding("systemDefaultZone", "()" + CLOCK)));
+    add(times, "now", ZONE, reading(adding("system", "(" + ZONE + ")" + CLOCK)));
+    add("util/Date", "<init>", "", reading(adding("currentTimeMillis", "()J")));
   }
 
   private static void randomValues() {
-    add("lang/Math lang/StrictMath", "random", "", to(null));
-    add("util/UUID", "randomUUID", "", to(null));
+    add("lang/Math lang/StrictMath", "random", "", reading(to(null)));
+    add("util/UUID", "randomUUID", "", reading(to(null)));
     add("util/Random", "<init>", "", then(AS_IS, "insteadOf"));
     add("util/SplittableRandom", "<init>", "", adding("seed", "()J"));
     add("util/random/RandomGenerator", "getDefault", "", to("generator"));
@@ -178,6 +180,15 @@ public final class Redirects {
     for (String action : List.of("", "Ljava/sql/DriverAction;")) {
       add(DRIVERS, "registerDriver", "Ljava/sql/Driver;" + action, after("registersDriver"));
     }
+  }
+
+  /** Numbers the place of a reading, so that a call which runs again finds that place's own. */
+  private static Redirect reading(Redirect read) {
+    return (call, code) -> {
+      code.loadConstant(LAST_SITE.incrementAndGet())
+          .invokestatic(REDIRECTED, "at", MethodTypeDesc.ofDescriptor("(I)V"));
+      read.emit(call, code);
+    };
   }
 
   /** Makes the call as it is, after one to a helper. */

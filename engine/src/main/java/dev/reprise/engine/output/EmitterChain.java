@@ -16,6 +16,7 @@ import dev.reprise.engine.values.Guard;
 import dev.reprise.engine.values.Remaking;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.types.Mutability;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -113,6 +114,14 @@ public final class EmitterChain {
 
   private Guard.Check check(List<FusedStep> steps, int index, boolean needed) {
     if ((needed || index < steps.size() - 1) && sharing.mayChange(steps, index)) {
+      return Guard.Check.UNCHANGED;
+    }
+    // A second run skips this output, so a later check must not see what its converter changed.
+    if (steps.get(index) instanceof FusedStep.ToSink<?> sink
+        && Mutability.mayChangeAsWritten(sink.type())
+        && (needed
+            || IntStream.range(index + 1, steps.size())
+                .anyMatch(later -> check(steps, later, false) != Guard.Check.NONE))) {
       return Guard.Check.UNCHANGED;
     }
     return sharing.endangersABranch(steps.get(index).next()) && !sharing.takeFrozenInput(steps)

@@ -1,6 +1,7 @@
 package dev.reprise.engine.values;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class Guard {
 
   final int id;
   final Check check;
-  private final @Nullable Guard above;
+  final @Nullable Guard above;
 
   /** The next records for this place, as a run that was then abandoned made them. */
   final Queue<Witness> spares = new ArrayDeque<>();
@@ -33,6 +34,22 @@ public final class Guard {
   @Nullable Witness expected;
 
   int finished;
+
+  /** The stretch of the tape that its last finished delivery read. */
+  int readFrom;
+  int readTo;
+
+  /** The random values that spares were made to expect of its steps, if those were skipped. */
+  @Nullable List<Object> expectedDraws;
+
+  /** Whether its steps have left a record in doubt. */
+  boolean doubted;
+
+  /** How many spares of the last collection the steps have had. */
+  int served;
+
+  /** Whether a run that collects for a lower place has taken some, which leaves a gap. */
+  boolean lentSpares;
 
   /** How many deliveries must have finished before spares are next collected. */
   int collectAt;
@@ -49,10 +66,30 @@ public final class Guard {
     return above != null && (above.equals(other) || above.isBelow(other));
   }
 
+  /** Spares are collected ever more rarely, unless the last ones saved more than their run. */
+  boolean wantsSpares() {
+    return spares.isEmpty() && (finished >= collectAt || served > 1);
+  }
+
+  /** Takes the next spare, and returns it if it can stand in for the record. */
+  @Nullable Witness takeSpareFor(@Nullable Object record) {
+    Witness spare = spares.poll();
+    return spare != null && spare.provesUnchanged() && !spare.contradicts(record) ? spare : null;
+  }
+
+  /** Leaves it with no spares, and free to collect more at once. */
+  void dropSpares() {
+    spares.clear();
+    lentSpares = false;
+    served = collectAt = 0;
+  }
+
   void reset() {
     watching = null;
     expected = null;
-    finished = 0;
+    expectedDraws = null;
+    doubted = lentSpares = false;
+    finished = served = readFrom = readTo = 0;
     collectAt = 2;
     if (!spares.isEmpty()) {
       spares.clear();

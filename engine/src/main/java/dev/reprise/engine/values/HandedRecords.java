@@ -11,6 +11,7 @@ final class HandedRecords {
 
   private int[] guards = new int[FIRST_ROOM];
   private int[] following = new int[FIRST_ROOM];
+  private int[] tapeStarts = new int[FIRST_ROOM];
   private int[] tapePositions = new int[FIRST_ROOM];
   private final Map<Integer, Throwable> failures = new HashMap<>();
   private int count;
@@ -19,13 +20,15 @@ final class HandedRecords {
     return count;
   }
 
-  void begin(Guard guard) {
+  void begin(Guard guard, int tapePosition) {
     if (count == guards.length) {
       guards = Arrays.copyOf(guards, 2 * count);
       following = Arrays.copyOf(following, 2 * count);
+      tapeStarts = Arrays.copyOf(tapeStarts, 2 * count);
       tapePositions = Arrays.copyOf(tapePositions, 2 * count);
     }
     guards[count] = guard.id;
+    tapeStarts[count] = tapePosition;
     following[count++] = UNFINISHED;
   }
 
@@ -49,6 +52,10 @@ final class HandedRecords {
   /** The number of the first delivery that began after this one had ended. */
   int following(int delivery) {
     return following[delivery];
+  }
+
+  int tapePositionBefore(int delivery) {
+    return tapeStarts[delivery];
   }
 
   int tapePositionAfter(int delivery) {

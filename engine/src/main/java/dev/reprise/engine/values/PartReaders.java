@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.types.Mutability;
+import dev.reprise.types.ProtobufClasses;
 import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.CodeBuilder;
 import java.lang.invoke.MethodHandle;
@@ -40,7 +41,7 @@ final class PartReaders {
             return stock;
           }
           try {
-            return Mutability.mayChangeAsMade(type) ? generate(type) : FIXED;
+            return Mutability.mayChangeAsMade(type) && !ProtobufClasses.isImmutable(type) ? generate(type) : FIXED;
           } catch (RuntimeException | LinkageError _) {
             return OPAQUE; // A library's class may have fields whose classes are not in the jar.
           }
@@ -57,7 +58,7 @@ final class PartReaders {
     List<Field> fields =
         Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
             .flatMap(it -> Stream.of(it.getDeclaredFields()))
-            .filter(it -> !Modifier.isStatic(it.getModifiers()))
+            .filter(it -> !Modifier.isStatic(it.getModifiers()) && !isCache(it))
             .toList();
     if (CompiledClasses.isJdks(type)
         || fields.stream().anyMatch(it -> CompiledClasses.isJdks(it.getDeclaringClass()))) {
@@ -118,6 +119,12 @@ final class PartReaders {
   private static String noteOf(Field field) {
     Class<?> carrier = carrier(field);
     return carrier == Object.class ? "reference" : carrier == long.class ? "number" : "fraction";
+  }
+
+  /** Any reading of one of Avro's strings, even an output's, may fill these from its bytes. */
+  private static boolean isCache(Field field) {
+    return field.getDeclaringClass().getName().equals("org.apache.avro.util.Utf8")
+        && List.of("string", "hash").contains(field.getName());
   }
 
   private static boolean isFinal(Field field) {

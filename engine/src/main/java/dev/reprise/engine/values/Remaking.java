@@ -1,7 +1,9 @@
 package dev.reprise.engine.values;
 
 import dev.reprise.effects.CallTape;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One more run for each of a call's many results would take quadratic time. So an extra run
  * collects the next results at that place as spares, and delivers none. The steps then get a spare,
- * and the run that counts keeps its own. Each collection is twice as large as the last.
+ * and the run that counts keeps its own. Each collection is twice as large as the last. Such a run gets a forecast of the clock and of random values, and the spares are dropped if that proves wrong.
  */
 @SuppressWarnings("ReferenceEquality")
 public final class Remaking {
@@ -26,6 +28,9 @@ public final class Remaking {
    * and making it again. Each earlier delivery adds one, since a new run has to pass them all.
    */
   private static final int WITNESS_BUDGET = 1000;
+
+  /** Spares at several levels take several runs, which pay only after so many results. */
+  private static final int MANY_RESULTS = 4;
 
   /** Unwinds a run. If the pipeline's code catches it, the run still counts for nothing. */
   private static final class Abandoned extends Error {
@@ -67,7 +72,7 @@ public final class Remaking {
   /** The place that this run collects spares for, or null if it delivers. */
   private @Nullable Guard collecting;
 
-  private @Nullable Guard collectNext;
+  private final Queue<Guard> collectNext = new ArrayDeque<>();
 
   /** The last record that this run has made again. It needs no more comparing. */
   private @Nullable Object repeated;
@@ -91,17 +96,14 @@ public final class Remaking {
     try {
       while (!runOnce(call)) {
         onRemake.run();
-        collecting = collectNext;
-        collectNext = null;
-        tape.rewind();
-        // The steps that are left out would have read first, so a spare can't have new readings.
-        tape.refuseNewReadings(collecting == null ? null : unwinding);
+        prepareRun();
         rewind.run();
       }
     } finally {
       tape.stop();
       deliveries.clear();
-      collecting = collectNext = null;
+      collecting = null;
+      collectNext.clear();
       difference = null;
       mismatch = null;
       repeated = null;
@@ -111,9 +113,30 @@ public final class Remaking {
     }
   }
 
+  private void prepareRun() {
+    for (Guard above = collecting == null ? null : collecting.above;
+        above != null;
+        above = above.above) {
+      if (above.lentSpares) {
+        above.dropSpares();
+      }
+    }
+    collecting = collectNext.poll();
+    tape.rewind();
+    if (collecting == null) {
+      tape.refuseNewReadings(null);
+    } else {
+      collecting.dropSpares();
+      collecting.collectAt = 2 * collecting.finished;
+      // The steps that are left out would have read first, so a spare can't have new readings.
+      tape.workAhead(unwinding);
+    }
+  }
+
   /** Returns whether the call is done. */
   private boolean runOnce(Runnable call) {
     next = 0;
+    readOnFrom(0);
     abandoned = false;
     Throwable failure = null;
     try {
@@ -151,11 +174,13 @@ public final class Remaking {
       return SKIP;
     }
     if (collecting != null) {
-      return collect(collecting, guard, record);
+      return collect(collecting, guard, record, isNew);
     }
     if (isNew) {
-      deliveries.begin(guard);
-      tape.seekEnd();
+      deliveries.begin(guard, tape.position());
+      if (tape.hasLeftForecast()) {
+        dropAllSpares();
+      }
     }
     guard.delivery = delivery;
     return guard.check == Guard.Check.NONE ? record : witnessed(guard, record, isNew);
@@ -165,6 +190,10 @@ public final class Remaking {
   private boolean passOver(Guard guard, int delivery, @Nullable Object record) {
     if (!deliveries.wasAt(delivery, guard)) {
       difference = "sent a record to other steps";
+      throw abandon();
+    }
+    if (tape.mayHaveMixedUpIds()) {
+      difference = "drew fewer UUIDs";
       throw abandon();
     }
     if (guard.delivery == delivery && guard.expected != null) {
@@ -177,17 +206,27 @@ public final class Remaking {
     }
     repeated = record;
     if (!deliveries.isFinished(delivery)) {
+      readOnFrom(deliveries.tapePositionBefore(delivery));
       return false;
     }
     next = deliveries.following(delivery);
-    tape.seek(deliveries.tapePositionAfter(delivery));
+    readOnFrom(deliveries.tapePositionAfter(delivery));
     deliveries.repeatFailure(delivery);
     return true;
   }
 
+  /** Offers the code what it read from a position up to the next delivery, if that has begun. */
+  private void readOnFrom(int position) {
+    if (next < deliveries.count()) {
+      tape.seek(position, deliveries.tapePositionBefore(next));
+    } else {
+      tape.seekEnd();
+    }
+  }
+
   private @Nullable Object witnessed(Guard guard, @Nullable Object record, boolean isNew) {
     Witness witness = witness(record);
-    Witness spare = isNew ? guard.spares.poll() : null;
+    Witness spare = isNew ? guard.takeSpareFor(record) : null;
     guard.watching = guard.check == Guard.Check.UNCHANGED ? witness : null;
     guard.expected = witness;
     if (!witness.isComplete()) {
@@ -197,16 +236,19 @@ public final class Remaking {
       }
       guard.expected = null;
     }
-    return spare != null && spare.provesUnchanged() && !spare.contradicts(record)
-        ? spare.value()
-        : record;
+    guard.served += spare == null ? 0 : 1;
+    return spare == null ? record : spare.value();
   }
 
-  private @Nullable Object collect(Guard wanted, Guard guard, @Nullable Object record) {
+  private @Nullable Object collect(Guard wanted, Guard guard, @Nullable Object record, boolean isNew) {
     if (wanted.isBelow(guard)) {
       guard.watching = guard.check == Guard.Check.UNCHANGED ? witness(record) : null;
-      return record;
+      guard.lentSpares |= isNew && !guard.spares.isEmpty();
+      Witness spare = isNew ? guard.takeSpareFor(record) : null;
+      return spare == null ? record : spare.value();
     }
+    guard.expectedDraws = tape.draws(guard.readFrom, guard.readTo);
+    tape.skip(guard.expectedDraws);
     if (guard == wanted) {
       guard.spares.add(witness(record));
       if (guard.spares.size() >= guard.finished) {
@@ -231,22 +273,53 @@ public final class Remaking {
     if (guard.watching == null || guard.watching.provesUnchanged()) {
       return;
     }
-    if (collecting == null && guard.finished >= guard.collectAt && guard.spares.isEmpty()) {
-      collectNext = guard;
-      guard.collectAt = 2 * guard.finished;
+    guard.doubted = true;
+    if (collecting == null && guard.wantsSpares()) {
+      // A guard is made after those above it, so the lowest come first.
+      for (int id = guards.length - 1; id > guard.id && guard.finished >= MANY_RESULTS; id--) {
+        if (guards[id].isBelow(guard)) {
+          planCollection(guards[id], guard);
+        }
+      }
+      collectNext.add(guard);
     }
     throw abandon();
+  }
+
+  /** Collecting for one place uses up the spares of those that its records pass on their way. */
+  private void planCollection(Guard guard, Guard top) {
+    if (guard.doubted) {
+      for (Guard above = guard.above; above != null && above != top.above; above = above.above) {
+        planCollection(above, top);
+      }
+      collectNext.add(guard);
+    }
   }
 
   private void finish(Guard guard, @Nullable Throwable failure) {
     deliveries.finish(guard.delivery, tape.position());
     guard.finished++;
+    guard.readFrom = deliveries.tapePositionBefore(guard.delivery);
+    guard.readTo = tape.position();
     if (failure != null) {
       deliveries.noteFailure(guard.delivery, failure);
-      for (Guard each : guards) {
-        each.spares.clear(); // The runs that made them saw no such failure.
-      }
     }
+    if (failure != null || drewOtherThanExpected(guard)) {
+      dropAllSpares(); // The runs that made them saw no such thing.
+    }
+  }
+
+  private boolean drewOtherThanExpected(Guard guard) {
+    return guard.expectedDraws != null
+        && tape.hasForecastRandomValues()
+        && !guard.expectedDraws.equals(tape.draws(guard.readFrom, guard.readTo));
+  }
+
+  private void dropAllSpares() {
+    for (Guard guard : guards) {
+      guard.spares.clear();
+    }
+    tape.withdrawForecast();
   }
 
   private Abandoned abandon() {

@@ -1,8 +1,16 @@
 package dev.reprise.engine.values;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.data.codec.DecodedList;
 import dev.reprise.types.MapInKeyOrder;
 import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.nio.InvalidMarkException;
+import java.sql.Time;
+import java.sql.Timestamp;
 import java.time.format.DateTimeFormatter;
 import java.util.AbstractMap;
 import java.util.ArrayDeque;
@@ -71,6 +79,7 @@ final class StockReaders {
       Set.of(
           Arrays.asList().getClass(),
           List.of(0).subList(0, 0).getClass(),
+          new ArrayList<>().subList(0, 0).getClass(),
           Collections.unmodifiableList(new ArrayList<>()).getClass(),
           Collections.unmodifiableSet(new HashSet<>()).getClass(),
           Collections.unmodifiableMap(new HashMap<>()).getClass());
@@ -120,7 +129,14 @@ final class StockReaders {
         OptionalLong.class,
         OptionalDouble.class);
     add((_, _) -> {}, Object.class, Pattern.class, DateTimeFormatter.class);
-    add((it, notes) -> notes.number(((Date) it).getTime()), Date.class);
+    addClassesOf(PartReaders.FIXED, UTF_8, ISO_8859_1, US_ASCII);
+    add(
+        (it, notes) -> notes.number(((Date) it).getTime()),
+        Date.class,
+        java.sql.Date.class,
+        Time.class);
+    add(StockReaders::readTimestamp, Timestamp.class);
+    addClassesOf(StockReaders::readBuffer, ByteBuffer.allocate(0));
     add((it, notes) -> notes.number(((AtomicBoolean) it).get() ? 1 : 0), AtomicBoolean.class);
     add(
         (it, notes) -> notes.number(((Number) it).longValue()),
@@ -154,6 +170,26 @@ final class StockReaders {
           : (array, notes) -> forEachIn(Arrays.asList((Object[]) array), notes, notes::element);
     }
     return READERS.get(type);
+  }
+
+  private static void readTimestamp(Object timestamp, Notes notes) {
+    notes.number(((Timestamp) timestamp).getTime());
+    notes.number(((Timestamp) timestamp).getNanos());
+  }
+
+  private static void readBuffer(Object part, Notes notes) {
+    var buffer = (ByteBuffer) part;
+    notes.element(buffer.array());
+    notes.reference(buffer.order());
+    notes.number(buffer.arrayOffset());
+    notes.number(buffer.capacity());
+    notes.number(buffer.position());
+    notes.number(buffer.limit());
+    try {
+      notes.number(buffer.duplicate().reset().position());
+    } catch (InvalidMarkException _) {
+      notes.number(-1); // Nothing else tells that a buffer has no mark.
+    }
   }
 
   private static void readNumbers(Object array, Notes notes) {

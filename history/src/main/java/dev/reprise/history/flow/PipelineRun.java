@@ -22,6 +22,7 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.verify.EarlierCopies;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.UpgradeCheck;
@@ -129,6 +130,8 @@ public final class PipelineRun implements Closeable {
   /** Whether any epoch so far has run with another jar or other parameters than in production. */
   private boolean isOtherCode;
 
+  private boolean hadEarlierCopies;
+
   /** Any header of the current attempt. */
   private @Nullable LogHeader attemptLog;
 
@@ -206,6 +209,9 @@ public final class PipelineRun implements Closeable {
     wiring = wires;
     attemptsDataflow = dataflow;
     graphs.note(wires, dataflow);
+    hadEarlierCopies |=
+        !isOtherCode && wires.is.operators().stream()
+            .anyMatch(it -> EarlierCopies.wereMade(log, dataflow.stage(it.name())));
     if (isOtherCode) {
       graphs.noteSetAside(wires.is, parameters);
     }
@@ -509,6 +515,11 @@ public final class PipelineRun implements Closeable {
   public RunFindings findings() {
     long upTo = done.isEmpty() ? 0 : done.getLast().number();
     return graphs.findings(drift, upTo, answers.borrowed());
+  }
+
+  /** Whether this is production's own code, which may differ for want of {@link EarlierCopies}. */
+  public boolean mayLackEarlierCopies() {
+    return hadEarlierCopies && !isOtherCode;
   }
 
   /** Waits until no task is running, as some may be after an exception. */

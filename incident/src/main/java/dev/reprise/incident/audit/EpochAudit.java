@@ -218,7 +218,7 @@ record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, 
         verdict =
             StateDiff.explain(
                 Replay.run(bundle, code, scratch, null), bundle, code, bundle, scratch);
-        verdict = EarlierCopies.allowFor(verdict, bundle, code);
+        verdict = EarlierCopies.allowFor(verdict, bundle, code, scratch);
       }
       Files.delete(file);
       if (verdict.verdict() == Verdict.Outcome.IDENTICAL) {

@@ -7,7 +7,9 @@ import dev.reprise.replay.Scratch;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.replay.verify.EarlierCopies;
 import dev.reprise.replay.verify.Verifier;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
@@ -109,6 +111,9 @@ public final class Sampler {
     try (var verifier = Verifier.ofStored(capture, task, start, code, scratch)) {
       verifier.play(new StoredTape(capture, task, true), EVENTS_A_TASK);
       Divergence found = verifier.divergence();
+      if (found != null && EarlierCopies.wereMade(new StepReader(capture, task).opening(), code)) {
+        throw new CannotVerify(EarlierCopies.REASON);
+      }
       return result(task, verifier.events(), found == null ? null : found.kind().sentence, null);
     } catch (CannotVerify e) {
       return result(task, 0, null, e.getMessage());

@@ -38,6 +38,7 @@ class HostileStepsTest {
     MAKE,
     MAKE_AND_DRAW,
     EMIT_NEW,
+    EMIT_AND_DRAW,
     EMIT_AGAIN
   }
 
@@ -63,7 +64,7 @@ class HostileStepsTest {
   private static List<Step> tree(SplittableRandom random, int least, int depth) {
     List<Step> steps = new ArrayList<>();
     for (int i = least + random.nextInt(2); i > 0; i--) {
-      Kind kind = Kind.values()[random.nextInt(depth > 1 ? 9 : depth > 0 ? 8 : 1)];
+      Kind kind = Kind.values()[random.nextInt(depth > 1 ? 10 : depth > 0 ? 9 : 1)];
       List<Step> next = new ArrayList<>();
       if (kind == Kind.EMIT_AGAIN) {
         // A flatMap is kept apart from the steps behind it only where those branch.
@@ -126,6 +127,12 @@ class HostileStepsTest {
                 (it, out) ->
                     LongStream.range(0, step.times)
                         .forEach(n -> out.emit(bag(it.id + n, it.drawn, it.sum() + n))));
+        case EMIT_AND_DRAW ->
+            bags.flatMap(
+                Bag.class,
+                (it, out) ->
+                    LongStream.range(0, 2L * step.times)
+                        .forEach(n -> out.emit(bag(it.id + 6 * n, draw(), it.sum() + n))));
         case EMIT_AGAIN -> bags.flatMap(Bag.class, (it, out) -> emitAgain(it, step.times, out));
       };
     }
@@ -186,6 +193,9 @@ class HostileStepsTest {
         case MAKE, MAKE_AND_DRAW -> model(step.next, id + step.id, sum + 1, lines);
         case EMIT_NEW ->
             LongStream.range(0, step.times).forEach(n -> model(step.next, id + n, sum + n, lines));
+        case EMIT_AND_DRAW ->
+            LongStream.range(0, 2L * step.times)
+                .forEach(n -> model(step.next, id + 6 * n, sum + n, lines));
         case EMIT_AGAIN ->
             LongStream.range(0, step.times).forEach(n -> model(step.next, id, sum + n, lines));
       }

@@ -5,7 +5,13 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Converter;
+import dev.reprise.api.StoredAs;
+import dev.reprise.junit.generated.Money;
+import java.util.Arrays;
+import org.apache.avro.util.Utf8;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.KeyedFlow;
@@ -13,6 +19,9 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -90,6 +99,70 @@ class RemakingTest {
             twice(() -> new Basket(new ArrayList<>(Collections.nCopies(2000, 1L))), Basket::empty))
         .containsExactly(2000L, 2000L);
     assertThat(twice(() -> Stream.of(1L, 2L).iterator(), Iterator::next)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void aTimestampOrABufferIsMadeAgainOnlyIfItIsChanged() {
+    var made = new AtomicLong();
+    Supplier<List<Object>> parts =
+        () ->
+            List.of(
+                made.incrementAndGet(),
+                new Timestamp(1),
+                ByteBuffer.allocate(2),
+                StandardCharsets.UTF_8,
+                new ArrayList<>(List.of(1, 2)).subList(0, 1));
+    assertThat(twice(parts, it -> (Long) it.getFirst())).containsExactly(1L, 1L);
+    assertThat(twice(() -> ByteBuffer.wrap(new byte[] {4, 5}), ByteBuffer::get))
+        .containsExactly(4L, 4L);
+    assertThat(twice(() -> ByteBuffer.allocate(1), it -> it.put(0, (byte) (it.get(0) + 1)).get(0)))
+        .containsExactly(1L, 1L);
+    ToLongFunction<Timestamp> addNano =
+        it -> {
+          it.setNanos(it.getNanos() + 1);
+          return it.getNanos();
+        };
+    assertThat(twice(() -> new Timestamp(0), addNano)).containsExactly(1L, 1L);
+  }
+
+  /** An output has the record before two branches that change it. */
+  private static <T> List<Long> writtenFirst(Class<T> type, Supplier<T> made, Function<T, Long> step) {
+    return run(
+        in -> {
+          Flow<T> records = in.map(type, _ -> made.get());
+          records.writeTo("all");
+          return records.map(Long.class, step).union(records.map(Long.class, step));
+        },
+        1);
+  }
+
+  static final class Sorting implements Converter<long[], String> {
+    @Override
+    public String toStored(long[] numbers) {
+      Arrays.sort(numbers);
+      return Arrays.toString(numbers);
+    }
+
+    @Override
+    public long[] fromStored(String text) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  @Test
+  void whatAnOutputCachesOrConvertsIsNoDifferenceBetweenTwoMakings() {
+    record Named(CharSequence name, Basket basket) {}
+    Supplier<Named> named = () -> new Named(new Utf8(new byte[] {'a'}), new Basket(3));
+    assertThat(writtenFirst(Named.class, named, it -> it.basket.empty())).containsExactly(3L, 3L);
+
+    record Priced(Money price, Basket basket) {}
+    var price = Money.newBuilder().setCents(1).setCurrencyBytes(ByteString.copyFromUtf8("GBP"));
+    Supplier<Priced> priced = () -> new Priced(price.build(), new Basket(3));
+    assertThat(writtenFirst(Priced.class, priced, it -> it.basket.empty())).containsExactly(3L, 3L);
+
+    record Sample(@StoredAs(Sorting.class) long[] all) {}
+    assertThat(writtenFirst(Sample.class, () -> new Sample(new long[] {2, 1}), it -> it.all[0]++))
+        .containsExactly(2L, 2L);
   }
 
   @Test

@@ -61,9 +61,12 @@ public final class Replay {
           Verdict found =
               StateDiff.explain(
                   run(bundle, code, production, scratch, print), bundle, code, bundle, scratch);
-          return unchanged ? EarlierCopies.allowFor(found, bundle, code) : found;
+          return unchanged ? EarlierCopies.allowFor(found, bundle, code, scratch) : found;
         }
         Verdict verdict = chain(bundle, code, production, scratch, print);
+        if (unchanged) {
+          verdict = EarlierCopies.allowFor(verdict, bundle, code, scratch);
+        }
         boolean isOther = jar != null || !answers.parameters().isEmpty();
         boolean identical = verdict.verdict() == Verdict.Outcome.IDENTICAL;
         String missed = identical && isOther ? untried(bundle.contents().chain()) : null;
