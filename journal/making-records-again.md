@@ -64,6 +64,32 @@ There the pipeline that changes every record took 16.9 to 17.4 s. So a copy cost
 
 - Whatever the code keeps between calls is shared. Release 0.4.0 shielded a small captured object from a step's changes in some places. A changed constant looks like a filled cache, so nothing refuses it.
 - A side effect that is not recorded happens again when its function does.
-- A call with thousands of doubtful results is still quadratic if spares can't serve: the results can't be witnessed, or share a changing part, or the call reads the outside between them. `status` counts the extra runs.
+- A call with thousands of doubtful results is still quadratic if spares can't serve: the results can't be witnessed, or share a changing part, or the call makes a lookup between them. `status` counts the extra runs.
 - A capture of 0.4.0 replays by the new rule. If its own jar then differs in an operator that has guards, the verdict is "cannot verify". Keeping the copier for replays alone would have kept 2,000 lines of guesses.
   A node does not replay a sample of such a pipeline before it carries on, since a sample shows little and 0.4.0's answer is usually the wrong one.
+
+## An independent check
+
+A model that did not write this tried about 30 small pipelines on a real node, with Jackson, Protobuf, Avro, Guava and Logback. It found these faults.
+
+| Fault | Remedy |
+|---|---|
+| A cache spared the second run a reading, and the tape gave it to the next reader. A step got a UUID that the cache held, and so could state. A logger's read of the clock would shift a record's time in the same way. | Each stretch of the tape belongs to the code between two deliveries, and each reading to its place in the code. The rewriter numbers the places. |
+| An output filled the cache in Avro's `Utf8`, the second run skipped that output, and sound code failed as not repeatable. | Such caches are not read, Protobuf's messages count as fixed, and an output with a converter is guarded if a later branch is. |
+| A counter failed its event though no step changed anything, since the record held a `Timestamp`, a `ByteBuffer`, a sublist, a `Charset` or a Protobuf map. | Those can now be witnessed. |
+| One call's 20,000 results did not end in 9 s on busy cores, if each had a UUID or the time, or was Avro with bytes, or Protobuf. | Each such pipeline now takes 4.6 to 6.1 s from `submit`, where a trivial one takes about 4. |
+| Chains, `try`, samples and kept tests gave no reason where 0.4.0's copy had been inexact. | They name it. |
+
+A run that collects spares now gets a `Forecast`: a copy of the random generator, and the last time that was read. The spares are dropped if a step draws otherwise than it last did, or the clock moves.
+Production holds its clock for 100 ms after a collection, since a spare would otherwise be stale before its turn. Steps that change records at two levels get spares at both, and the upper ones are used up in making the lower.
+
+These options were rejected without being built:
+
+- **Taking real readings ahead.** The values would then depend on how many runs there were, and a replay with a cold cache could differ.
+- **Letting a collecting run go on after a step has changed its record.** The function could put what it then saw in a cache.
+- **Naming a reading by its whole stack.** It would tell apart two callers of one helper, but every UUID would pay for a walk of the stack. An event instead fails if one place draws only some of its UUIDs again. Numbers from a shared `Random` are not checked in that way, so one that a cache drew can come twice.
+
+A pipeline with CSV input, a lookup, timers, `inTimeOrder`, a sliding window and a join changed every result at two levels. Release 0.4.0 began it, and this one carried on through two kills and a pause of 6 s.
+All 209,246 lines matched a model, and each pair of branches had one UUID and time. `audit` found 320 of 320 tasks identical, `try` found no change, the corrections of a `repair` matched the model, and `keep` made a test.
+
+Results that point to a large mutable table are still quadratic, and have a case in `faults/known`. Passing over an object that both makings hold would mend that, but a large buffer that the function refills would then be shared in silence.

@@ -131,7 +131,17 @@ class RemakingTest {
         in -> {
           Flow<T> records = in.map(type, _ -> made.get());
           records.writeTo("all");
-          return records.map(Long.class, step).union(records.map(Long.class, step));
+          // A filter gets the record itself, where a map may get a copy.
+          var seen = new AtomicLong();
+          Supplier<Flow<Long>> branch =
+              () ->
+                  records
+                      .filter(it -> {
+ seen.set(step.apply(it));
+ return true;
+ })
+                      .map(Long.class, _ -> seen.get());
+          return branch.get().union(branch.get());
         },
         1);
   }
@@ -145,7 +155,7 @@ class RemakingTest {
 
     @Override
     public long[] fromStored(String text) {
-      throw new UnsupportedOperationException();
+      return Stream.of(text.split("\\D+", -1)).filter(it -> !it.isEmpty()).mapToLong(Long::parseLong).toArray();
     }
   }
 
