@@ -87,9 +87,9 @@ These options were rejected without being built:
 
 - **Taking real readings ahead.** The values would then depend on how many runs there were, and a replay with a cold cache could differ.
 - **Letting a collecting run go on after a step has changed its record.** The function could put what it then saw in a cache.
-- **Naming a reading by its whole stack.** It would tell apart two callers of one helper, but every UUID would pay for a walk of the stack. An event instead fails if one place draws only some of its UUIDs again. Numbers from a shared `Random` are not checked in that way, so one that a cache drew can come twice.
+- **Naming a reading by its whole stack.** It would tell apart two callers of one helper, but every reading would pay for a walk of the stack. An event instead fails if one place draws only some of its random values again, though such a program ran on 0.4.0.
 
-A pipeline with CSV input, a lookup, timers, `inTimeOrder`, a sliding window and a join changed every result at two levels. Release 0.4.0 began it, and this one carried on through two kills and a pause of 6 s.
+A pipeline with CSV input, a lookup, timers, `inTimeOrder`, a sliding window and a join changed every result at two levels. Release 0.4.0 began it, and this one carried on through the kill of that node, another kill and a pause of 6 s.
 All 209,246 lines matched a model, and each pair of branches had one UUID and time. `audit` found 320 of 320 tasks identical, `try` found no change, the corrections of a `repair` matched the model, and `keep` made a test.
 
 Results that point to a large mutable table are still quadratic, and have a case in `faults/known`. Passing over an object that both makings hold would mend that, but a large buffer that the function refills would then be shared in silence.

@@ -28,8 +28,8 @@ public final class CallTape {
   private final List<Reading> readings = new ArrayList<>();
   private final List<RecordSeed> seeds = new ArrayList<>();
 
-  /** The site of each UUID that has been read again in the current stretch. */
-  private final List<Integer> idsRepeated = new ArrayList<>();
+  /** The site of each random value that has been read again in the current stretch. */
+  private final List<Integer> drawsRepeated = new ArrayList<>();
 
   private int nextSeed;
   private boolean running;
@@ -80,22 +80,22 @@ public final class CallTape {
     start = position = from;
     limit = to;
     repeating = true;
-    idsRepeated.clear();
+    drawsRepeated.clear();
   }
 
   /**
-   * Whether a place has drawn some of its UUIDs of this stretch again, but not all. Nothing shows
+   * Whether a place has drawn some of its values of this stretch again, but not all. Nothing shows
    * which it left out, so it may have been given one that a cache already holds.
    */
-  public boolean mayHaveMixedUpIds() {
-    if (idsRepeated.isEmpty() || idsRepeated.size() == limit - start) {
+  public boolean mayHaveMixedUpDraws() {
+    if (drawsRepeated.isEmpty() || drawsRepeated.size() == limit - start) {
       return false;
     }
-    Set<Integer> sites = Set.copyOf(idsRepeated);
+    Set<Integer> sites = Set.copyOf(drawsRepeated);
     return readings.subList(start, limit).stream()
-            .filter(it -> it.question == Kind.UUID && sites.contains(it.site))
+            .filter(it -> isRandom(it.question) && sites.contains(it.site))
             .count()
-        > idsRepeated.size();
+        > drawsRepeated.size();
   }
 
   /** From here on, readings are new. */
@@ -182,8 +182,8 @@ public final class CallTape {
       Reading reading = readings.get(at);
       if (reading.site == site && reading.question.equals(question)) {
         position = at + 1;
-        if (question == Kind.UUID) {
-          idsRepeated.add(site);
+        if (isRandom(question)) {
+          drawsRepeated.add(site);
         }
         forecast().noteRepeated(question, site);
         return reading.answer;
@@ -193,6 +193,10 @@ public final class CallTape {
       }
     }
     return nextTime;
+  }
+
+  private static boolean isRandom(Object question) {
+    return question == Kind.NUMBER || question == Kind.UUID;
   }
 
   private void noteClock(long read) {
@@ -215,7 +219,7 @@ public final class CallTape {
         ? List.of()
         : readings.subList(from, to).stream()
             .map(Reading::question)
-            .filter(it -> it == Kind.NUMBER || it == Kind.UUID)
+            .filter(CallTape::isRandom)
             .toList();
   }
 

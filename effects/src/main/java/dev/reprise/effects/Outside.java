@@ -228,7 +228,8 @@ public abstract class Outside {
 
   final UUID nextUuid() {
     return tape.read(
-        CallTape.Kind.UUID, () -> recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event()));
+        CallTape.Kind.UUID,
+        () -> recordSeed != null ? recordSeed.nextUuid() : draws().nextUuid(event()));
   }
 
   /** What the next random value will come from. */

@@ -48,7 +48,11 @@ public final class Replayed {
     Divergence divergence = transcript.verdict().divergence();
     if (divergence == null || divergence.event() != event) {
       throw new AssertionError(
-          "expected a divergence at event " + event + ", but got " + transcript.verdict() + note.get());
+          "expected a divergence at event "
+              + event
+              + ", but got "
+              + transcript.verdict()
+              + note.get());
     }
     return this;
   }
@@ -111,7 +115,8 @@ public final class Replayed {
 
   private void checkRanToTheEnd() {
     if (transcript.thrown() != null) {
-      throw new AssertionError("the pipeline threw " + transcript.thrown() + note.get(), transcript.thrown());
+      throw new AssertionError(
+          "the pipeline threw " + transcript.thrown() + note.get(), transcript.thrown());
     }
   }
 }

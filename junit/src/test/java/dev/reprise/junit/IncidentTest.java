@@ -1,8 +1,8 @@
 package dev.reprise.junit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
@@ -15,10 +15,10 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.Collections;
 import java.util.TimeZone;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -154,10 +154,15 @@ class IncidentTest {
     PipelineDefinition code =
         pipeline -> {
           var orders =
-              pipeline.read("in", Long.class).untimed().map(Order.class, price -> {
-                List<Long> items = new ArrayList<>(List.of(price));
-                return new Order(items, Collections.unmodifiableList(items));
-              });
+              pipeline
+                  .read("in", Long.class)
+                  .untimed()
+                  .map(
+                      Order.class,
+                      price -> {
+                        List<Long> items = new ArrayList<>(List.of(price));
+                        return new Order(items, Collections.unmodifiableList(items));
+                      });
           orders.map(Long.class, Order::withFee).writeTo("out");
           orders.map(Long.class, Order::withFee).writeTo("out");
         };

@@ -419,8 +419,10 @@ class PlainTypesTest {
     record Route(Leg first, Speed speed, List<Speed> others, CharSequence name) {}
     Route route =
         survives(
-            Route.class, "{'first':{'km':2,'speed':'FAST'},'speed':'FAST','others':['FAST'],'name':'a'}");
-    assertThat(route).isEqualTo(new Route(new Leg(2, Speed.FAST), Speed.FAST, List.of(Speed.FAST), "a"));
+            Route.class,
+            "{'first':{'km':2,'speed':'FAST'},'speed':'FAST','others':['FAST'],'name':'a'}");
+    assertThat(route)
+        .isEqualTo(new Route(new Leg(2, Speed.FAST), Speed.FAST, List.of(Speed.FAST), "a"));
     assertThat(survives(Lorry.class, "{'speed':'FAST'}").speed).isEqualTo(Speed.FAST);
   }
 

@@ -37,6 +37,7 @@ public final class Guard {
 
   /** The stretch of the tape that its last finished delivery read. */
   int readFrom;
+
   int readTo;
 
   /** The random values that spares were made to expect of its steps, if those were skipped. */

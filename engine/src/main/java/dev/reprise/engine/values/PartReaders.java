@@ -41,7 +41,9 @@ final class PartReaders {
             return stock;
           }
           try {
-            return Mutability.mayChangeAsMade(type) && !ProtobufClasses.isImmutable(type) ? generate(type) : FIXED;
+            return Mutability.mayChangeAsMade(type) && !ProtobufClasses.isImmutable(type)
+                ? generate(type)
+                : FIXED;
           } catch (RuntimeException | LinkageError _) {
             return OPAQUE; // A library's class may have fields whose classes are not in the jar.
           }

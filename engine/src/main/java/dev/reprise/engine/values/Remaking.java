@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One more run for each of a call's many results would take quadratic time. So an extra run
  * collects the next results at that place as spares, and delivers none. The steps then get a spare,
- * and the run that counts keeps its own. Each collection is twice as large as the last. Such a run gets a forecast of the clock and of random values, and the spares are dropped if that proves wrong.
+ * and the run that counts keeps its own. Each collection is twice as large as the last. Such a run
+ * gets a forecast of the clock and of random values, and the spares are dropped if that proves
+ * wrong.
  */
 @SuppressWarnings("ReferenceEquality")
 public final class Remaking {
@@ -192,8 +194,8 @@ public final class Remaking {
       difference = "sent a record to other steps";
       throw abandon();
     }
-    if (tape.mayHaveMixedUpIds()) {
-      difference = "drew fewer UUIDs";
+    if (tape.mayHaveMixedUpDraws()) {
+      difference = "drew fewer random values";
       throw abandon();
     }
     if (guard.delivery == delivery && guard.expected != null) {
@@ -240,7 +242,8 @@ public final class Remaking {
     return spare == null ? record : spare.value();
   }
 
-  private @Nullable Object collect(Guard wanted, Guard guard, @Nullable Object record, boolean isNew) {
+  private @Nullable Object collect(
+      Guard wanted, Guard guard, @Nullable Object record, boolean isNew) {
     if (wanted.isBelow(guard)) {
       guard.watching = guard.check == Guard.Check.UNCHANGED ? witness(record) : null;
       guard.lentSpares |= isNew && !guard.spares.isEmpty();

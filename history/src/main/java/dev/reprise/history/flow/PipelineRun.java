@@ -22,8 +22,8 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
-import dev.reprise.replay.verify.EarlierCopies;
 import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.replay.verify.EarlierCopies;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.ReadAhead;
@@ -210,8 +210,9 @@ public final class PipelineRun implements Closeable {
     attemptsDataflow = dataflow;
     graphs.note(wires, dataflow);
     hadEarlierCopies |=
-        !isOtherCode && wires.is.operators().stream()
-            .anyMatch(it -> EarlierCopies.wereMade(log, dataflow.stage(it.name())));
+        !isOtherCode
+            && wires.is.operators().stream()
+                .anyMatch(it -> EarlierCopies.wereMade(log, dataflow.stage(it.name())));
     if (isOtherCode) {
       graphs.noteSetAside(wires.is, parameters);
     }

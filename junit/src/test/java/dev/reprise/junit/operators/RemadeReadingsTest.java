@@ -46,12 +46,17 @@ class RemadeReadingsTest {
     public void define(Pipeline pipeline) {
       Map<Long, UUID> sessions = new HashMap<>();
       Flow<Visit> visits =
-          pipeline.read("in", Long.class).untimed().map(Visit.class, user -> {
-            UUID session = sessions.computeIfAbsent(user, _ -> id());
-            return new Visit(
-                drawsToken ? List.of(session, UUID.randomUUID()) : List.of(session),
-                new ConcurrentLinkedQueue<>());
-          });
+          pipeline
+              .read("in", Long.class)
+              .untimed()
+              .map(
+                  Visit.class,
+                  user -> {
+                    UUID session = sessions.computeIfAbsent(user, _ -> id());
+                    return new Visit(
+                        drawsToken ? List.of(session, UUID.randomUUID()) : List.of(session),
+                        new ConcurrentLinkedQueue<>());
+                  });
       visits.map(UUID.class, _ -> id()).writeTo("out");
       visits.flatMap(UUID.class, (it, out) -> it.ids.forEach(out::emit)).writeTo("out");
     }
@@ -76,11 +81,15 @@ class RemadeReadingsTest {
           .read("in", Long.class)
           .untimed()
           .keyBy(_ -> "k")
-          .process("op", UUID.class, long[].class, (user, state, out) -> {
-            sessions.computeIfAbsent(user, _ -> Cached.id());
-            state.set(Cached.id());
-            out.emit(new long[1]);
-          })
+          .process(
+              "op",
+              UUID.class,
+              long[].class,
+              (user, state, out) -> {
+                sessions.computeIfAbsent(user, _ -> Cached.id());
+                state.set(Cached.id());
+                out.emit(new long[1]);
+              })
           .map(Long.class, it -> ++it[0])
           .writeTo("out");
     }
@@ -88,13 +97,14 @@ class RemadeReadingsTest {
 
   @Test
   void anEventFailsIfItsSecondRunMayHaveACachesId() {
-    assertThatThrownBy(() -> lines(new Stored())).hasStackTraceContaining("drew fewer UUIDs");
+    assertThatThrownBy(() -> lines(new Stored()))
+        .hasStackTraceContaining("drew fewer random values");
   }
 
   /** One call stamps each of many results, and steps at two levels change them. */
   static final class Stamping implements PipelineDefinition {
-    /** The id is in a set of arrays, where no comparison of two makings can see it. */
-    record Stamped(int n, Set<String[]> id, long time, List<String> tags) {}
+    /** The id is in a set of lists, where no comparison of two makings can see it. */
+    record Stamped(int n, Set<List<String>> id, long time, List<String> tags) {}
 
     private final int results;
 
@@ -122,20 +132,26 @@ class RemadeReadingsTest {
               .read("in", Long.class)
               .untimed()
               .keyBy(_ -> "k")
-              .process("op", Long.class, Stamped.class, (_, _, out) -> {
-                for (int n = 1; n <= results; n++) {
-                  made.incrementAndGet();
-                  Set<String[]> id = new HashSet<>();
-                  id.add(new String[] {UUID.randomUUID() + " " + Math.random()});
-                  out.emit(new Stamped(n, id, System.currentTimeMillis(), new ArrayList<>()));
-                }
-                if (made.get() > (long) makings * results) {
-                  throw new IllegalStateException("it made " + made + " results");
-                }
-              })
+              .process(
+                  "op",
+                  Long.class,
+                  Stamped.class,
+                  (_, _, out) -> {
+                    for (int n = 1; n <= results; n++) {
+                      made.incrementAndGet();
+                      Set<List<String>> id = new HashSet<>();
+                      id.add(List.of(UUID.randomUUID() + " " + Math.random()));
+                      out.emit(new Stamped(n, id, System.currentTimeMillis(), new ArrayList<>()));
+                    }
+                    if (made.get() > (long) makings * results) {
+                      throw new IllegalStateException("it made " + made + " results");
+                    }
+                  })
               .map(Stamped.class, it -> tagged(it, "first"));
       for (String branch : List.of("a", "b")) {
-        all.map(Stamped.class, it -> tagged(it, it.n % drawEvery == 0 ? UUID.randomUUID().toString() : branch))
+        all.map(
+                Stamped.class,
+                it -> tagged(it, it.n % drawEvery == 0 ? UUID.randomUUID().toString() : branch))
             .writeTo("out");
       }
     }

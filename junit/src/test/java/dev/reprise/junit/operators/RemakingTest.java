@@ -8,21 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Converter;
-import dev.reprise.api.StoredAs;
-import dev.reprise.junit.generated.Money;
-import java.util.Arrays;
-import org.apache.avro.util.Utf8;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
+import dev.reprise.api.StoredAs;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
+import dev.reprise.junit.generated.Money;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Timestamp;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.avro.util.Utf8;
 import org.junit.jupiter.api.Test;
 
 /** A record that a step may have changed, and that is still needed, is made again. */
@@ -126,7 +126,8 @@ class RemakingTest {
   }
 
   /** An output has the record before two branches that change it. */
-  private static <T> List<Long> writtenFirst(Class<T> type, Supplier<T> made, Function<T, Long> step) {
+  private static <T> List<Long> writtenFirst(
+      Class<T> type, Supplier<T> made, Function<T, Long> step) {
     return run(
         in -> {
           Flow<T> records = in.map(type, _ -> made.get());
@@ -137,9 +138,9 @@ class RemakingTest {
               () ->
                   records
                       .filter(it -> {
- seen.set(step.apply(it));
- return true;
- })
+                        seen.set(step.apply(it));
+                        return true;
+                      })
                       .map(Long.class, _ -> seen.get());
           return branch.get().union(branch.get());
         },
@@ -155,7 +156,10 @@ class RemakingTest {
 
     @Override
     public long[] fromStored(String text) {
-      return Stream.of(text.split("\\D+", -1)).filter(it -> !it.isEmpty()).mapToLong(Long::parseLong).toArray();
+      return Stream.of(text.split("\\D+", -1))
+          .filter(it -> !it.isEmpty())
+          .mapToLong(Long::parseLong)
+          .toArray();
     }
   }
 
@@ -170,6 +174,7 @@ class RemakingTest {
     Supplier<Priced> priced = () -> new Priced(price.build(), new Basket(3));
     assertThat(writtenFirst(Priced.class, priced, it -> it.basket.empty())).containsExactly(3L, 3L);
 
+    @SuppressWarnings("ArrayRecordComponent")
     record Sample(@StoredAs(Sorting.class) long[] all) {}
     assertThat(writtenFirst(Sample.class, () -> new Sample(new long[] {2, 1}), it -> it.all[0]++))
         .containsExactly(2L, 2L);

@@ -40,7 +40,8 @@ public final class EarlierCopies {
       return verdict;
     }
     Predicate<LogHeader> diverged =
-        log -> log.epoch() == divergence.epoch() && divergence.task().startsWith(log.operator() + "[");
+        log ->
+            log.epoch() == divergence.epoch() && divergence.task().startsWith(log.operator() + "[");
     return wereMade(bundle, diverged, code, scratch)
         ? Verdict.cannotVerify(
             verdict.scope(),
