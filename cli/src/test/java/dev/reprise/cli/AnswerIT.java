@@ -12,10 +12,12 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A followed file that could be new or a repeat is answered from the command line. */
 class AnswerIT {
@@ -27,8 +29,9 @@ class AnswerIT {
     shell.run("cluster", "down", "--dir", "cluster");
   }
 
-  @Test
-  void eachFileGetsItsOwnAnswer() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachFileGetsItsOwnAnswer(boolean atOnce) throws Exception {
     shell = new Shell(dir);
     Path in = Files.createDirectory(dir.resolve("sales"));
     List<Path> files = List.of(in.resolve("a, new&.jsonl"), in.resolve("old.jsonl"));
@@ -59,8 +62,16 @@ class AnswerIT {
     eventually("two questions", () -> snapshots().mapToInt(it -> it.questions().size()).sum() == 2);
     assertThat(shell.ok("answer", "tills").out())
         .contains("sales: a, new&.jsonl", "sales: old.jsonl");
-    shell.ok("answer", "tills", "--new", "a, new&.jsonl");
-    shell.ok("answer", "tills", "--all", "repeat");
+    if (atOnce) {
+      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        var other = threads.submit(() -> shell.ok("answer", "tills", "--repeat", "old.jsonl"));
+        shell.ok("answer", "tills", "--new", "a, new&.jsonl");
+        other.get();
+      }
+    } else {
+      shell.ok("answer", "tills", "--new", "a, new&.jsonl");
+      shell.ok("answer", "tills", "--all", "repeat");
+    }
     eventually(
         "the answers",
         () -> snapshots().flatMap(it -> it.positions().stream()).allMatch(it -> it.lines() == 1));

@@ -51,17 +51,17 @@ public final class FileQuestions {
     }
   }
 
-  private record Commit(Map<String, String> urls, List<Asked> asked) {}
+  private record Commit(History history, Map<String, String> urls, List<Asked> asked) {}
 
   private final ClusterClient client;
-  private final Manifest manifest;
+  private final Store store;
   private final String pipeline;
   private final @Nullable String input;
 
   /** A null {@code input} stands for all. */
   public FileQuestions(ClusterClient client, Store store, String pipeline, @Nullable String input) {
     this.client = client;
-    this.manifest = new Manifest(store, pipeline);
+    this.store = store;
     this.pipeline = pipeline;
     this.input = input;
   }
@@ -76,6 +76,12 @@ public final class FileQuestions {
    * @param others the answer for every other file that waits, or null to leave them waiting
    */
   public PipelineStatus answer(Map<String, Answer> files, @Nullable Answer others)
+      throws IOException {
+    return ClusterClient.untilCurrent(() -> answerOnce(files, others));
+  }
+
+  /** The leader turns it down if the version whose options it copies is no longer the last. */
+  private PipelineStatus answerOnce(Map<String, Answer> files, @Nullable Answer others)
       throws IOException {
     Predicate<List<Asked>> anyOpen = asked -> asked.stream().anyMatch(it -> it.answer == null);
     Commit commit =
@@ -102,7 +108,16 @@ public final class FileQuestions {
         urls.put(each.getKey(), FolderUrl.withAnswered(url, fresh, repeats));
       }
     }
-    return client.upgrade(pipeline, Upgrade.ofInputs(urls));
+    try {
+      return new Upgrader(client, store, commit.history, pipeline, Upgrade.ofInputs(urls)).run();
+    } catch (IllegalArgumentException e) {
+      if (lastCommit().history.version().request().equals(commit.history.version().request())) {
+        throw e;
+      }
+      var outdated = new ClusterClient.Outdated(pipeline, "it was upgraded");
+      outdated.initCause(e);
+      throw outdated;
+    }
   }
 
   private static List<Asked> about(String file, List<Asked> asked) {
@@ -145,7 +160,7 @@ public final class FileQuestions {
   }
 
   private Commit lastCommit() throws IOException {
-    History history = manifest.read();
+    History history = new Manifest(store, pipeline).read();
     Map<String, String> urls = history.version().submission().inputs();
     Set<String> followed = FolderUrl.followed(urls);
     if (input != null && !followed.contains(input)) {
@@ -161,7 +176,7 @@ public final class FileQuestions {
       }
     }
     asked.sort(Comparator.comparing(Asked::input).thenComparing(it -> it.question.file()));
-    return new Commit(urls, asked);
+    return new Commit(history, urls, asked);
   }
 
   private static @Nullable Answer answerTo(Question question, FileAnswers given) {

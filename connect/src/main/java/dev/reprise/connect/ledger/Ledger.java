@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * n//NAME            the {@link Use} of a name
  * g/MARKS+PAGE/NAME  earlier generations of a name, whose trails start with those marks
+ * c/MARKS+SUMS/NAME  how far a line that was cut there went on, in those that are under more marks
  * d/HASH/            the {@link Digest}s that release 0.4.0 left for names with that hash
  * r/ID/              how far a file with that id was read, under one of this task's names
  * i/ID/              the name that a file with that id last had, whichever task's it was
@@ -167,11 +168,27 @@ public final class Ledger implements AutoCloseable {
         put(key, Stream.concat(rows.stream(), Stream.of(read)).toList());
         return;
       } else if (depth < trail.count()) {
-        depth++;
+        addCuts(name, trail, depth++);
       } else {
         page++;
       }
     }
+  }
+
+  /** An object that is cut in that line lacks the mark by which this generation is found. */
+  private void addCuts(String name, Trail trail, int line) throws IOException {
+    long end = trail.rows().endOfLines(line + 1);
+    for (String sums : trail.rows().sumsOfCutsIn(line)) {
+      byte[] key = key('c', trail.first(line) + "+" + sums, name);
+      if (end > number(key)) {
+        put(key, end);
+      }
+    }
+  }
+
+  /** As {@link Trail#mayBeCutFrom}, for the generations that {@link #earlier} leaves out. */
+  public boolean mayBeCutFromEarlier(String name, Trail cut) throws IOException {
+    return number(key('c', cut.marks() + "+" + cut.rows().sums(), name)) > cut.covered();
   }
 
   /** The generations before the last, less many whose trails contradict the file's. */
@@ -250,6 +267,10 @@ public final class Ledger implements AutoCloseable {
     return select(key).read(value)
         ? Json.parse(Arrays.copyOf(value.array(), value.remaining()), type)
         : null;
+  }
+
+  private long number(byte[] key) throws IOException {
+    return requireNonNullElse(get(key, Long.class), 0L);
   }
 
   private <T> List<T> list(byte[] key, Class<T[]> type) throws IOException {

@@ -1,5 +1,7 @@
 package dev.reprise.connect.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Varints;
 import dev.reprise.formats.framing.Framing;
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param covered how many of the file's bytes it has been given
  * @param next the least length that the next mark may have
  */
-public record Trail(long covered, long next, String marks) {
-  public static final Trail NONE = new Trail(0, 0, "");
+public record Trail(long covered, long next, String marks, RowMarks rows) {
+  public static final Trail NONE = new Trail(0, 0, "", RowMarks.NONE);
 
   /** Bytes that end inside a record must be followed in their array by so many more of the file. */
   public static final int LOOKAHEAD_BYTES = Varints.MAX_BYTES;
@@ -30,7 +32,7 @@ public record Trail(long covered, long next, String marks) {
   private static final long MILESTONES = -1;
 
   private static final int CLOSE_MARKS = 1 + 64;
-  private static final int SPACING = 16;
+  static final int SPACING = 16;
   private static final int MARK_CHARS = 3;
 
   /** Keeps the line feed that follows a carriage return from having a mark too. */
@@ -43,13 +45,14 @@ public record Trail(long covered, long next, String marks) {
       return NONE;
     }
     String[] parts = note.substring(slash + 1).split("[,:]", -1);
+    RowMarks rows = parts.length > 3 ? new RowMarks(parts[3], parts[4]) : RowMarks.NONE;
     return note.contains(",")
-        ? new Trail(Long.parseLong(parts[0]), Long.parseLong(parts[1]), parts[2])
-        : new Trail(MILESTONES, 0, parts[1]);
+        ? new Trail(Long.parseLong(parts[0]), Long.parseLong(parts[1]), parts[2], rows)
+        : new Trail(MILESTONES, 0, parts[1], rows);
   }
 
   public String note() {
-    return equals(NONE) ? "" : "/" + covered + "," + next + "," + marks;
+    return equals(NONE) ? "" : "/" + covered + "," + next + "," + marks + rows.note();
   }
 
   /** Empty unless release 0.4.0 made it. */
@@ -78,25 +81,41 @@ public record Trail(long covered, long next, String marks) {
    *
    * @param crc32c of those which it covers
    * @param framing null for JSON Lines. It has read the header, if the file has blocks
+   * @param isObject whether the file's last line needs no line feed
    */
-  public Trail plus(int crc32c, Bytes bytes, @Nullable Framing framing) throws IOException {
-    if (next > covered + bytes.length()) {
-      return new Trail(covered + bytes.length(), next, marks);
+  public Trail plus(int crc32c, Bytes bytes, @Nullable Framing framing, boolean isObject) throws IOException {
+    long end = covered + bytes.length();
+    boolean isText = framing == null || framing.isLines();
+    boolean marksRows = isObject && isText && count() < CLOSE_MARKS;
+    if (next > end && !marksRows) {
+      return new Trail(end, next, marks, rows);
     }
     var marker = new Marker(crc32c, bytes);
-    long at = framing == null || framing.isLines() ? marker.lines() : marker.records(framing);
-    return new Trail(covered + bytes.length(), covered + at, marker.all.toString());
+    long at = isText ? marker.lines(marksRows) : marker.records(requireNonNull(framing));
+    RowMarks more = marker.allRows;
+    if (marksRows) {
+      long last = marker.made() < CLOSE_MARKS ? end : more.endOfLines(CLOSE_MARKS);
+      more = more.withSumsOf(bytes, covered, crc32c, last);
+    }
+    return new Trail(end, covered + at, marker.all.toString(), more);
   }
 
   /** Takes it that a line ends here with no line feed, as an object's last may. */
   public Trail withLineEnded(int crc32c) {
     return next > covered || count() >= CLOSE_MARKS
         ? this
-        : new Trail(covered, covered + LINE_END_BYTES, marks + mark(crc32c));
+        : new Trail(covered, covered + LINE_END_BYTES, marks + mark(crc32c), rows.withLineEndingAt(covered));
+  }
+
+  /** Whether an object that ends here, inside a line, may be the start of the other's. */
+  public boolean mayBeCutFrom(Trail other) {
+    return !contradicts(other)
+        && other.rows.sums().startsWith(rows.sums())
+        && other.rows.endOfLines(count() + 1) > covered;
   }
 
   /** A CRC is linear, so its own top bits are often equal for records that are much alike. */
-  private static String mark(int crc32c) {
+  static String mark(int crc32c) {
     byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(crc32c * 0x9E3779B9).array();
     return Base64.getUrlEncoder().encodeToString(bytes).substring(0, MARK_CHARS);
   }
@@ -104,6 +123,7 @@ public record Trail(long covered, long next, String marks) {
   /** Adds the marks of one piece. Places count from its start, and each way returns the next. */
   private final class Marker {
     final StringBuilder all = new StringBuilder(marks);
+    RowMarks allRows = rows;
     private final Bytes bytes;
     private int crc32c;
     private int summed;
@@ -113,10 +133,13 @@ public record Trail(long covered, long next, String marks) {
       this.bytes = bytes;
     }
 
-    long lines() {
+    long lines(boolean marksRows) {
       long at = next - covered;
       while (at < bytes.length()) {
         if (isLineEnd(bytes.array()[bytes.from() + (int) at])) {
+          if (marksRows && made() < CLOSE_MARKS) {
+            allRows = allRows.withLineEndingAt(covered + at);
+          }
           add((int) at);
           at += LINE_END_BYTES + (made() < CLOSE_MARKS ? 0 : (covered + at) / SPACING);
         } else {

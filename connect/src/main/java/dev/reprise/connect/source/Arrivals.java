@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ final class Arrivals {
           + " where it was left. If its first records are new too, put them in a file of another"
           + " name; if they always are, add repeats=new to the input's options";
 
+  /** So much of a question's id stands for the file's arrival, and the rest for its bytes. */
+  private static final int ARRIVAL_DIGITS = 16;
+
   /** Where a new file starts. */
   private static final FileGeneration NEW = new FileGeneration(0, 0, 0, "", false);
 
@@ -55,6 +59,11 @@ final class Arrivals {
   private final FolderSource source;
   private final Ledger ledger;
   private final FileAnswers answers;
+  private final SeenFiles seen;
+
+  /** The arrivals that were answered to be new. They stay so, however their files have grown. */
+  private final Set<String> calledNew;
+
   private final Map<String, Waiting> waiting = new TreeMap<>();
 
   /** The questions of the last commit, by their files. */
@@ -68,14 +77,16 @@ final class Arrivals {
 
   Arrivals(
       FolderSource source,
-      Ledger ledger,
-      FileAnswers answers,
+      FolderSource.Following means,
       List<Question> committed,
       long namelessUntil) {
     this.namelessUntil = namelessUntil;
     this.source = source;
-    this.ledger = ledger;
-    this.answers = answers;
+    this.ledger = means.ledger();
+    this.answers = means.answers();
+    this.seen = means.seen();
+    this.calledNew =
+        answers.fresh().stream().map(id -> id.substring(0, Math.min(id.length(), ARRIVAL_DIGITS))).collect(Collectors.toSet());
     this.committed = committed.stream().collect(Collectors.toMap(Question::file, it -> it));
   }
 
@@ -209,7 +220,7 @@ final class Arrivals {
     if (last != null && extended != null && isSameFile(last, scan, entry)) {
       return last;
     }
-    if (answers.alwaysNew()) {
+    if (answers.alwaysNew() || calledNew.contains(arrival(scan.name, use))) {
       return NEW;
     }
     // Release 0.1.0 took no checksum of what it read, so nothing shows that a file extends that.
@@ -217,7 +228,8 @@ final class Arrivals {
         && last.equals(extended)
         && entry.length() > last.length()
         && !likeness.mayBePart()
-        && ReadSoFar.of(last).from() == 0) {
+        && ReadSoFar.of(last).from() == 0
+ && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
       LOG.warn("{} in {} {}", scan.name, source.folder.url(), READ_ON);
       readOnAt.put(scan.name, System.nanoTime());
       return last;
@@ -227,9 +239,6 @@ final class Arrivals {
       return null;
     }
     Question question = question(scan, likeness, use);
-    if (answers.fresh().contains(question.id())) {
-      return NEW;
-    }
     if (!answers.repeats().contains(question.id()) && !question.id().equals(use.dismissed())) {
       file.question = question;
       return null;
@@ -274,9 +283,12 @@ final class Arrivals {
       reason = "starts with all the bytes of an earlier file of that name";
     }
     int crc32c = part ? scan.crc32c() : Objects.requireNonNull(extended).crc32c();
-    String facts = use.departures() + " " + shared + " " + crc32c + " " + scan.name;
-    String id = HexFormat.of().toHexDigits(FileId.hash(facts));
+    String id = arrival(scan.name, use) + HexFormat.of().toHexDigits((int) FileId.hash(shared + " " + crc32c));
     return new Question(scan.name, scan.length(), shared, id, reason);
+  }
+
+  private static String arrival(String name, Ledger.Use use) {
+    return HexFormat.of().toHexDigits(FileId.hash(use.departures() + " " + name), ARRIVAL_DIGITS);
   }
 
   List<Question> questions() {

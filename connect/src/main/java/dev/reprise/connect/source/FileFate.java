@@ -72,6 +72,8 @@ final class FileFate {
         && seen.sawReplaced(file.name, file.read)) {
       return false; // It was seen to go, so what has its name is judged afresh, whatever its bytes.
     }
+    boolean succeeded = file.hasSuccessorIn(listing);
+    now = succeeded ? null : now;
     boolean tookForNew = seen.tookForNew(file.name, file.read);
     if (now != null
         && (givenUp || (tookForNew && file.read.all()))
@@ -86,7 +88,7 @@ final class FileFate {
         && otherName() == null) {
       source.goOnWithout(file.name, "was cut or replaced before any of its records had been read");
     }
-    if (now != null && now.length() > file.read.offset()) {
+    if (now != null && now.length() > file.read.offset() && !file.waitsWithNothingNewAt(now.length())) {
       file.owe();
     }
     boolean intact = now != null && isIntact(now);
@@ -100,7 +102,12 @@ final class FileFate {
         throw file.changed();
       }
       if (now == null && !file.read.all()) {
-        if (!asks) {
+        if (succeeded) {
+          source.goOnWithout(
+              file.name,
+              "was replaced before all of it had been read (if by a copy of itself, leave out"
+                  + " repeats=new until that has been read)");
+        } else if (!asks) {
           source.goOnWithout(file.name, "was deleted before all of it had been read");
         } else if (!wasCopiedToNewObject()) {
           source.goOnWithout(

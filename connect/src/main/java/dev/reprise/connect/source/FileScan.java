@@ -2,11 +2,14 @@ package dev.reprise.connect.source;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.connect.ledger.Trail;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
 import dev.reprise.data.record.SourceLines;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -35,6 +38,7 @@ final class FileScan {
   private Trail trail = Trail.NONE;
   private int crc32c;
   private boolean endsLine;
+  private @Nullable Trail beforeCut;
 
   FileScan(FolderSource source, String name, long length) {
     this.source = source;
@@ -59,15 +63,41 @@ final class FileScan {
       int size = (int) Math.min(Math.clamp(at, FIRST_PIECE_BYTES, PIECE_BYTES), length - at);
       var piece = new byte[size + Trail.LOOKAHEAD_BYTES];
       int got = read(at, ByteBuffer.wrap(piece), size);
-      trail = trail.plus(crc32c, new Bytes(piece, 0, size), framed == null ? null : framed.framing);
+      trail = trail.plus(crc32c, new Bytes(piece, 0, size), framed == null ? null : framed.framing, source.remote);
       crc32c = Checked.concatenate(crc32c, Checked.crc32c(piece, 0, size), size);
       endsLine = Trail.isLineEnd(piece[size - 1]);
       if (got == size && source.remote && source.isText() && !endsLine) {
-        trail = trail.withLineEnded(crc32c);
+        Trail ended = trail.withLineEnded(crc32c);
+        beforeCut = ended.count() > trail.count() && !endsInWholeJson() ? trail : null;
+        trail = ended;
         endsLine = true;
       }
     }
     return trail;
+  }
+
+  /**
+   * Its trail without the last mark, once that has been made, if it is at the end of an object that
+   * may have been cut inside a row.
+   */
+  @Nullable Trail beforeCut() {
+    return beforeCut;
+  }
+
+  /** No longer record starts with a whole JSON object, array or string. */
+  private boolean endsInWholeJson() throws IOException {
+    long from = trail.rows().endOfLines(trail.count());
+    if (framed != null || length - from > Records.MAX_BYTES) {
+      return false;
+    }
+    var row = ByteBuffer.allocate((int) (length - from));
+    var _ = read(from, row, row.capacity());
+    try {
+      JsonNode value = Json.MAPPER.readTree(row.array());
+      return value.isContainerNode() || value.isTextual();
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The first mark of a file of blocks is where its header ends. */

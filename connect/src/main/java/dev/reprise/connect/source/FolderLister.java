@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -123,6 +124,23 @@ final class FolderLister {
         .findAny()
         .orElseThrow(() -> new NoSuchFileException(name))
         .length();
+  }
+
+  /** How a file of a directory would be listed now. */
+  Entry entryNow(String name) throws IOException {
+    return Walk.entry(Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES));
+  }
+
+  /** Whether a file has a time of birth. If not, Java gives its time of writing for that. */
+  boolean knowsBirthOf(String name) throws IOException {
+    Path file = requireNonNull(root).resolve(name).toRealPath();
+    for (Path each : List.of(file, requireNonNull(file.getParent()))) {
+      var times = Files.readAttributes(each, BasicFileAttributes.class);
+      if (!times.creationTime().equals(times.lastModifiedTime())) {
+        return times.creationTime().toMillis() > 0;
+      }
+    }
+    return false;
   }
 
   /** Whether two names are one file, and not files of two devices that have the same inode. */

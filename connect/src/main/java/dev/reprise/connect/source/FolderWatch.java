@@ -120,7 +120,7 @@ final class FolderWatch {
         new RecentlyDeleted(
             source, owns, restored.stream().flatMap(task -> task.deleted().stream()).toList());
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
-    this.arrivals = new Arrivals(source, ledger, means.answers(), asked, deleted.namelessUntil());
+    this.arrivals = new Arrivals(source, means, asked, deleted.namelessUntil());
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
     for (TaskSnapshot task : restored) {
       for (FileRead file : ReadInFolder.deleted(task).toList()) {
@@ -143,6 +143,10 @@ final class FolderWatch {
   private @Nullable ReadSoFar readOf(String name) {
     FollowedFile file = open.get(name);
     return file == null ? null : file.read;
+  }
+
+  boolean repeatsAreNew() {
+    return means.answers().alwaysNew();
   }
 
   FolderListing listing() {
@@ -259,7 +263,7 @@ final class FolderWatch {
     listing = made;
     if (!isAway(made)
         && ((!started && !source.remote && seen.expectsAny(owns))
-            || open.values().stream().anyMatch(file -> hasLeft(file, made)))) {
+            || anyHasLeft(made))) {
       seek();
       listing = listAfter(made.nanos, true);
     }
@@ -286,6 +290,15 @@ final class FolderWatch {
       lister.start();
       patrol.start();
     }
+  }
+
+  private boolean anyHasLeft(FolderListing made) throws IOException {
+    for (FollowedFile file : open.values()) {
+      if (hasLeft(file, made) || (!source.remote && file.hasSuccessorIn(made))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasLeft(FollowedFile file, FolderListing made) {

@@ -89,9 +89,69 @@ final class FollowedFile extends FileReader {
     return read.traits().id();
   }
 
+  /**
+   * Whether what is listed under its name is another file, or another upload, whatever its bytes.
+   *
+   * @param directory the inode of the folder in which it is listed
+   */
+  private boolean isOtherThan(Entry now, long directory) throws IOException {
+    FileTraits was = read.traits();
+    if (!was.id().isKnown() || was.id().equals(now.id())) {
+      return false;
+    }
+    boolean rewritten = was.modifiedMillis() != now.modifiedMillis();
+    if (source.remote) {
+      return rewritten || (now.version().isKnown() && !now.version().equals(was.id()));
+    }
+    try {
+      // Files get new ids and keep their times when their whole folder is moved to another disk.
+      return source.lister.knowsBirthOf(name)
+          ? rewritten || directory == was.directory()
+          : rewritten && now.id().number() != was.id().number();
+    } catch (NoSuchFileException _) {
+      return true;
+    }
+  }
+
+  /**
+   * Whether it counts as deleted, though no listing has lacked its name. Unless repeats are new,
+   * that takes a file with just its bytes, since more are growth and others are a change.
+   */
+  boolean hasSuccessorIn(FolderListing listing) throws IOException {
+    Entry now = listing.inputs.get(name);
+    if (now == null || !gaveRecords()) {
+      return false;
+    }
+    long directory = listing.directory == null ? 0 : listing.directory.inode();
+    if (watch.repeatsAreNew()) {
+      return isOtherThan(now, directory);
+    }
+    return read.all()
+        && read.from() == 0
+        && now.length() == read.offset()
+        && now.length() == read.traits().length()
+        && isOtherThan(now, directory)
+        && read.startsFile(folder, name);
+  }
+
+  /** Whether bytes that were just read, up to that length, may be those of a later file. */
+  private boolean mayBeSuccessors(long length) throws IOException {
+    FileTraits was = read.traits();
+    return watch.repeatsAreNew()
+        && was.id().isKnown()
+        && (source.remote
+            ? length > was.length()
+            : isOtherThan(source.lister.entryNow(name), was.directory()));
+  }
+
   /** Whether more than a header has been read, which any number of files may share. */
   boolean gaveRecords() {
     return linesRead > (source.hasHeaders() ? 1 : 0);
+  }
+
+  /** Whether it waits, and was found at that length to have nothing that must be read. */
+  boolean waitsWithNothingNewAt(long length) {
+    return watch.arrivals.owesNothing(name) && length == read.traits().length();
   }
 
   /** Notes that the file has bytes that have not been read, so that it may not go. */
@@ -200,6 +260,9 @@ final class FollowedFile extends FileReader {
   @Override
   int take(byte[] buffer, int got, boolean toTheEnd, int maxLines, Source.Receiver into)
       throws IOException {
+    if (mayBeSuccessors(read.offset() + got)) {
+      throw new NoSuchFileException(name); // A listing must first say whose they are.
+    }
     ReadSoFar from = read;
     int end =
         isText() && read.tailBytes() > 0 && buffer[START - 1] != '\n'
@@ -246,7 +309,7 @@ final class FollowedFile extends FileReader {
     }
     Trail trail = traits.trail();
     if (trail.covered() == from && end > 0) {
-      trail = trail.plus(before, new Bytes(buffer, START, START + end), framing);
+      trail = trail.plus(before, new Bytes(buffer, START, START + end), framing, source.remote);
       if (endsRecord && isText() && !Trail.isLineEnd(buffer[START + end - 1])) {
         trail = trail.withLineEnded(later.crc32c());
       }
@@ -348,7 +411,7 @@ final class FollowedFile extends FileReader {
   /** Checks the file from another thread, and returns whether it is still followed. */
   boolean patrol() throws IOException {
     try {
-      checkAll(PATROL_PAUSE_NANOS);
+      checkAllUnlessSucceeded();
     } catch (IOException e) {
       // The watch deals with a missing file, and another may since have taken its name.
       if (!gone && !(e instanceof NoSuchFileException)) {
@@ -356,5 +419,15 @@ final class FollowedFile extends FileReader {
       }
     }
     return !gone;
+  }
+
+  private void checkAllUnlessSucceeded() throws IOException {
+    try {
+      checkAll(PATROL_PAUSE_NANOS);
+    } catch (Changed e) {
+      if (!mayBeSuccessors(Long.MAX_VALUE)) {
+        throw e;
+      }
+    }
   }
 }

@@ -33,7 +33,10 @@ record Likeness(@Nullable FileGeneration extended, boolean mayBePart) {
     // The sort is stable, so the last generation wins over an earlier one that equals it.
     generations.sort(Comparator.comparingLong(FileGeneration::length));
     FileGeneration extended = null;
-    boolean mayBePart = earlier.more();
+    Trail cut = file.beforeCut();
+    boolean mayBePart =
+        earlier.more()
+            || (cut != null && ledger.mayBeCutFromEarlier(file.name, cut));
     for (FileGeneration old : generations) {
       if (old.length() > file.length()) {
         mayBePart = mayBePart || mayBeStartOf(ReadSoFar.of(old), file);
@@ -66,7 +69,8 @@ record Likeness(@Nullable FileGeneration extended, boolean mayBePart) {
   private static boolean mayBeStartOf(ReadSoFar old, FileScan file) throws IOException {
     Trail trail = old.traits().trail();
     if (file.contradicts(trail)) {
-      return false;
+      Trail cut = file.beforeCut();
+      return cut != null && cut.mayBeCutFrom(trail);
     }
     if (trail.covered() == old.offset()) {
       return file.trail(trail.count() + 1).count() <= trail.count();

@@ -1,8 +1,11 @@
 package dev.reprise.connect.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +30,12 @@ public final class ReadByAnother {
     var lister = new FolderLister(folder, isInput);
     FolderListing listing = lister.list(false, Set.of());
     Set<String> missing = new TreeSet<>();
+    Map<String, Long> generations = new HashMap<>();
     for (FileRead file : further(others, own)) {
-      if (lister.isInput(file.name()) && !isThere(file, folder, listing)) {
+      // One file can't stand for two that had its name, even if their bytes were equal.
+      long generation = ReadSoFar.of(file).version();
+      boolean second = generations.computeIfAbsent(file.name(), _ -> generation) != generation;
+      if (lister.isInput(file.name()) && (second || !isThere(file, folder, listing))) {
         missing.add(file.name());
       }
     }
@@ -45,31 +52,28 @@ public final class ReadByAnother {
 
   /** The files of which the other history read more than this one has. */
   private static List<FileRead> further(List<FileRead> others, List<FileRead> own) {
-    Set<List<Long>> reached = own.stream().map(ReadByAnother::place).collect(Collectors.toSet());
+    Set<String> reached = own.stream().filter(it -> !it.standsForForgotten()).map(ReadInFolder::place).collect(Collectors.toSet());
     Map<String, List<FileRead>> byName =
         own.stream().collect(Collectors.groupingBy(FileRead::name));
 
     return others.stream()
         .filter(file ->
             !file.standsForForgotten()
-                && !reached.contains(place(file))
+                && !reached.contains(ReadInFolder.place(file))
                 && byName.getOrDefault(file.name(), List.of()).stream()
                     .noneMatch(later -> ReadInFolder.continues(file, later)))
         .toList();
-  }
-
-  /** What was read, under whichever name. */
-  private static List<Long> place(FileRead file) {
-    return file.standsForForgotten()
-        ? List.of()
-        : List.of(file.offset(), (long) ReadSoFar.of(file).crc32c());
   }
 
   private static boolean isThere(FileRead file, Store folder, FolderListing listing)
       throws IOException {
     ReadSoFar read = ReadSoFar.of(file);
     Set<String> names = new LinkedHashSet<>(List.of(file.name()));
-    listing.withInodeOf(read.traits().id()).forEach(names::add);
+    FileId id = read.traits().id();
+    // A later file with the same bytes may well have been given its inode.
+    listing.withInodeOf(id).stream()
+        .filter(name -> requireNonNull(listing.entry(name)).id().equals(id))
+        .forEach(names::add);
     for (String name : names) {
       if (listing.inputs.containsKey(name) && read.isLastIn(folder, name)) {
         return true;

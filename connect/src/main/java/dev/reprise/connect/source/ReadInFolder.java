@@ -116,7 +116,7 @@ public final class ReadInFolder {
         .distinct();
   }
 
-  private static String place(FileRead file) {
+  static String place(FileRead file) {
     ReadSoFar read = ReadSoFar.of(file);
     return file.name() + "/" + read.version() + " " + file.offset() + " " + read.crc32c();
   }

@@ -64,6 +64,9 @@ public final class SeenFiles {
 
   private final Set<String> begun = new HashSet<>();
 
+  /** For each name, the number of the latest of its files whose reading has been undone. */
+  private final Map<String, Long> latestUndone = new HashMap<>();
+
   private @Nullable String failedAt;
   private final List<Sighting> unwritten = new ArrayList<>();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
@@ -148,6 +151,14 @@ public final class SeenFiles {
     if (file.offset() > 0 || file.saysMendable()) {
       begun.add(file.name());
     }
+    if (file.offset() > 0 && !file.saysMendable()) {
+      latestUndone.merge(file.name(), ReadSoFar.of(file).version(), Math::max);
+    }
+  }
+
+  /** Whether a later file of that name than this was read, before a rollback or a step back. */
+  boolean readSuccessorOf(String file, ReadSoFar read) {
+    return latestUndone.getOrDefault(file, 0L) > read.version();
   }
 
   /** Whether an attempt that was rolled back read some of the file, or failed at it. */

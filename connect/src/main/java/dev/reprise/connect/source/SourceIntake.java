@@ -260,10 +260,13 @@ public final class SourceIntake {
             : lanes.values().stream().filter(lane -> gone.contains(lane.name)).toList();
     List<FileRead> found = folder.admit();
     Map<String, Long> linesPassed = new HashMap<>();
+    List<FileRead> successors = new ArrayList<>();
     for (FileRead file : found) {
       if (!own.contains(file.name())) {
         add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
-      } else if (!gone.contains(file.name())) {
+      } else if (gone.contains(file.name())) {
+        successors.add(file);
+      } else {
         linesPassed.put(file.name(), file.lines());
       }
     }
@@ -275,10 +278,8 @@ public final class SourceIntake {
       }
     }
     leaving.forEach(lane -> note(lane, Then.GONE));
-    for (FileRead file : found) {
-      if (gone.contains(file.name())) {
-        add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
-      }
+    for (FileRead file : successors) {
+      add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
     }
     folder.noteEnds();
     int files = folder.listing().inputs.size();

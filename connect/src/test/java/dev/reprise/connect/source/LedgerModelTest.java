@@ -178,7 +178,8 @@ class LedgerModelTest {
     file.records.addAll(more);
 
     write(name, bytesOf(file.records));
-    if (file.read < 0) {
+    // If repeats are new, each upload is a file of its own.
+    if (file.read < 0 || (alwaysNew && bucket != null)) {
       judge(name, file);
     }
     readOn(file);
@@ -215,7 +216,24 @@ class LedgerModelTest {
 
   private boolean isPart(String name, Present file) {
     return generationsOf(name).stream()
-        .anyMatch(old -> old.size() > file.records.size() && startsWith(old, file.records));
+        .anyMatch(old -> (old.size() > file.records.size() && startsWith(old, file.records)) || mayBeCutFrom(old, file.records));
+  }
+
+  /** A last row with no line feed may be the start of a longer one, if all but the last sixteenth of the bytes agree. */
+  private boolean mayBeCutFrom(List<String> old, List<String> records) {
+    int last = records.size() - 1;
+    String bytes = bytesOf(records).stripTrailing();
+    int compared = IntStream.iterate(0, at -> at <= bytes.length(), at -> at + 1 + at / 16).max().orElseThrow();
+    return !endsLine(records)
+        && bytesOf(old).startsWith(bytes.substring(0, compared))
+        && old.size() > last
+        && startsWith(old, records.subList(0, last))
+        && old.get(last).length() > records.get(last).length();
+  }
+
+  /** An object's first version may lack its last line feed, which a later one adds. */
+  private boolean endsLine(List<String> records) {
+    return bucket == null || records.size() % 2 == 0 || run.encoding instanceof Encoding.Delimited;
   }
 
   private static boolean startsWith(List<String> whole, List<String> start) {
@@ -294,10 +312,7 @@ class LedgerModelTest {
   private void write(String name, String all) throws IOException {
     if (bucket != null) {
       bucket.times.put(name, clock++);
-      // A first version may lack its last line feed, which a later one adds.
-      boolean ended =
-          folder.get(name).records.size() % 2 == 0 || run.encoding instanceof Encoding.Delimited;
-      bucket.put(name, ended ? all : all.stripTrailing());
+      bucket.put(name, endsLine(folder.get(name).records) ? all : all.stripTrailing());
     } else {
       int had = Files.exists(path(name)) ? (int) Files.size(path(name)) : 0;
       Files.writeString(path(name), all.substring(had), ISO_8859_1, CREATE, APPEND);

@@ -1,0 +1,222 @@
+package dev.reprise.connect.source;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that take another's name, whether or not a listing has shown the name to be free. */
+class ReplacedFileTest {
+  @TempDir Path root;
+  private final TestBucket bucket = new TestBucket();
+  private Path in;
+  private Followers run;
+  private long clock = 2_000_000;
+
+  @AfterEach
+  void close() throws IOException {
+    run.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, listing", "false, read", "false, restart", "false, rollback",
+    "true, listing", "true, read", "true, restart", "true, rollback"
+  })
+  void ifRepeatsAreNewEachReplacementIsReadOnceFromItsStart(boolean onS3, String next)
+      throws IOException {
+    follow(onS3, "&repeats=new");
+    for (String text : new String[] {"1\n2\n", "1\n2\n", "1\n2\n3\n", "1\n", "7\n8\n"}) {
+      put(text);
+      switch (next) {
+        case "read" -> readOnce(10);
+        case "restart" -> run.start(2);
+        case "rollback" -> run.readAll().start(3);
+        default -> {}
+      }
+      assertThat(run.readAll().commit().committed).isEqualTo(text.lines().toList());
+      assertThat(run.start(1).readAll().commit().committed).isEqualTo(text.lines().toList());
+      run.committed.clear();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void anEqualReplacementAsksAndALongerOneIsGrowth(boolean onS3, boolean isNew) throws IOException {
+    follow(onS3, "");
+    put("1\n");
+    run.readAll().commit();
+    put("1\n2\n");
+    readOnce(10);
+    assertThat(run.readAll().commit().questions()).isEmpty();
+    put("1\n2\n");
+    assertThat(run.readAll().commit().questions()).containsOnlyKeys("a");
+    assertThat(run.answer("a", isNew).readAll().commit().committed).hasSize(isNew ? 4 : 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void ifRepeatsAreNewAHalfReadFileMayNotBeReplaced(boolean onS3, boolean isNew)
+      throws IOException {
+    follow(onS3, "&repeats=new");
+    put("1\n2\n");
+    run.commit();
+    readOnce(1);
+    run.commit();
+    put("1\n2\n");
+    assertThatThrownBy(run::readAll).hasMessageContaining("lost=a ");
+    run.url = isNew ? run.url + "&lost=a" : run.url.replace("&repeats=new", "");
+    assertThat(String.join("", run.start(1).readAll().commit().committed))
+        .isEqualTo(isNew ? "112" : "12");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void aFileThatWasCalledNewIsNoGrowthOfTheLast(int lines, boolean answerIsDropped) throws IOException {
+    follow(false, "");
+    put("1\n1\n");
+    run.readAll().commit();
+    Files.delete(in.resolve("a"));
+    run.commit();
+    put("1\n".repeat(lines));
+    String unanswered = run.url;
+    run.commit().answer("a", true);
+    if (answerIsDropped) {
+      run.readAll().url = unanswered;
+    }
+    Files.writeString(in.resolve("a"), "1\n".repeat(3 - lines), APPEND);
+    run.start(2).readAll().commit();
+    if (answerIsDropped) {
+      assertThat(run.questions()).containsOnlyKeys("a");
+      run.answer("a", true).readAll().commit();
+    }
+    assertThat(run.committed).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFileThatWasCalledARepeatMayGoBetweenTwoAttempts(int lines) throws IOException {
+    follow(true, "");
+    comeAndGo("1\n1\n");
+    put("1\n".repeat(lines));
+    run.commit().answer("a", false).readAll();
+    bucket.delete("a");
+    assertThat(run.start(2).readAll().commit().committed).hasSize(2);
+  }
+
+  @Test
+  void aFileThatGrowsOrIsTouchedOrMovesWithItsFolderIsTheSame() throws IOException {
+    follow(false, "&repeats=new");
+    put("1\n");
+    run.readAll().commit();
+    Path file = Files.writeString(in.resolve("a"), "2\n", APPEND);
+    run.readAll().commit();
+    Files.setLastModifiedTime(file, FileTime.fromMillis(clock));
+    run.readAll().commit().close();
+    Path old = Files.move(in, root.resolve("old"));
+    Files.createDirectory(in);
+    Files.copy(old.resolve("a"), file, COPY_ATTRIBUTES);
+    assertThat(run.start(2).readAll().commit().committed).containsExactly("1", "2");
+  }
+
+  @Test
+  void aFileIsOpenedOnceIfItsReaderFoundTheLastOfItsNameGone() throws IOException {
+    follow(false, "");
+    put("1\n");
+    run.readAll().commit();
+    Files.delete(in.resolve("a"));
+    assertThat(run.tasks.getFirst().read(0, 10)).isEqualTo(Source.Status.GONE);
+    put("2\n");
+    assertThat(run.readAll().commit().committed).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 30", "true, 1", "true, 30"})
+  void anObjectThatIsCutInsideARowWaits(boolean csv, int generations) throws IOException {
+    follow(true, "");
+    run.encoding = csv ? new Encoding.Csv(',', "n") : null;
+    run.start(1);
+    String text = "";
+    for (int n = 0; n < generations; n++) {
+      // The longest is the last but one, which lies deep in the ledger if there are many.
+      String last = n == Math.max(0, generations - 2) ? "123456789" : "" + (100 + n);
+      String whole = csv ? "n\n1\n" + last + "\n" : "{\"n\":1}\n{\"n\":{\"m\":" + last + "}}\n";
+      text = whole.length() > text.length() ? whole : text;
+      comeAndGo(whole);
+    }
+    run.committed.clear();
+    put(text.substring(0, text.length() - 2));
+    assertThat(run.start(2).readAll().commit().committed).isEmpty();
+    assertThat(run.questions()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aWholeJsonObjectIsNoPartOfALongerOne() throws IOException {
+    follow(true, "");
+    for (int digits = 12; digits > 0; digits--) {
+      comeAndGo("{\"n\":" + "1".repeat(digits) + "}");
+    }
+    assertThat(run.committed).hasSize(12);
+  }
+
+  @Test
+  void shorterAndShorterRowsThatDifferAreNew() throws IOException {
+    follow(true, "");
+    run.encoding = new Encoding.Csv(',', "n");
+    run.start(1);
+    for (int digits = 30; digits > 0; digits--) {
+      comeAndGo("n\n" + digits + "x".repeat(digits));
+    }
+    assertThat(run.committed).hasSize(60);
+  }
+
+  private void follow(boolean onS3, String options) throws IOException {
+    in = Files.createDirectory(root.resolve("in"));
+    run = new Followers(in + "?follow=true" + options);
+    run.objects = onS3 ? bucket::open : null;
+    run.start(1).commit();
+  }
+
+  private void put(String text) throws IOException {
+    if (run.objects != null) {
+      synchronized (bucket) {
+        bucket.times.put("a", clock++);
+        bucket.put("a", text);
+      }
+    } else {
+      Path hidden = Files.writeString(root.resolve("next"), text);
+      Files.setLastModifiedTime(hidden, FileTime.fromMillis(clock++));
+      Files.move(hidden, in.resolve("a"), ATOMIC_MOVE);
+    }
+  }
+
+  private void comeAndGo(String text) throws IOException {
+    put(text);
+    run.readAll().commit();
+    bucket.delete("a");
+    run.commit();
+  }
+
+  /** Gives each reader a turn, with no listing first. */
+  private void readOnce(int lines) throws IOException {
+    for (Followers.Task task : run.tasks) {
+      for (int partition : task.partitions()) {
+        task.read(partition, lines);
+      }
+    }
+  }
+}
