@@ -59,7 +59,7 @@ Each commit still names the latest 500 deleted files. A step back and a restore 
 Rows from earlier releases have no trail, so they answer "unknown" more often. Under the name of a file that 0.3.0 deleted, or that 0.4.0 forgot, every shorter file asks.
 Release 0.4.0 also forgot those files' ids, so an unknown file that is no newer than they were asks too. That time no longer moves.
 
-A file that is deleted and written again with the same start between two listings was never seen to go. It counts as the same file.
+A file that is overwritten in place with the same start keeps its id, and looks as if it had been touched or had grown. It counts as the same file.
 
 ## A slow rename on S3 can't be told from two batches
 
@@ -71,7 +71,32 @@ and so about every object that equals another. Then a copy under another name wo
 So the wait of 5 s stays. It only ever refuses. That an object is put under its final name, or renamed within 5 s, is an assumption of the guarantees.
 `FollowedFolderTest.aBarrierWaitsOnlyForANewCopy` holds the second producer's side.
 
+A model that did not write this proof checked it, and agrees, so the case has left `faults/known`. A rename sends `CopyObject` and not a plain `PUT`, but no reply to a reader says which made an object, and the second producer may copy too.
+
 ## Listing a bucket
 
 Each task listed the whole prefix every second or two, and at each barrier. The tasks of one node now share their listings: one that began after the barrier reached the node serves them all.
 So the requests grow with the nodes and not with the tasks. One listing for the whole cluster needs a source with a coordinator, which is a change of protocol and was not built.
+
+## The independent check
+
+A model that did not write the ledger ran producers against two nodes, in a directory and on MinIO. Each used one name for new, equal, longer and shorter files, some of them copied slowly, answered for them, and deleted them once they were published.
+Meanwhile nodes were killed and paused, and the pipeline was rescaled. A count of every record in and out was the judge. Other runs carried on from 0.4.0, rotated logs, forked, stepped back, and ran `try` and `audit`.
+
+| Find | Fix |
+|---|---|
+| A reader found its file gone, and the name was used again before the task had dealt with that. The new file was opened twice, and every record doubled. | Only a file whose namesake is still open waits for that to close. |
+| A file that was replaced between two listings passed for the old one, or stopped the input as a change, even under `repeats=new`. | A new id counts as a deletion and an arrival: always under `repeats=new`, and otherwise if the bytes are equal. |
+| A file that was answered `--new` and then grew past its namesake was read on as growth. A step back across the answer lost its first records. | That answer names the arrival and not the bytes. If the answer has been dropped, a file that was once read as a later one asks again. |
+| Two answers at once both succeeded, and one overwrote the other. | The upgrade is based on the version whose options were copied, and is tried again. |
+| A file that was called a repeat was noted as owed at the restart, so it could not go before a second restart. | A file that waits with nothing new is not owed. |
+| An object that was cut inside one of its first 64 rows was new, so its earlier rows repeated. | `RowMarks` |
+| After a restore, one file passed for equal ones of any name, or for a deleted one whose inode it had. | Files are compared by name and generation, and by their whole id. |
+
+A reader goes by name, so it can meet a file's successor before a listing does. Under `repeats=new` it checks the id after each read, or on S3 reads no further than the listed length.
+On S3 nothing tells an overwrite from a deletion and an upload between two listings. So under that option each upload is a new file, and the model in `LedgerModelTest` now says so.
+
+For a cut row we first kept only where each line ended, so that any shorter last row with no line feed asked. That held `7` after `1000`, which an older test forbids.
+Checksums inside the rows, a sixteenth apart, settle it. Only objects have them. A row that is a whole JSON object is never a cut one.
+
+Before the fixes, both runs in a directory stopped for good, after 12 and 18 files. After them, under `repeats=new`, 435 files in a directory gave exactly their 443,423 records, and 331 objects their 338,758.

@@ -812,7 +812,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found during the round | | `made-key-hides-dropped-lines` | open: case `made-key-hides-dropped-lines.sh` |
 | Found during the round | | `other-writers-batch-outgrows-the-quota` | open then, and [mended since](kafka-intents.md) |
 | Found during the round | | `restore-without-any-note-skips-deleted-input` | open: case `restore-without-any-note-skips-deleted-input.sh` |
-| Found during the round | | `slow-s3-rename` | open: [case](../faults/known/inputs/slow-s3-rename.sh) |
+| Found during the round | | `slow-s3-rename` | open, and since [proved impossible](file-ledger.md) |
 | Found during the round | | `step-changes-state-through-a-list` | open then, and [mended since](making-records-again.md) |
 | Found in landing 4 | | `tie-behind-a-table-is-cut` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |
 | Found in landing 4 | | `array-in-a-result-hides-a-tie` | open then, and [mended since](making-records-again.md), [journal](bugs/table-hides-a-results-tie.md) |

@@ -15,7 +15,7 @@ or the same length from 5 MiB up, since the copy of an object that was uploaded 
 2. A producer sends two equal batches, and a cleaner removes the first. They are due twice, as the manual promises.
 
 During the pause the second needs `b` published, and the first forbids it. Holding every equal object for an operator would stop the second for good. So some pause is always too long. The first script had one of 20 s,
-and stays as `faults/known/inputs/slow-s3-rename.sh`. We did not stretch the wait to pass it: that would only move the limit, and hold commits longer.
+and stayed among the known cases until [the proof](../file-ledger.md) had been checked. We did not stretch the wait to pass it: that would only move the limit, and hold commits longer.
 
 To check this, read that script as the second history: it needs no change. It sends `PUT a`, `PUT b`, waits up to 20 s for the second record, and sends `DELETE a`. A producer and a cleaner that keep every rule of the manual would send just that, and the manual
 owes them the record twice, where the script asks for it once. No output meets both, whatever is remembered and however long the system waits. A tool that renames by `CopyObject` shows a reader no more, since S3 keeps no mark of where an object came from.

@@ -83,7 +83,8 @@ public record Trail(long covered, long next, String marks, RowMarks rows) {
    * @param framing null for JSON Lines. It has read the header, if the file has blocks
    * @param isObject whether the file's last line needs no line feed
    */
-  public Trail plus(int crc32c, Bytes bytes, @Nullable Framing framing, boolean isObject) throws IOException {
+  public Trail plus(int crc32c, Bytes bytes, @Nullable Framing framing, boolean isObject)
+      throws IOException {
     long end = covered + bytes.length();
     boolean isText = framing == null || framing.isLines();
     boolean marksRows = isObject && isText && count() < CLOSE_MARKS;
@@ -104,7 +105,11 @@ public record Trail(long covered, long next, String marks, RowMarks rows) {
   public Trail withLineEnded(int crc32c) {
     return next > covered || count() >= CLOSE_MARKS
         ? this
-        : new Trail(covered, covered + LINE_END_BYTES, marks + mark(crc32c), rows.withLineEndingAt(covered));
+        : new Trail(
+            covered,
+            covered + LINE_END_BYTES,
+            marks + mark(crc32c),
+            rows.withLineEndingAt(covered));
   }
 
   /** Whether an object that ends here, inside a line, may be the start of the other's. */

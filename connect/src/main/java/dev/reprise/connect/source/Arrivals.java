@@ -86,7 +86,9 @@ final class Arrivals {
     this.answers = means.answers();
     this.seen = means.seen();
     this.calledNew =
-        answers.fresh().stream().map(id -> id.substring(0, Math.min(id.length(), ARRIVAL_DIGITS))).collect(Collectors.toSet());
+        answers.fresh().stream()
+            .map(id -> id.substring(0, Math.min(id.length(), ARRIVAL_DIGITS)))
+            .collect(Collectors.toSet());
     this.committed = committed.stream().collect(Collectors.toMap(Question::file, it -> it));
   }
 
@@ -229,7 +231,7 @@ final class Arrivals {
         && entry.length() > last.length()
         && !likeness.mayBePart()
         && ReadSoFar.of(last).from() == 0
- && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
+        && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
       LOG.warn("{} in {} {}", scan.name, source.folder.url(), READ_ON);
       readOnAt.put(scan.name, System.nanoTime());
       return last;
@@ -283,7 +285,9 @@ final class Arrivals {
       reason = "starts with all the bytes of an earlier file of that name";
     }
     int crc32c = part ? scan.crc32c() : Objects.requireNonNull(extended).crc32c();
-    String id = arrival(scan.name, use) + HexFormat.of().toHexDigits((int) FileId.hash(shared + " " + crc32c));
+    String id =
+        arrival(scan.name, use)
+            + HexFormat.of().toHexDigits((int) FileId.hash(shared + " " + crc32c));
     return new Question(scan.name, scan.length(), shared, id, reason);
   }
 

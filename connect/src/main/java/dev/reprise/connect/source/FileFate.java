@@ -88,7 +88,9 @@ final class FileFate {
         && otherName() == null) {
       source.goOnWithout(file.name, "was cut or replaced before any of its records had been read");
     }
-    if (now != null && now.length() > file.read.offset() && !file.waitsWithNothingNewAt(now.length())) {
+    if (now != null
+        && now.length() > file.read.offset()
+        && !file.waitsWithNothingNewAt(now.length())) {
       file.owe();
     }
     boolean intact = now != null && isIntact(now);

@@ -63,7 +63,12 @@ final class FileScan {
       int size = (int) Math.min(Math.clamp(at, FIRST_PIECE_BYTES, PIECE_BYTES), length - at);
       var piece = new byte[size + Trail.LOOKAHEAD_BYTES];
       int got = read(at, ByteBuffer.wrap(piece), size);
-      trail = trail.plus(crc32c, new Bytes(piece, 0, size), framed == null ? null : framed.framing, source.remote);
+      trail =
+          trail.plus(
+              crc32c,
+              new Bytes(piece, 0, size),
+              framed == null ? null : framed.framing,
+              source.remote);
       crc32c = Checked.concatenate(crc32c, Checked.crc32c(piece, 0, size), size);
       endsLine = Trail.isLineEnd(piece[size - 1]);
       if (got == size && source.remote && source.isText() && !endsLine) {

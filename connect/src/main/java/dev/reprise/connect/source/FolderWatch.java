@@ -262,8 +262,7 @@ final class FolderWatch {
     // A listing that a rename overtakes may have neither name, and the new one may be hidden.
     listing = made;
     if (!isAway(made)
-        && ((!started && !source.remote && seen.expectsAny(owns))
-            || anyHasLeft(made))) {
+        && ((!started && !source.remote && seen.expectsAny(owns)) || anyHasLeft(made))) {
       seek();
       listing = listAfter(made.nanos, true);
     }

@@ -35,8 +35,7 @@ record Likeness(@Nullable FileGeneration extended, boolean mayBePart) {
     FileGeneration extended = null;
     Trail cut = file.beforeCut();
     boolean mayBePart =
-        earlier.more()
-            || (cut != null && ledger.mayBeCutFromEarlier(file.name, cut));
+        earlier.more() || (cut != null && ledger.mayBeCutFromEarlier(file.name, cut));
     for (FileGeneration old : generations) {
       if (old.length() > file.length()) {
         mayBePart = mayBePart || mayBeStartOf(ReadSoFar.of(old), file);

@@ -52,7 +52,11 @@ public final class ReadByAnother {
 
   /** The files of which the other history read more than this one has. */
   private static List<FileRead> further(List<FileRead> others, List<FileRead> own) {
-    Set<String> reached = own.stream().filter(it -> !it.standsForForgotten()).map(ReadInFolder::place).collect(Collectors.toSet());
+    Set<String> reached =
+        own.stream()
+            .filter(it -> !it.standsForForgotten())
+            .map(ReadInFolder::place)
+            .collect(Collectors.toSet());
     Map<String, List<FileRead>> byName =
         own.stream().collect(Collectors.groupingBy(FileRead::name));
 

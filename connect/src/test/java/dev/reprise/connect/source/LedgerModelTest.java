@@ -216,14 +216,22 @@ class LedgerModelTest {
 
   private boolean isPart(String name, Present file) {
     return generationsOf(name).stream()
-        .anyMatch(old -> (old.size() > file.records.size() && startsWith(old, file.records)) || mayBeCutFrom(old, file.records));
+        .anyMatch(old ->
+            (old.size() > file.records.size() && startsWith(old, file.records))
+                || mayBeCutFrom(old, file.records));
   }
 
-  /** A last row with no line feed may be the start of a longer one, if all but the last sixteenth of the bytes agree. */
+  /**
+   * A last row with no line feed may be the start of a longer one, if all but the last sixteenth of
+   * the bytes agree.
+   */
   private boolean mayBeCutFrom(List<String> old, List<String> records) {
     int last = records.size() - 1;
     String bytes = bytesOf(records).stripTrailing();
-    int compared = IntStream.iterate(0, at -> at <= bytes.length(), at -> at + 1 + at / 16).max().orElseThrow();
+    int compared =
+        IntStream.iterate(0, at -> at <= bytes.length(), at -> at + 1 + at / 16)
+            .max()
+            .orElseThrow();
     return !endsLine(records)
         && bytesOf(old).startsWith(bytes.substring(0, compared))
         && old.size() > last

@@ -86,7 +86,8 @@ class ReplacedFileTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-  void aFileThatWasCalledNewIsNoGrowthOfTheLast(int lines, boolean answerIsDropped) throws IOException {
+  void aFileThatWasCalledNewIsNoGrowthOfTheLast(int lines, boolean answerIsDropped)
+      throws IOException {
     follow(false, "");
     put("1\n1\n");
     run.readAll().commit();
