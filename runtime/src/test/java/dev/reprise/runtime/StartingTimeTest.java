@@ -23,6 +23,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator waits for, above all when an upgrade has changed what feeds it. */
 @Timeout(60)
@@ -110,16 +112,17 @@ class StartingTimeTest {
     }
   }
 
-  @Test
-  void recordsThatWereDueWaitForANewTable() throws Exception {
+  /** A timed table's row comes in the very batch whose watermark ends the wait. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatWereDueWaitForANewTable(boolean timed) throws Exception {
     PipelineDefinition code =
         pipeline -> {
           boolean slow = !upgraded.get();
           String version = slow ? "1" : "2";
+          var list = pipeline.read("list" + version, Long.class);
           Broadcast<String, Long> table =
-              pipeline
-                  .read("list" + version, Long.class)
-                  .untimed()
+              (timed ? list.eventTime(it -> it * 200_000, ZERO) : list.untimed())
                   .keyBy(_ -> "")
                   .broadcast("table" + version);
           pipeline
@@ -140,7 +143,7 @@ class StartingTimeTest {
         };
     append("in", "a", LongStream.range(0, 20_000).toArray());
     try (var run = new LocalPipeline(code, append("in", "a", 100_000) + "?follow=true")) {
-      run.otherInputs.put("list1", append("list", "a", 1));
+      run.otherInputs.put("list1", append("list", "a", 0, 1));
       until(run.start(1), () -> !lines(run, "out").isEmpty());
       upgraded.set(true);
       run.otherInputs.put("list2", run.otherInputs.remove("list1"));

@@ -36,6 +36,9 @@ public final class KeyedDriver {
   /** Whether the task stamps its results. */
   private boolean stamping;
 
+  /** Whether a table was behind before the last batch, which may hold the rows that it lacked. */
+  private boolean awaitedTables;
+
   /** How far it may go while it is idle. */
   private long target = Long.MIN_VALUE;
 
@@ -96,11 +99,12 @@ public final class KeyedDriver {
 
   /** Whether the task has timers to fire. They must find a newly added table as of their time. */
   public boolean mustFire() {
-    return task.timersDue() && !inbox.awaitsTables();
+    return task.timersDue() && !(pacer.hasMore() ? awaitedTables : inbox.awaitsTables());
   }
 
   /** Takes the next batch, which {@link #next} then gives out, or returns null if there is none. */
   public Inbox.@Nullable Arrival poll() {
+    awaitedTables = inbox.awaitsTables();
     Inbox.Arrival arrival = inbox.poll();
     if (arrival == null && idle() && target > (goesFirst ? task.watermark() : owedAfter())) {
       arrival = inbox.moveOn(target);
