@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -102,6 +103,23 @@ class GeneratedChangesTest {
                 production.history.version().submission().parameters(), width, from)
             .startsWith("identical");
       }
+    }
+  }
+
+  /** One task of the step has all the records, and its stamps speak for one that starts late. */
+  @Test
+  @Timeout(60)
+  void timersBehindAStepOfSeveralTasksKeepTheirPlaces() throws Exception {
+    generate(0, Input.ONE_ORDERED_FILE);
+    width = 3;
+    Path gate = dir.resolve("gate");
+    var stages = Map.of("a", "step", "b", "ticket 15", "gate", gate.toString(), "gated", "a[1]");
+    try (Recording production = start("production", stages, "?rate=2000")) {
+      while (!Files.exists(gate)) {
+        Thread.sleep(2);
+      }
+      production.commitToTheEnd().stop();
+      assertThat(attempt(production, Map.of("unused", ""), 1).toString()).startsWith("identical");
     }
   }
 

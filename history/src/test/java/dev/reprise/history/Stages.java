@@ -11,12 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Up to three operators on one ordered file, each chosen by a parameter. Their lines show their
  * timers and watermarks, and depend on nothing but the file, so a real run is the model for a
- * trial.
+ * trial. Only a "ticket" is random, which shows whether its timer kept its place in the log.
  */
 public class Stages extends Bank {
   @Override
@@ -26,7 +27,8 @@ public class Stages extends Bank {
     var _ = pipeline.parameter("unused", "");
     // Each task defines the pipeline as it starts. The empty one waits until this file exists.
     Path gate = Path.of(pipeline.parameter("gate", "/"));
-    while (Thread.currentThread().getName().endsWith("/file[1]") && !Files.exists(gate)) {
+    String gated = "/" + pipeline.parameter("gated", "file[1]");
+    while (Thread.currentThread().getName().endsWith(gated) && !Files.exists(gate)) {
       LockSupport.parkNanos(1_000_000);
     }
     long least = Long.parseLong(pipeline.parameter("least", "0"));
@@ -39,6 +41,10 @@ public class Stages extends Bank {
     for (String name : List.of("a", "b", "c")) {
       String[] stage = pipeline.parameter(name, "none").split(" ", -1);
       flow = stage(flow, name, stage[0], stage.length == 1 ? 0 : Long.parseLong(stage[1]));
+    }
+    if (!gated.equals("/file[1]")) {
+      // The first result lets any other gated task start.
+      flow = flow.filter(_ -> gate.toFile().mkdir() || Files.exists(gate));
     }
     flow.writeTo("running");
   }
@@ -86,6 +92,16 @@ public class Stages extends Bank {
                               name,
                               Math.min(state.watermark(), 1L << 40),
                               state.remove().intValue())));
+      case "ticket" ->
+          flow.keyBy(Payment::account)
+              .process(
+                  name,
+                  Long.class,
+                  Payment.class,
+                  (_, state, _) -> state.wakeAt(state.time() + number),
+                  (account, state, out) ->
+                      out.emit(
+                          new Payment(state.time(), account, UUID.randomUUID().toString(), 0, 0)));
       case "window" ->
           flow.keyBy(Payment::account)
               .window(Windows.tumbling(Duration.ofMillis(number)))

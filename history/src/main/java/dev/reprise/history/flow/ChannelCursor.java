@@ -154,14 +154,18 @@ final class ChannelCursor {
       passNext(feed);
     }
     // Production's batch may have ended in the middle of one of the sender's steps.
-    long stamp =
-        waiting.peek() instanceof Sent it && (open == null ? it.count() : left) > 0
-            ? it.stamp(open == null ? 0 : it.count() - left)
-            : Stamps.UNSTAMPED;
+    long stamp = nextStamp();
     if (idleness == Idleness.AWAKE
         && (stamp != Stamps.UNSTAMPED || (hadRecords && keepsTime(said)))) {
       raise(Math.min(said, stamp));
     }
+  }
+
+  /** The stamp of the record that is next, or {@link Stamps#UNSTAMPED}. */
+  long nextStamp() {
+    return waiting.peek() instanceof Sent it && (open == null ? it.count() : left) > 0
+        ? it.stamp(open == null ? 0 : it.count() - left)
+        : Stamps.UNSTAMPED;
   }
 
   /** Whether the sender has said its last watermark, and the end comes next. */

@@ -162,6 +162,10 @@ final class Scheduler {
     boolean logShowsGrace = inStep && graceEnd() != NO_GRACE && standsAsRecorded(reached);
     now = logShowsGrace ? Math.min(channel.sentAt(), graceEnd() - 1) : channel.sentAt();
     now = now == Passage.EARLIER ? clock - Logic.GRACE_MILLIS : now;
+    // The log has a batch in pieces, each of which ends at the stamp of the record after it.
+    if (!Idleness.is(batch.channelWatermark()) && channel.nextStamp() != Stamps.UNSTAMPED) {
+      inbox.takeStamp(channel.number, Math.min(channel.nextStamp(), was));
+    }
     send(channel, feed.records(), feed.takeStamps());
     if (logShowsGrace && inbox.watermark() < was && inbox.isHeldByGrace()) {
       now = graceEnd();

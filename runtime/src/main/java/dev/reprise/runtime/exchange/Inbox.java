@@ -231,6 +231,16 @@ public final class Inbox {
         .iterator();
   }
 
+  /**
+   * Takes the stamp of a record that follows the channel's next batch, which must also be the next
+   * to be polled. A stamp speaks for the other tasks of its sender's operator too.
+   */
+  public void takeStamp(int channel, long stamp) {
+    if (watermarks.hasSiblings(channel)) {
+      watermarks.takeStamp(channel, stamp);
+    }
+  }
+
   private void take(int channel, Batch batch, long arrivedAt) {
     long before = watermarks.of(channel);
     if (!batch.stamps().isEmpty() && watermarks.hasSiblings(channel)) {

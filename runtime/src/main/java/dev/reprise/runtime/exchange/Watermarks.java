@@ -221,13 +221,15 @@ final class Watermarks {
     return awakeInEpoch.cardinality() == (awakeInEpoch.get(groups[channel]) ? 1 : 0);
   }
 
+  /** A channel that has yet to say anything has had no input, though it holds the watermark. */
   void beginEpoch() {
-    awakeInEpoch.clear();
+    var stillAwake = new BitSet();
     for (int channel = 0; channel < groups.length; channel++) {
       if (isAwake(channel)) {
-        awakeInEpoch.set(groups[channel]);
+        stillAwake.set(groups[channel]);
       }
     }
+    awakeInEpoch.and(stillAwake);
   }
 
   /**

@@ -19,6 +19,23 @@ class WatermarksTest {
     return all;
   }
 
+  /** A node's first epoch begins with its inbox, and a trial's with a call. */
+  @Test
+  void aChannelThatHasSaidNothingHasHadNoInput() {
+    var all = new Watermarks(new int[] {0, 1}, Long.MIN_VALUE, DriverClock.SYSTEM);
+    all.beginEpoch();
+    all.take(0, 10, nanos);
+    all.take(1, Batch.IDLE, nanos);
+    assertThat(all.wasAloneAllEpoch(0)).isTrue();
+
+    all.take(1, 10, nanos);
+    all.beginEpoch();
+    all.take(1, Batch.IDLE, nanos);
+    assertThat(all.wasAloneAllEpoch(0)).isFalse();
+    all.beginEpoch();
+    assertThat(all.wasAloneAllEpoch(0)).isTrue();
+  }
+
   @Test
   void theOrderOfFallingIdleMakesNoDifference() {
     for (var order : List.of(List.of(0, 1, 2), List.of(2, 1, 0), List.of(1, 2, 0))) {
