@@ -31,6 +31,9 @@ The system can't tell them apart, so it has published the same. By 1 the first r
 
 Giving up 1 loses a record, and giving up 2 is a wrong answer. Reprise gives up 3, and `status` names the window that waits and the one that holds it.
 
+A model that did not write this proof checked it, and agrees only for the window that the open result belongs to. The case also asks for the nine minutes after that one, which the result can't change.
+A system that held each window back by itself could publish those, and would lose no more than Reprise does when an idle input has nothing open. They wait only because a task has one watermark, so the case stays, as a stall.
+
 ## Quiet time
 
 A partition's quiet time began again at any read that gave something, and was given back only if that read also caught up. It now adds up while the partition is caught up, and only a record with a time resets it.
