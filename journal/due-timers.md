@@ -38,3 +38,23 @@ The join now holds about 999 views, which is the finest that its script can tell
 - **In the key's state.** The pairing holds, but a plain `process` gains stored input. That needs a place in slices and anchors, conversion at an upgrade, and pseudonyms in a kept test.
 
 A part of either would trade a long epoch, which loses nothing, for wrong verdicts.
+
+## The independent check
+
+A model that did not write the code ran these on real nodes, on four cores of a busy machine, before the mends below.
+
+| What ran | Result |
+|---|---|
+| The 32 earlier scripts on time | 31 were right. The other is the stall of one key's timers. |
+| 30 random chains on one ordered file, as a backlog, at a rate, and with slow timers | 29 gave the same lines all three ways. The other sent late records to a spread window, which is a merge, as the manual now says. |
+| 5 pipelines with timers of 2 ms on three nodes, through kills, pauses, `stop` and `rescale`, and 3 more that 0.4.0 started | All 619,969 lines matched a plain model. But `stop` took 25 to 50 s among those faults, which was not compared with 0.4.0. |
+| 10 shapes of idle operators, at parallelisms of 1 and 3, each woken once | All matched the model within 3 s. |
+| 10 generated pipelines, with the tools | All outputs matched. Two narrow chains said that they could not verify a changed key. |
+
+Three bugs were mended.
+
+- **Timers missed a new table's rows.** Their wait ended as the table's batch was polled, and due timers come before a batch. It now ends once that batch has been applied.
+- **`try` moved the timers behind a step of several tasks.** A stamp speaks for the step's other tasks, but a trial gave the stamp at the end of a piece to one channel alone.
+- **`try` lost that step's stamps in an attempt's first epoch,** and so changed two lines for a parameter that changes none. It began an epoch before any channel had spoken, which counted them all as having had input.
+
+One is left. In one of the 20 idle runs, `try` with such a parameter said that an operator's state differed, though no line did. Its watermark rose a step sooner than production's, probably because it was moved on while idle.
