@@ -8,7 +8,6 @@ import dev.reprise.host.Threads;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
@@ -68,7 +67,7 @@ final class KeptFootprints implements AutoCloseable {
         var read =
             ReadSince.followedFiles(history.committed().submission().inputs(), history.snapshots());
         var footprint = new Footprint(stamp, new ReadNote(read).seal(secret));
-        disk.put(pipeline, ByteBuffer.wrap(VersionedJson.seal(footprint)));
+        disk.put(history.version().submission().uniqueName(store), ByteBuffer.wrap(VersionedJson.seal(footprint)));
         written.put(pipeline, stamp);
       }
       failing = false;
@@ -97,12 +96,13 @@ final class KeptFootprints implements AutoCloseable {
         });
   }
 
-  private void reportLoss(String pipeline) throws IOException {
-    Footprint footprint = VersionedJson.open(pipeline, disk.read(pipeline), Footprint.class);
+  /** A lost fork and a later one of its name are of one family, so only their ids differ. */
+  private void reportLoss(String uniqueName) throws IOException {
+    Footprint footprint = VersionedJson.open(uniqueName, disk.read(uniqueName), Footprint.class);
+    String pipeline = footprint.stamp().pipeline();
     History history = new Manifest(store, pipeline).read();
     if (history.state() != History.State.ABSENT
-        && Ancestry.familyOf(store, history.version().submission())
-            .equals(footprint.stamp().family())
+        && history.version().submission().uniqueName(store).equals(uniqueName)
         && !footprint.stamp().isOf(history)
         && footprint.awaitsRestore(history)) {
       footprint.report(store, pipeline);

@@ -129,11 +129,55 @@ class AwaitedRestoreTest {
   }
 
   @Test
+  void anOldDiskOfALostForkDoesNotStopANewForkOfItsName() throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      fork(cluster.client, "lost");
+    }
+    Restores.copy(dir.resolve("node-0/footprints"), dir.resolve("node-1/footprints"));
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.restorer().restore("p", WHOLE);
+      fork(cluster.client, "again");
+      cluster.addNode();
+      assertThat(cluster.client.restorer().waiting(true)).isEmpty();
+    }
+  }
+
+  @Test
+  void anOldDiskFromBetweenTwoRestoresOfOneBackupAsksForNoThird() throws Exception {
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.restorer().restore("p", WHOLE);
+      cluster.client.resume("p");
+      awaitCommits(cluster.client);
+      cluster.client.stop("p");
+      table.awaitPublished(cluster.client, "p");
+    }
+    Restores.copy(dir.resolve("node-0/footprints"), dir.resolve("node-1/footprints"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      awaitCommits(cluster.client);
+    }
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.restorer().restore("p", WHOLE);
+      cluster.addNode();
+      assertThat(cluster.client.restorer().waiting(true)).isEmpty();
+    }
+  }
+
+  @Test
   void aRestoreOfAPipelineThatDoesNotWaitChangesNothing() throws Exception {
     try (var cluster = new TestCluster(dir, 1)) {
       cluster.client.restorer().restore("p", REPUBLISH);
       assertThat(new Manifest(cluster.store, "p").read().pedigree().restores()).isEmpty();
     }
+  }
+
+  private void fork(ClusterClient client, String folder) throws Exception {
+    client.fork("p", "f", Upgrade.of(null, Map.of(), Map.of("unsigned", dir + "/" + folder)));
+    table.send();
+    table.awaitPublished(client, "f");
   }
 
   private void readAndDelete(String name) throws Exception {

@@ -54,9 +54,13 @@ public record Pedigree(List<String> homes, @Nullable String token, List<Restore>
         .orElse(null);
   }
 
-  /** Whether a restore has left that timeline, and so answered for all that was lost of it. */
+  /** Whether a restore has left that timeline or found it lost, and so answered for all of it. */
   boolean hasLeft(String timeline) {
-    return !timeline.equals(timeline()) && lastEpochOf(timeline) >= 0;
+    boolean foundLost =
+        restores.stream()
+            .flatMap(it -> it.lost.stream())
+            .anyMatch(stamp -> stamp.timeline().equals(timeline));
+    return !timeline.equals(timeline()) && (lastEpochOf(timeline) >= 0 || foundLost);
   }
 
   /** The last epoch that this history can have from a timeline, or -1 if it was never on it. */
