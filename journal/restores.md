@@ -53,3 +53,25 @@ The dead leader wrote the same in both, as it heard nothing in either. S3 has th
 nothing. So the next leader does the same in both: writing again doubles B, going on loses A, and asking stops B, which is a plain kill. No other protocol avoids the pair. Some one request
 makes the file visible, it changes only that key and its upload, and the reader's delete and the abort each erase all of that. A bucket with versioning, or a server that remembers completed
 uploads, has more evidence, but neither can be assumed. Reprise goes on, and assumes that nobody aborts a single upload of its own. A sweep of all uploads takes the witness too, and is noticed.
+
+A model that did not write this proof checked it, and ran both histories on MinIO. The next leader found the same objects and uploads in each, but for the epoch's number. The proof rests on the promise that a plain kill never needs an operator.
+
+## An independent check
+
+A model that had not written the code followed the guide on a directory and on MinIO, with two nodes and its own checker of each record's number and count.
+
+| Run | Result |
+|---|---|
+| Three backups under load on each store, one across a kill and one across a pause; then old and empty disks, and MinIO paused for 15 s | 184,500 and 314,000 records once each, and no wait for a restore |
+| The first backup restored and redirected | The new place began at the very next record, and had the rest once each. |
+| A pipeline of 0.4.0 with a retention of 3 s, through kills, a fork, a step back, a new store under old node folders and a renamed store | No wait in 11 steps |
+| The check of promises, scenario `restored`, unchanged | It held. |
+
+Twice an old disk was taken for a restore. `AwaitedRestoreTest` now has both.
+
+- **A node's note of a lost fork stopped a later fork of that name.** The two are of one family, so a note now goes by the pipeline's own id.
+- **A disk from between two restores asked for a third.** A restore now answers for every timeline of which it found a stamp. If it found none, such a disk still asks once. Ignoring all unknown timelines would miss a volume that is rolled back to before a restore.
+
+`BackupTest` once timed out as it waited for a `Collected` entry. That hid no bug: an ended pipeline writes the entry after 60 s, which was also the test's limit, and the objects had gone long before. The present test fails if the sweep ignores the backup's hold.
+
+Five rewritten cases are as strict as before, given the contract. The sixth, `upgrade-from-0.3.0-stops-a-moved-output`, allowed the very stop that it was written to show, so the old one is back among the known bugs.

@@ -20,7 +20,7 @@ A note before the rename needs no operator, but only makes the loss rarer.
 
 ## Why S3 stays open
 
-`faults/known/restores/aborted-upload-behind-a-reader.sh` stages two histories on MinIO, and prints the objects and uploads that the next leader finds. They are the same.
+The case `aborted-upload-behind-a-reader` staged two histories on MinIO, and printed the objects and uploads that the next leader found. They were the same.
 
 | Run | The leader is killed as it asks to complete an upload, and then | The right thing is to |
 |---|---|---|

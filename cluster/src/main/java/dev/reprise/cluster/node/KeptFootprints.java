@@ -67,7 +67,9 @@ final class KeptFootprints implements AutoCloseable {
         var read =
             ReadSince.followedFiles(history.committed().submission().inputs(), history.snapshots());
         var footprint = new Footprint(stamp, new ReadNote(read).seal(secret));
-        disk.put(history.version().submission().uniqueName(store), ByteBuffer.wrap(VersionedJson.seal(footprint)));
+        disk.put(
+            history.version().submission().uniqueName(store),
+            ByteBuffer.wrap(VersionedJson.seal(footprint)));
         written.put(pipeline, stamp);
       }
       failing = false;
