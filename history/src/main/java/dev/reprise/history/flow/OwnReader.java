@@ -9,6 +9,7 @@ import dev.reprise.replay.verify.Reframing;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,10 +31,15 @@ final class OwnReader {
 
   private record Place(long offset, long line) {}
 
+  private record Stop(File name, Place place) {}
+
   private final Map<File, Reframing> files = new ConcurrentHashMap<>();
 
   /** Where files were left as they went. Production reads on there only if one has come back. */
   private final Map<File, Place> gone = new ConcurrentHashMap<>();
+
+  /** The files whose names others have taken. An answer can have production read on in one. */
+  private final Map<Stop, List<Reframing>> replaced = new ConcurrentHashMap<>();
 
   /**
    * The steps that stand in place of one of a folder's. Lines that an earlier read had to hold back
@@ -76,8 +82,8 @@ final class OwnReader {
     boolean hasLines = read.lines().length() > 0;
     var place = new Place(read.offset(), read.firstLine());
     Place left = hasLines ? gone.remove(name) : null;
-    if (left != null && !left.equals(place)) {
-      forget(name);
+    if (left != null) {
+      takeName(name, left, place);
     }
     Reframing file = files.get(name);
     LogEntry.Lines own = read;
@@ -103,6 +109,28 @@ final class OwnReader {
     return own;
   }
 
+  /**
+   * Finds which of a name's files production reads on in. If several with different headers were
+   * left at that place, the log does not say, and so it is none of them.
+   */
+  private void takeName(File name, Place left, Place place) throws CannotVerify {
+    List<Reframing> there =
+        new ArrayList<>(replaced.getOrDefault(new Stop(name, place), List.of()));
+    Reframing last = files.get(name);
+    if (last != null && left.equals(place)) {
+      there.add(last);
+    }
+    Reframing found =
+        there.stream().map(Reframing::header).distinct().count() == 1 ? there.getLast() : null;
+    if (last != null && !last.equals(found)) {
+      forget(name);
+      replaced.computeIfAbsent(new Stop(name, left), _ -> new ArrayList<>()).add(last);
+    }
+    if (found != null) {
+      files.put(name, found);
+    }
+  }
+
   private void forget(File name) throws CannotVerify {
     Reframing file = files.remove(name);
     if (file != null) {
@@ -121,5 +149,6 @@ final class OwnReader {
   void forgetAll() {
     files.clear();
     gone.clear();
+    replaced.clear();
   }
 }

@@ -125,7 +125,7 @@ public final class PipelineRun implements Closeable {
   private @Nullable Wiring wiring;
   private @Nullable Dataflow attemptsDataflow;
   private @Nullable Capture last;
-  private @Nullable PipelineCode attemptsCode;
+  private @Nullable AttemptClasses attemptsCode;
 
   /** Whether any epoch so far has run with another jar or other parameters than in production. */
   private boolean isOtherCode;
@@ -196,11 +196,11 @@ public final class PipelineRun implements Closeable {
     if (own == null) {
       drift.forgetPositions();
     }
-    PipelineCode code = codeFor(capture);
+    AttemptClasses code = codeFor(capture);
     Map<String, String> parameters = new TreeMap<>(capture.version().submission().parameters());
     parameters.putAll(candidate.answers.parameters());
     LogHeader log = TaskRun.anyHeader(capture);
-    Dataflow dataflow = define(code, parameters, log);
+    Dataflow dataflow = define(code.of(log), parameters, log);
     dataflow.parameterUse().refuseMisspelt(candidate.answers.parameters().keySet());
     Submission ran = capture.version().submission();
     isOtherCode |= !parameters.equals(ran.parameters()) || !candidate.hasJar(ran.code());
@@ -279,11 +279,11 @@ public final class PipelineRun implements Closeable {
   }
 
   /** Each attempt has classes of its own, as on a node. */
-  private PipelineCode codeFor(Capture capture) throws IOException {
+  private AttemptClasses codeFor(Capture capture) throws IOException {
     if (attemptsCode == null
         || requireNonNull(last).epoch().attempt() != capture.epoch().attempt()) {
       closeCode();
-      attemptsCode = (candidate.code == null ? jars.of(capture) : candidate.code).again();
+      attemptsCode = new AttemptClasses(candidate.code == null ? jars.of(capture) : candidate.code);
     }
     return attemptsCode;
   }

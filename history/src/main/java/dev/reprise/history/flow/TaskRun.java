@@ -3,7 +3,6 @@ package dev.reprise.history.flow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task of the code that is tried, through the epochs of one of production's attempts. */
@@ -47,7 +45,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
    */
   record Setting(
       Wiring wiring,
-      Supplier<PipelineDefinition> code,
+      AttemptClasses code,
       Map<String, String> parameters,
       RecordedAnswers answers,
       Drift drift,
@@ -128,7 +126,8 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     LogHeader production =
         tape == null ? headerOfNew(run.capture()) : ((Frame.Opening) next(tape)).header();
     Start start = start(production);
-    player = new Player(setting.code, opening(run, production, start), state(), player);
+    player =
+        new Player(setting.code.of(production), opening(run, production, start), state(), player);
     player.supply(this::answer);
     player.drawAsIn(production);
     if (self.operator().kind() == Plan.Kind.SOURCE && !production.follows(Rule.DECODING)) {

@@ -50,7 +50,8 @@ public final class Reframing {
       if (!framing.readHeader(Bytes.of(header), false)) {
         throw refusal(
             "it needs the file's header, which is not among these lines. Use `try` or a whole"
-                + " task's bundle, from the epoch that read the file's first line");
+                + " task's bundle, from the epoch that read the file's first line, or read"
+                + " the input again with `reprise fork --from-epoch`");
       }
     }
   }
@@ -111,7 +112,7 @@ public final class Reframing {
         read.offset(),
         firstLine,
         read.then(),
-        framing == null ? Bytes.EMPTY : Bytes.of(framing.context()),
+        header(),
         Bytes.of(out));
   }
 
@@ -137,6 +138,11 @@ public final class Reframing {
       offset += used;
     }
     uncut.drop(from);
+  }
+
+  /** Empty if the format has none, or if it is yet to come. */
+  public Bytes header() {
+    return framing == null ? Bytes.EMPTY : Bytes.of(framing.context());
   }
 
   public boolean holdsLines() {

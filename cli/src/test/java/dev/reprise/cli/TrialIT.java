@@ -1,0 +1,124 @@
+package dev.reprise.cli;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.cli.moves.Moves;
+import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Json;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Trials of what only a real cluster records: nodes that differ, and answers about files. */
+@Timeout(180)
+class TrialIT {
+  @TempDir Path dir;
+  private Shell shell;
+
+  @AfterEach
+  void down() throws Exception {
+    shell.run("cluster", "down", "--dir", "cluster");
+  }
+
+  @Test
+  void aConstantHasTheZoneOfEachTasksOwnNode() throws Exception {
+    start("Asia/Tokyo", "America/Lima");
+    Files.write(dir.resolve("in/a.csv"), IntStream.range(0, 50).mapToObj(i -> i + ",b").toList());
+    Outputs.await(dir.resolve("out"), 50);
+    stop();
+
+    assertThat(String.join(" ", Outputs.lines(dir.resolve("out")))).contains("Tokyo", "Lima");
+    assertThat(shell.ok("audit", "moves").out()).startsWith("identical");
+    assertThat(shell.ok("try", "moves", "--from-epoch", 1).out()).startsWith("identical");
+  }
+
+  @Test
+  void aFileThatComesBackAfterAnotherHasItsOwnHeader() throws Exception {
+    tryHeadersAround("to,from\ndd,cc\n").exitedWith(1);
+
+    List<String> lines = Outputs.lines(dir.resolve("out"));
+    for (String text : Files.readAllLines(dir.resolve("corrections"))) {
+      JsonNode it = Json.MAPPER.readTree(text);
+      String line = it.get("line").asText();
+      assertThat(it.get("action").asText().equals("add") ? lines.add(line) : lines.remove(line))
+          .isTrue();
+    }
+    assertThat(lines).containsExactlyInAnyOrder("a>b UTC", "cc>dd UTC", "e>f UTC");
+  }
+
+  @Test
+  void noHeaderIsGuessedIfBothFilesEndedAtOnePlace() throws Exception {
+    Shell.Result result = tryHeadersAround("to,from\nd,c\n").exitedWith(3);
+
+    assertThat(result.out() + result.err()).contains("needs the file's header");
+    assertThat(dir.resolve("corrections")).doesNotExist();
+  }
+
+  /** One file leaves, another has its name for a while, and the first comes back with a new row. */
+  private Shell.Result tryHeadersAround(String other) throws Exception {
+    start("UTC");
+    readAndMoveAway("from,to\na,b\n", "first", 2);
+    readAndMoveAway(other, "second", 4);
+    Files.move(Files.writeString(dir.resolve("first"), "e,f\n", APPEND), dir.resolve("in/a.csv"));
+    await(() -> shell.run("status", "moves").out().contains("reprise answer"));
+    shell.ok("answer", "moves", "--all", "repeat");
+    Outputs.await(dir.resolve("out"), 5);
+    stop();
+    return shell.run(
+        "try", "moves", "--set", "header=true", "--from-epoch", 1, "--corrections", "corrections");
+  }
+
+  private void readAndMoveAway(String text, String to, int lines) throws Exception {
+    Path file = Files.move(Files.writeString(dir.resolve(to), text), dir.resolve("in/a.csv"));
+    Outputs.await(dir.resolve("out"), lines);
+    Files.move(file, dir.resolve(to));
+    // The folder is listed before each commit, but the next may have had its listing already.
+    long seen = history().lastEpoch() + 3;
+    await(() -> history().lastEpoch() >= seen);
+  }
+
+  /** Starts a node in each zone, with a task on each. */
+  private void start(String... zones) throws Exception {
+    shell = new Shell(dir);
+    Files.createDirectory(dir.resolve("in"));
+    for (int i = 0; i < zones.length; i++) {
+      shell.with(Map.of("TZ", zones[i])).ok("cluster", "up", "--dir", "cluster", "--nodes", i + 1);
+    }
+    shell.ok(
+        "submit",
+        PipelineJar.of(dir, Moves.class),
+        "--name=moves",
+        "--parallelism=" + zones.length,
+        "--epoch=300ms",
+        "--in=in=in?follow=true",
+        "--out=out=out");
+  }
+
+  private void stop() throws Exception {
+    shell.ok("stop", "moves");
+    await(() -> history().pending().isEmpty());
+  }
+
+  private History history() throws IOException {
+    return new Manifest(new DirectoryStore(dir.resolve("cluster/store")), "moves").read();
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(50);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.reprise.cli.moves;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.PipelineDefinition;
+import java.time.ZoneId;
+
+/** Reads moves from CSV, and writes each with the zone that a constant took from its node. */
+public final class Moves implements PipelineDefinition {
+  private static final ZoneId ZONE = ZoneId.systemDefault();
+
+  public record Move(String from, String to) {}
+
+  @Override
+  public void define(Pipeline pipeline) {
+    boolean header = Boolean.parseBoolean(pipeline.parameter("header", "false"));
+    pipeline
+        .read("in", Move.class, header ? Format.csv() : Format.csv().withoutHeader())
+        .untimed()
+        .keyBy(Move::from)
+        .process(
+            "zoned",
+            Long.class,
+            String.class,
+            (it, _, out) -> out.emit(it.from + ">" + it.to + " " + ZONE))
+        .writeTo("out", Format.text());
+  }
+}
