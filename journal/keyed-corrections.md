@@ -32,3 +32,21 @@ These are single runs of `try` on 3 cores of a busy machine, with a heap of 512 
 | **The last line in the key's row, and 2,048 keys read at once** | 8.9 s | 13 s | 0 |
 
 The two changes in the last row were not timed apart. The fold runs on one thread, and is the next limit.
+
+## An independent check
+
+A model that wrote none of this ran it through the `reprise` command, together with [reframing](reframing.md) and [fresh classes](fresh-classes.md). It judged by a plain table, and by fresh runs of the fix.
+
+| Run | Result |
+|---|---|
+| 27,000 records from Kafka to two compacted topics, with tombstones. One topic's keys came from two operators and all their tasks. Release 0.4.0 began the range, which crossed kills, a pause, a rescale and an upgrade. | Of 2,427 right rows, one topic lacked 1,137. The other had 3,707 wrong keys of 6,984. None was wrong after 32,366 corrections, or after `resume`. |
+| 40 hostile files, plain and compressed, with all 30 changes among six text formats | Every output was the real run's. In 3 changes, 8 dead letters lacked a byte order mark. |
+| Followed files that were moved away, put back, reused and renamed, across a kill and a rescale, with 4 changes of format. It was run again from 0.4.0. | All 8 outputs were the real run's. |
+| Audits of those followed and Kafka runs, and of three nodes in different zones | All identical |
+
+It found four bugs, which are fixed.
+
+- **A renamed output lost a live key.** Keys went by the output's name, so the search for an earlier value missed the old name's lines, and wrote a tombstone. Keys now go by each name's newest URL. Going by each epoch's own URL would give a moved output two last values under one name. Joining all names that ever shared a place would join a moved output with another that took over its old topic.
+- **A trial had one set of classes for all nodes.** With a zone in a constant, unchanged code changed 123 of 200 lines. Nodes with different defaults now get classes of their own. A copy for every node would also cover a zone that a client sets, but each copy has its own static data and is compiled anew. That cost was not measured, and the case is open.
+- **A returning file got another's header,** if both had had its name and had ended at the same byte and line. Each file that left is now kept by where it ended, and a tie between different headers is refused. A tie with a file that left before the range still can't be seen.
+- **A lone carriage return in a row's last quoted cell failed the source for good,** in production. FastCSV passes over the next line feed, so rows are now fed with CRLF. Over all 97,655 rows of up to 7 characters from an alphabet of 5, only those that had crashed changed.

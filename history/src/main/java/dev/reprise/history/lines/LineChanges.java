@@ -55,7 +55,7 @@ public final class LineChanges implements Closeable {
 
   /** Call it before any of this history's epochs is run. */
   public void learnOutputs(History history) {
-    tables.learn(history);
+    history.versions().reversed().forEach(it -> tables.learn(it.submission().outputs()));
   }
 
   /** Starts one route's epoch. The ids are as in {@link RouteIds}. */

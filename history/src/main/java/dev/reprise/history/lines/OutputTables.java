@@ -1,7 +1,6 @@
 package dev.reprise.history.lines;
 
 import dev.reprise.connect.Servers;
-import dev.reprise.store.manifest.History;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -15,21 +14,21 @@ final class OutputTables {
   private final Map<String, String> urls = new TreeMap<>();
   private final Map<String, String> tables = new HashMap<>();
 
-  /** Takes the outputs that are new in this history. Any other stays with its table. */
-  synchronized void learn(History history) {
-    for (var version : history.versions().reversed()) {
-      Map<String, String> outputs = new TreeMap<>(version.submission().outputs());
-      outputs.forEach((output, url) -> {
-        if (!urls.containsKey(output)) {
-          tables.put(output, find(output, url, outputs.keySet()));
-          urls.put(output, url);
-        }
-      });
-    }
+  /** Takes one version's outputs and their URLs. One that is known stays with its table. */
+  synchronized void learn(Map<String, String> outputs) {
+    new TreeMap<>(outputs)
+        .forEach((output, url) -> {
+          if (!urls.containsKey(output)) {
+            tables.put(
+                output, find(output, url, url.startsWith("kafka:") ? Set.of() : outputs.keySet()));
+            urls.put(output, url);
+          }
+        });
   }
 
   /**
-   * A connector's options may name a table, so outputs that ran side by side must agree in them.
+   * The outputs {@code beside} this one must agree in their options too. Those may name a table or
+   * a server, though never another Kafka topic.
    */
   private String find(String output, String url, Set<String> beside) {
     String table = output;
