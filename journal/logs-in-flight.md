@@ -39,3 +39,6 @@ A model that did not write the proof checked it. The proof is sound, but it does
 The guarantee assumes that the link still carries state and output. If those are S bytes an epoch, r is at least S/E, so logs in flight of at most S bytes delay a checkpoint by at most one epoch. That holds for every link that the guarantee admits.
 A cap of S would cost parcel-eta little, since its logs are smaller than its state and output. It would starve the capture of a pipeline that reads much and writes almost nothing, even on a healthy store, and only there does the proof bite.
 The case's link has room for about 270 kB on each node. A cap of S with a floor of 256 KiB, and objects cut to fit it, should pass it at about 18 requests a second. That is computed, and was not built.
+
+`faults/run pressure` was tried on three cores, which are too few for it. `throttled` passed, with commits at most 1,974 ms late. `no_room` missed its limit of 4 s in both runs, with 7,282 and 7,184 ms.
+In the second, records were already 7.7 s old before the throttle began, and that fell to about 3 s under it, so the cap does not look like the cause. `outage` did not catch up in time on shared cores, and took 112 s on quiet ones, where it was stopped before its checks. The other six were not reached.
