@@ -90,7 +90,10 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
       throw e;
     } catch (ServiceConfigurationError | LinkageError e) {
       loader.close();
-      throw new IllegalArgumentException("can't load the pipeline in " + jar + ": " + e, e);
+      throw new IllegalArgumentException(
+          "can't load the pipeline that %s names in META-INF/services/%s: %s"
+              .formatted(jar, PipelineDefinition.class.getName(), e),
+          e);
     }
   }
 

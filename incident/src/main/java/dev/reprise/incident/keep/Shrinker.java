@@ -82,7 +82,7 @@ record Shrinker(
   private static CannotVerify emitsNothing(
       Voice voice, SuspectEvents.Target target, Bundle bundle) {
     return new CannotVerify(
-        "with the fix, %s has no output%s in %s, so a test of it would pass on code that emits nothing there. Fetch events that give a right output too, such as with: reprise fetch %s --operator %s --epoch %s --task %s -o FILE"
+        "with the fix, %s has no output%s in %s, so a test of it would pass on code that emits nothing there. Fetch events that give a right output too, such as with: reprise fetch %s --operator %s --epoch %s --task %s -o FILE. If that epoch has none, give --epoch N..M. If the task never had one, test this bundle with Incident.file"
             .formatted(
                 voice.operator(),
                 voice.to().isEmpty() ? "" : " to " + voice.to(),

@@ -83,7 +83,11 @@ class RemovedLineTest {
     Path alone = run.fetch(new Selection.Output(wrong));
     assertThatExceptionOfType(CannotVerify.class)
         .isThrownBy(() -> Keeper.keep(alone, fixed, project, null))
-        .withMessageContainingAll("would pass on code that emits nothing", "reprise fetch bank");
+        .withMessageContainingAll(
+            "would pass on code that emits nothing",
+            "reprise fetch bank",
+            "--epoch N..M",
+            "Incident.file");
     assertThat(project).isEmptyDirectory();
   }
 }
