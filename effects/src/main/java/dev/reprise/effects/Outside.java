@@ -86,9 +86,11 @@ public abstract class Outside {
     draws = null;
   }
 
-  /** Hears each random value, with the origin that it follows from. It must precede the first. */
+  /** Adds a listener for each random value and its origin. It must precede the first value. */
   public final void watchDraws(@Nullable BiConsumer<Origin, Origin.Drawn> listener) {
-    drawListener = listener;
+    if (listener != null) {
+      drawListener = drawListener == null ? listener : drawListener.andThen(listener);
+    }
   }
 
   public final void enter() {

@@ -34,17 +34,27 @@ class NarrowChainTest {
       long least = Long.parseLong(pipeline.parameter("least", "10"));
       long keys = Long.parseLong(pipeline.parameter("keys", "2"));
       var numbers = pipeline.read("file", Long.class).untimed().filter(it -> it >= least);
-      Flow<Long> counts = count(numbers.keyBy(it -> "key " + it % keys), "count");
+      long shown = Long.parseLong(pipeline.parameter("shown", "100"));
+      Flow<Long> counts = count(numbers.keyBy(it -> "key " + it % keys), "count", shown);
       (pipeline.parameter("twice").equals("true")
-              ? count(counts.keyBy(_ -> "all"), "again")
+              ? count(counts.keyBy(_ -> "all"), "again", Long.MAX_VALUE)
               : counts)
           .map(Running.class, it -> new Running(0, "", it))
           .writeTo("running");
     }
 
-    private static Flow<Long> count(KeyedFlow<String, Long> flow, String name) {
+    /** Sends nothing for a number above {@code shown}. */
+    private static Flow<Long> count(KeyedFlow<String, Long> flow, String name, long shown) {
       return flow.process(
-          name, Long.class, Long.class, (_, n, out) -> out.emit(n.set(n.orElse(0L) + 1)));
+          name,
+          Long.class,
+          Long.class,
+          (number, n, out) -> {
+            long count = n.set(n.orElse(0L) + 1);
+            if (number <= shown) {
+              out.emit(count);
+            }
+          });
     }
   }
 
@@ -85,6 +95,43 @@ class NarrowChainTest {
       }
       assertThat(replay(run, Selection.Chain.Width.ALL, "least", "3")).endsWith("\"total\":3}");
     }
+  }
+
+  @Test
+  void itHasTheKeysThatSentNothing() throws Exception {
+    try (Recording run = record(true, LongStream.of(101, 10, 12))) {
+      assertThat(replay(run, Selection.Chain.Width.CHEAP, "shown", "200")).endsWith("\"total\":3}");
+    }
+  }
+
+  /** The chain has the even key, so it shows that a fix lets 150 through, but not 101. */
+  @Test
+  void withTooManyEventsItJudgesNoCodeThatMayMakeOtherKeysSend() throws Exception {
+    var lines =
+        LongStream.concat(
+            LongStream.generate(() -> 999).limit(10_000), LongStream.of(101, 150, 10, 12));
+    try (Recording run = record(true, lines)) {
+      for (String shown : List.of("120", "200")) {
+        assertThat(replay(run, Selection.Chain.Width.CHEAP, "shown", shown))
+            .contains("cannot verify", "other keys", "--wide");
+      }
+      assertThat(replay(run, Selection.Chain.Width.ALL, "shown", "200")).endsWith("\"total\":4}");
+    }
+  }
+
+  /**
+   * Release 0.4.0 recorded an operator that gives each order a random ticket, in time order. Orders
+   * 2 and 3 have one key and time, and only order 2 has an amount below 1.
+   */
+  @Test
+  void itRefusesToGiveADroppedRecordsRandomValuesToAnother() {
+    Path chain = Path.of("src/test/resources/tickets/0.4.0.bundle");
+    assertThat(Replay.run(chain, null, new Answers().set(Map.of("least", "-1")), null).exitCode())
+        .isZero();
+    assertThat(Replay.run(chain, null, new Answers().set(Map.of("least", "1")), null).toString())
+        .contains("cannot verify", "shared its random values");
+    assertThat(Replay.run(chain, null, new Answers().set(Map.of("least", "9")), null).verdict())
+        .isEqualTo(Verdict.Outcome.DIVERGED);
   }
 
   private Recording record(boolean twice, LongStream lines) throws Exception {

@@ -114,6 +114,11 @@ public final class ChainParts implements Closeable {
     return limits.contains(Contents.Chain.lacksDroppedLines(source, operator));
   }
 
+  /** Whether keys were left out at which the sender had events that sent the operator nothing. */
+  public boolean lacksSilentKeys(String sender, String operator) {
+    return limits.contains(Contents.Chain.lacksSilentKeys(sender, operator));
+  }
+
   /** Whether the chain has every event of the operator, in the epochs that it has of it. */
   public boolean hasWholeTasksOf(String operator) {
     return all.stream()

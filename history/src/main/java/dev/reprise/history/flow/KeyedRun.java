@@ -10,9 +10,7 @@ import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
-import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.EndOfInput;
-import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.TaskStart;
@@ -22,6 +20,7 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.verify.SharedDraws;
 import dev.reprise.runtime.exchange.IdleTargets;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Inbox;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -179,10 +179,7 @@ final class KeyedRun extends TaskRun {
     Wiring wiring = setting.wiring();
     scheduler = new Scheduler(wiring, self, production, task().recordedWatermark(), this::receive);
     if (setting.isOtherCode()) {
-      if (!production.follows(Rule.RECORD_SEEDS)
-          && player().dataflow().stage(self.operator().name()).logic()
-              instanceof Logic.Processed<?, ?, ?, ?> it
-          && it.outOfOrder() != null) {
+      if (SharedDraws.arePossible(player(), production)) {
         sharedDraws = new SharedDraws();
       }
       driver =
@@ -264,7 +261,10 @@ final class KeyedRun extends TaskRun {
       boolean moves = isMove(step);
       scheduler().deliver(step, batch, departures().clock);
       if (sharedDraws != null && !scheduler().feed.is(step.firstEvent(), step.events())) {
-        sharedDraws.noteInput(Rows.canonical(batch.records()), step.firstEvent(), scheduler().feed);
+        sharedDraws.noteInput(
+            Rows.canonical(batch.records()),
+            step.firstEvent(),
+            Set.copyOf(scheduler().feed.numbers(0)));
       }
       if (moves) {
         var _ = receive();
@@ -274,10 +274,7 @@ final class KeyedRun extends TaskRun {
 
   private void checkDraws(Step timers) {
     if (sharedDraws != null && sharedDraws.areShifted(timers.inputs(), timers.firstEvent())) {
-      throw new CodeStopped(
-          "in epoch %s, this code drops a record of %s that shared its random values with others of its key and time, and the release that recorded them did not note which were whose. Start from a later epoch, or read the input again with `reprise fork --from-epoch`"
-              .formatted(epoch(), self),
-          true);
+      throw new CodeStopped(SharedDraws.refusal(epoch(), self), true);
     }
   }
 

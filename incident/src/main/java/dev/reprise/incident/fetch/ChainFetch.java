@@ -147,6 +147,7 @@ final class ChainFetch {
         if (wide) {
           limits.add(Contents.Chain.onlyProductionsKeys(name));
         }
+        dropped.find(operator).forEach(it -> wanted(name, it.task).events.add(it));
         keyed(name, wide ? anEventOfEachKey(name) : senders(name), jars, own);
       }
       parts.addAll(0, own.stream().filter(Files::exists).toList());

@@ -78,6 +78,12 @@ public record Contents(
       return "The chain lacks some of the lines of %s that sent %s nothing, so it can't judge code that may let them through. Fetch it with --wide, or judge that code with try."
           .formatted(source, operator);
     }
+
+    /** The same limit for a keyed sender. Replay looks for its words. */
+    public static String lacksSilentKeys(String sender, String operator) {
+      return "The chain lacks the other keys of %s whose events sent %s nothing, so it can't judge code that may make them send. Fetch it with --wide, or judge that code with try."
+          .formatted(sender, operator);
+    }
   }
 
   /** Which events of the task or key the bundle has. */

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replays a bundle, with no store and no cluster. */
@@ -102,8 +103,12 @@ public final class Replay {
   /** Why other code may differ from production's though it matches all of a chain, or null. */
   private static @Nullable String untried(Contents.Chain chain) {
     return chain.operators().stream()
-        .flatMap(source ->
-            chain.operators().stream().map(it -> Contents.Chain.lacksDroppedLines(source, it)))
+        .flatMap(sender ->
+            chain.operators().stream()
+                .flatMap(it ->
+                    Stream.of(
+                        Contents.Chain.lacksDroppedLines(sender, it),
+                        Contents.Chain.lacksSilentKeys(sender, it))))
         .filter(chain.limits()::contains)
         .findFirst()
         .map(it -> "every event matched. " + it)

@@ -86,6 +86,8 @@ public final class Rerun implements AutoCloseable {
   private final Map<Bytes, Cell> states = new HashMap<>();
 
   private @Nullable Supplier<PipelineDefinition> productionsCode;
+  private final SharedDraws sharedDraws = new SharedDraws();
+  private @Nullable String shiftedDraws;
   private Tap tap = (_, _) -> {};
   private Consumer<EventId> beforeEach = _ -> {};
   private StateBudget budget = StateBudget.unlimited();
@@ -181,6 +183,9 @@ public final class Rerun implements AutoCloseable {
       long watermark = Math.max(emitted, fed.watermark());
       int from = played.size();
       feed(fed.frame(), task);
+      if (fed.frame() instanceof Frame.Opening && mayShiftDraws()) {
+        verifier().player().watchDraws(sharedDraws::noteDraw);
+      }
       if (splice != null) {
         played.subList(from, played.size()).forEach(it -> sentBehind.put(it, watermark));
       }
@@ -205,7 +210,17 @@ public final class Rerun implements AutoCloseable {
       }
       splice.sent(recorded, played, sentBehind);
     }
+    if (mayShiftDraws() && sharedDraws.areShifted(Pairing.of(recorded, played))) {
+      shiftedDraws = SharedDraws.refusal(log.epoch(), log.operator());
+    }
     return new Round(part, frames, recorded, played);
+  }
+
+  private boolean mayShiftDraws() {
+    Player player = verifier().player();
+    return splice != null
+        && shiftedDraws == null
+        && SharedDraws.arePossible(player, player.opening.header());
   }
 
   /** One frame, or in a chain a whole epoch's. */
@@ -360,6 +375,8 @@ public final class Rerun implements AutoCloseable {
   public @Nullable String doubt() {
     if (splice == null || missed() != null) {
       return missed();
+    } else if (shiftedDraws != null) {
+      return shiftedDraws;
     }
     return splice.retiming.doubt() != null ? splice.retiming.doubt() : splice.strays.doubt();
   }

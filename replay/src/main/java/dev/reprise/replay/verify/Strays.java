@@ -77,6 +77,10 @@ final class Strays {
             doubt =
                 "this code sends %s a record for a line of %s that sent it none, and the chain has only some such lines. %s"
                     .formatted(target, sender, WIDER);
+          } else if (old == null && chain.lacksSilentKeys(sender, target)) {
+            doubt =
+                "this code sends %s a record for an event of %s that sent it none, and the chain lacks the other keys with such events. %s"
+                    .formatted(target, sender, WIDER);
           } else if (old != null && !old.containsAll(keys) && !hasAllEventsOf(sender)) {
             doubt =
                 "in epoch %s this code gives a record for %s another key, so events of %s that the chain lacks could reach its keys. %s"

@@ -1,10 +1,12 @@
-package dev.reprise.history.flow;
+package dev.reprise.replay.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.bundle.Event;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,10 +23,8 @@ class SharedDrawsTest {
   @ParameterizedTest
   @CsvSource({"2,4,true", "2,3,false", "3,4,false"})
   void onlyATimerThatLacksARecordAndDrawsIsShifted(int kept, long drawer, boolean shifted) {
-    var feed = new Feed();
-    feed.replacing(Bytes.EMPTY, kept, 0);
     var draws = new SharedDraws();
-    draws.noteInput(at(10, 20, 20), 0, feed);
+    draws.noteInput(at(10, 20, 20), 0, Set.copyOf(LongStream.range(0, kept).boxed().toList()));
     draws.noteDraw(drawer);
     assertThat(draws.areShifted(at(10, 20), 3)).isEqualTo(shifted);
   }
