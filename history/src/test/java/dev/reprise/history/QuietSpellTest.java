@@ -40,6 +40,7 @@ class QuietSpellTest {
   public static class Counts extends Bank {
     @Override
     public void define(Pipeline pipeline) {
+      var _ = pipeline.parameter("unused", "");
       String fix = pipeline.parameter("fix", "");
       Flow<Payment> payments =
           pipeline
@@ -174,6 +175,38 @@ class QuietSpellTest {
           .filteredOn(it -> it.branch().equals("a"))
           .hasSize(20)
           .allMatch(it -> it.amount() == 1);
+    }
+  }
+
+  /** The first partition's records wait, until the second wakes in what is already its epoch 4. */
+  @Test
+  void aPartitionThatWakesBehindItsBarrierStillHoldsTheWatermark(@TempDir Path own)
+      throws Exception {
+    try (var other = new Recording(own, 1).set(Map.of("fix", "timed step"))) {
+      other.use(Counts.class, Map.of("in", own.resolve("in") + "?follow=true&idle=2s"));
+      Files.delete(own.resolve("in/2.jsonl"));
+      Files.write(own.resolve("in/0.jsonl"), payments(0, 0, 0));
+      Files.write(own.resolve("in/1.jsonl"), payments(1, 0, 0));
+      other.start(2, Set.of("in", "check", "count")).awaitLines(2).awaitIdle("count").commit();
+      other.commitAfter(0);
+      Files.write(own.resolve("in/0.jsonl"), payments(0, 10, 29), APPEND);
+      other.awaitLines(22).inject().pause();
+      Files.write(own.resolve("in/1.jsonl"), payments(1, 10, 29), APPEND);
+      other.commitInjected().awaitLines(42).awaitIdle("count").commitAfter(0).stop();
+
+      var same = new Trial.Subject(null, new Answers().set(Map.of("unused", "1")));
+      for (long from = 1; from <= 4; from++) {
+        assertThat(
+                Trial.run(
+                        other.store,
+                        Recording.NAME,
+                        same,
+                        EpochRange.fromEpoch(from),
+                        null,
+                        Progress.NONE)
+                    .toString())
+            .startsWith("identical");
+      }
     }
   }
 

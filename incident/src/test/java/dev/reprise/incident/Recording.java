@@ -263,7 +263,7 @@ public final class Recording implements AutoCloseable {
   }
 
   /** Waits until the tasks have handled all that has been fed. */
-  Recording pause() throws InterruptedException {
+  public Recording pause() throws InterruptedException {
     Quiescence.await(deployment, this::failed);
     return this;
   }
@@ -320,9 +320,19 @@ public final class Recording implements AutoCloseable {
   }
 
   private Recording cut() throws Exception {
+    return inject().commitInjected();
+  }
+
+  /** Gives the sources the epoch's barrier. {@link #commitInjected} must follow. */
+  public Recording inject() {
     read = events();
     long epoch = history.lastEpoch() + 1;
     deployment.inject(new Barrier(epoch, capture, false, Standing.of(history.snapshots())));
+    return this;
+  }
+
+  public Recording commitInjected() throws Exception {
+    long epoch = history.lastEpoch() + 1;
     List<TaskSnapshot> snapshots = null;
     Report.Recorded recorded = null;
     while (snapshots == null || recorded == null) {

@@ -10,10 +10,12 @@ import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.TaskStart;
+import dev.reprise.engine.task.TimeUse;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
@@ -177,7 +179,13 @@ final class KeyedRun extends TaskRun {
     begun = departures().clock;
     clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
     Wiring wiring = setting.wiring();
-    scheduler = new Scheduler(wiring, self, production, task().recordedWatermark(), this::receive);
+    Dataflow ran = setting.production();
+    boolean waited =
+        ran != null
+            && recorded != null
+            && TimeUse.of(ran, wiring.was, recorded.operator()).needsStamps();
+    scheduler =
+        new Scheduler(wiring, self, production, task().recordedWatermark(), waited, this::receive);
     if (setting.isOtherCode()) {
       if (SharedDraws.arePossible(player(), production)) {
         sharedDraws = new SharedDraws();

@@ -66,6 +66,18 @@ final class Scheduler {
   private final Map<Integer, ChannelCursor> byRecordedChannel = new HashMap<>();
   private final boolean hasRecordedChannels;
 
+  /**
+   * The idle channels that count as awake, since one of them woke behind its barrier. That ends a
+   * wait at once, but only the next epoch's log says which channel it was.
+   */
+  private final Set<ChannelCursor> presumedAwake = new LinkedHashSet<>();
+
+  /** Whether production's records had to wait during a grace, unless another channel woke. */
+  private final boolean productionWaited;
+
+  /** When production took the records that are being delivered, if its watermark stayed back. */
+  private long releasedAt = Long.MAX_VALUE;
+
   /** Production's watermark, as of the last of its batches. */
   private long was;
 
@@ -73,7 +85,13 @@ final class Scheduler {
   private long now;
 
   Scheduler(
-      Wiring wiring, Plan.Task task, LogHeader production, long watermark, Receiver receiver) {
+      Wiring wiring,
+      Plan.Task task,
+      LogHeader production,
+      long watermark,
+      boolean productionWaited,
+      Receiver receiver) {
+    this.productionWaited = productionWaited;
     this.receiver = receiver;
     this.senders = wiring.is.channels(task);
     this.inbox = new Inbox(senders, watermark, () -> now);
@@ -147,6 +165,7 @@ final class Scheduler {
   void deliver(Step step, LogEntry.Input batch, long clock) throws IOException {
     long reached = inbox.watermark();
     boolean inStep = reached == was;
+    boolean rises = batch.watermark() > was;
     ChannelCursor channel = take(step, batch, clock);
     if (channel == null) {
       return;
@@ -160,13 +179,26 @@ final class Scheduler {
     // No log has the moment at which a grace ended. While all that arrives is as in production, the
     // rise of production's watermark shows it, and otherwise the senders' clocks must do.
     boolean logShowsGrace = inStep && graceEnd() != NO_GRACE && standsAsRecorded(reached);
-    now = logShowsGrace ? Math.min(channel.sentAt(), graceEnd() - 1) : channel.sentAt();
+    // A batch that wakes an idle task begins a new grace, and so keeps its own time.
+    now =
+        logShowsGrace && !inbox.idle()
+            ? Math.min(channel.sentAt(), graceEnd() - 1)
+            : channel.sentAt();
     now = now == Passage.EARLIER ? clock - Logic.GRACE_MILLIS : now;
     // The log has a batch in pieces, each of which ends at the stamp of the record after it.
     if (!Idleness.is(batch.channelWatermark()) && channel.nextStamp() != Stamps.UNSTAMPED) {
       inbox.takeStamp(channel.number, Math.min(channel.nextStamp(), was));
     }
+    boolean woke = channel.isAwake() && presumedAwake.remove(channel);
+    if (rises && !woke) {
+      stopPresuming();
+    }
+    releasedAt = productionWaited && step.events() > 0 && !rises ? clock : Long.MAX_VALUE;
     send(channel, feed.records(), feed.takeStamps());
+    releasedAt = Long.MAX_VALUE;
+    if (woke) {
+      stopPresuming();
+    }
     if (logShowsGrace && inbox.watermark() < was && inbox.isHeldByGrace()) {
       now = graceEnd();
       arrive(channel, channel.again());
@@ -256,12 +288,31 @@ final class Scheduler {
         other.passNext(feed);
         now = other.sentAt();
         send(other, Bytes.EMPTY, Stamps.NONE);
+      } else if (graceEnd != NO_GRACE && releasedAt < graceEnd) {
+        releasedAt = Long.MAX_VALUE;
+        presumeAwake(channel);
       } else if (graceEnd != NO_GRACE && now < graceEnd) {
         now = graceEnd;
       } else {
         throw new IllegalStateException("a task waits for a sender that never speaks");
       }
     }
+  }
+
+  private void presumeAwake(ChannelCursor waiting) throws IOException {
+    for (ChannelCursor other : byRecordedChannel.values()) {
+      if (other != waiting && !other.isAwake()) {
+        presumedAwake.add(other);
+        arrive(other, ChannelCursor.saying(Long.MIN_VALUE));
+      }
+    }
+  }
+
+  private void stopPresuming() throws IOException {
+    for (ChannelCursor other : presumedAwake) {
+      arrive(other, other.again());
+    }
+    presumedAwake.clear();
   }
 
   private long graceEnd() {
