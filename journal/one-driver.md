@@ -47,3 +47,20 @@ operators, and in 2 of 30 generated pipelines. Printing the first step at which 
 `Wakefulness` still decides how long a partition stays awake for dead letters that the fix can read, since production's rule is bound up with its readers.
 A chain still places records with `Splice` and keeps production's watermarks. Its slices lack the other keys' records, so no driver could compute them, and kept tests approved that order.
 Of 96 replays of generated chains, 2 showed a line that a real run lacks. One changed the lag, which a chain now refuses to judge. The other changed an upstream operator's other keys, which only a wide chain has.
+
+## The independent check
+
+A model that did not write this ran three pipelines on two nodes for 70 s, with 28,761 live records, partitions that fell idle and woke, a kill, a pause and a rescale.
+They had windows, sessions, a join, unions, a table, waiting records, clock timers and slow timers. It then tried a parameter that the code ignores, over four epochs from each of 36 starts.
+Of those 108 trials, 8 changed hundreds of lines. All are identical after the first two mends below.
+
+| Find | Mend |
+|---|---|
+| A partition that wakes behind its barrier ends production's wait at once, but is logged in the next epoch. The trial ended the grace instead, and made that partition's records late. | If the log shows waiting records taken within the grace, the idle channels count as awake until one of them speaks or production's watermark rises. |
+| A new grace was dated from the end of the last one, if that had not been seen to end. | A batch that wakes an idle task keeps its own time. |
+| A narrow chain called a fix identical that made other keys upstream send into it. | It takes the keys that sent nothing, up to 10,000 events of their operator. Beyond that it can't verify code that matches everywhere, or that makes an event send which did not. |
+| A chain of 0.4.0 gave a dropped record's UUID to the next record. | It refuses, by the rule that trials use. |
+
+Refusing all other code on a narrow chain would be sound, but would refuse the usual fix too. So an extra record from an event outside the chain can still be missed, and has a case in `faults/known`.
+
+Two filter fixes were held against fresh runs on the same files. With the late records added back, every closed window of the two-stage sum was equal.
