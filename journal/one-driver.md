@@ -61,6 +61,8 @@ Of those 108 trials, 8 changed hundreds of lines. All are identical after the fi
 | A narrow chain called a fix identical that made other keys upstream send into it. | It takes the keys that sent nothing, up to 10,000 events of their operator. Beyond that it can't verify code that matches everywhere, or that makes an event send which did not. |
 | A chain of 0.4.0 gave a dropped record's UUID to the next record. | It refuses, by the rule that trials use. |
 
+The first mend at first also took records that were released by their own channel falling idle for such a waking. `MovedOnTest` caught that.
+
 Refusing all other code on a narrow chain would be sound, but would refuse the usual fix too. So an extra record from an event outside the chain can still be missed, and has a case in `faults/known`.
 
 Two filter fixes were held against fresh runs on the same files. With the late records added back, every closed window of the two-stage sum was equal.

@@ -382,6 +382,11 @@ final class ChannelCursor {
     return signal != null && idleness == Idleness.AWAKE;
   }
 
+  /** Whether it is awake for the rest of the epoch. */
+  boolean staysAwake() {
+    return isAwake() && !waiting.hasIdleSignal();
+  }
+
   /** Whether it is idle after having had input, unlike a source's task that has no partition. */
   boolean mayWake() {
     return idleness != Idleness.AWAKE && is != Long.MIN_VALUE;

@@ -121,6 +121,7 @@ final class Passages {
   private final Packed signals = new Packed();
 
   private long count;
+  private long idleSignals;
 
   /** A signal of the epoch before, which comes ahead of all the others. */
   private @Nullable Signal carried;
@@ -128,7 +129,8 @@ final class Passages {
   void add(Passage passage, Traffic.Holder holder) throws IOException {
     count++;
     all.add(passage, holder);
-    if (passage instanceof Signal) {
+    if (passage instanceof Signal it) {
+      idleSignals += it.idle() ? 1 : 0;
       signals.add(passage, holder);
     }
   }
@@ -142,6 +144,11 @@ final class Passages {
   /** Takes over the signal that is left of the epoch before, if there is one. */
   void carryOn(Passages before) {
     carried = (Signal) before.peek();
+  }
+
+  /** Whether the sender has yet to fall idle in this epoch. */
+  boolean hasIdleSignal() {
+    return idleSignals > 0;
   }
 
   /** Whether the next passage is the last that was sent in this epoch. */
@@ -163,7 +170,8 @@ final class Passages {
       return;
     }
     count--;
-    if (all.peek() instanceof Signal) {
+    if (all.peek() instanceof Signal it) {
+      idleSignals -= it.idle() ? 1 : 0;
       signals.remove();
     }
     all.remove();

@@ -193,7 +193,9 @@ final class Scheduler {
     if (rises && !woke) {
       stopPresuming();
     }
-    releasedAt = productionWaited && step.events() > 0 && !rises ? clock : Long.MAX_VALUE;
+    // Records also stop waiting when their own channel falls idle again.
+    boolean heldBack = !rises && batch.channelWatermark() > was && channel.staysAwake();
+    releasedAt = productionWaited && step.events() > 0 && heldBack ? clock : Long.MAX_VALUE;
     send(channel, feed.records(), feed.takeStamps());
     releasedAt = Long.MAX_VALUE;
     if (woke) {
