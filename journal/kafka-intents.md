@@ -52,3 +52,23 @@ A transaction takes a write to the store and a plain offset commit, in place of 
 
 With the read of the manifest taken out, all 200 seeds of the simulation still passed. So a test now pauses a node just before its fence until the sweep is over,
 and that test fails without the read.
+
+## An independent check
+
+A model that had not written the code ran a keyed count from Kafka to Kafka, with its own checker of every record's number, count, order and id. Each run had one broker of Kafka 4.4.0. Most faults struck within milliseconds of a new intent in the store.
+
+| Run | Result |
+|---|---|
+| Two pipelines in one group, one with a compacted output, killed under 0.4.0 and carried on; then 14 kills and pauses of nodes and the broker, two with the groups deleted | 61,225 records once in each topic, and the group at the last offset |
+| A kill, and then every record deleted | It asked. The reset repeated 344 records and lost none. |
+| Restores that had lost nothing, or only empty epochs, or whose last epoch was sent but not yet marked as published | It went on unasked, with every record once. |
+| Restores that had lost output, also with the groups deleted, another prefix or another name of the broker | It asked. `--out` and `--republish` lost nothing. |
+| `faults/kafka/run faults` | 26 faults, and 600,000 estimates once each |
+
+It found three faults, which `OneTopicIT` now holds.
+
+- **After `restore --republish`, 1,000 records had the ids of other records in the topic.** A stamp now has its attempt, and a restored pipeline starts above the highest that it has lost. A fixed jump would fail on a second restore of one backup, and a token in the id would change a form that every tool parses. Ids can still come again if no mark is left.
+- **A second fork that said `127.0.0.1` for `localhost` was not refused,** and 12,975 records were repeated. Places were compared by their URLs alone. A topic that has a relative's mark now counts as that relative's place.
+- **A redirect to the same topic under another `prefix` repeated 500 records.** It now needs `--republish`. Sharing the intents between prefixes was not built: the new producer can't fence the old one, and a lane's name decides where records with no key go, so the old counts would skip the wrong records.
+
+The rewritten tests are as strict as the old ones, given the contract. One check has gone with its promise: a pipeline's last offsets may now lower its own group, as they must after a step back.

@@ -128,6 +128,13 @@ record OutputPlaces(History history, Set<String> urls) {
             .map(FileRead::name));
   }
 
+  /** Adds the places that have its mark, since a server may have many names. */
+  OutputPlaces withMarked(List<PlaceSurvey> surveys) {
+    Set<String> all = new TreeSet<>(urls);
+    surveys.stream().filter(it -> it.writers().contains(pipeline())).forEach(it -> all.add(it.place().url()));
+    return new OutputPlaces(history, all);
+  }
+
   String pipeline() {
     return history.version().submission().name();
   }

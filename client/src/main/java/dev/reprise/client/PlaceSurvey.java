@@ -31,11 +31,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one output's place remembers of a pipeline's family, as a command finds it.
  *
+ * @param writers the pipelines whose marks a connector has there
  * @param foreign the footprints that the store did not commit
  * @param complete whether they say all that their history had read when it ended
  * @param doubt why the place may have been used although it shows no sign of that, or null
  */
-record PlaceSurvey(Place place, List<Footprint> foreign, boolean complete, @Nullable String doubt) {
+record PlaceSurvey(Place place, List<String> writers, List<Footprint> foreign, boolean complete, @Nullable String doubt) {
   /** A place may be left just because it hangs. */
   private static final long PATIENCE_SECONDS = 10;
 
@@ -84,7 +85,7 @@ record PlaceSurvey(Place place, List<Footprint> foreign, boolean complete, @Null
   }
 
   private static PlaceSurvey unread(Place place, String why) {
-    return new PlaceSurvey(place, List.of(), false, why);
+    return new PlaceSurvey(place, List.of(), List.of(), false, why);
   }
 
   private static PlaceSurvey read(ClusterClient client, Store store, History history, Place place)
@@ -96,7 +97,7 @@ record PlaceSurvey(Place place, List<Footprint> foreign, boolean complete, @Null
       try (Store folder = Stores.open(url.url())) {
         var found = FolderFootprints.read(store, submission.name(), family, folder);
         return new PlaceSurvey(
-            place, Footprint.foreign(store, history, found.all()), found.complete(), null);
+            place, List.of(), Footprint.foreign(store, history, found.all()), found.complete(), null);
       }
     }
     if (url.atOnce()) {
@@ -106,7 +107,7 @@ record PlaceSurvey(Place place, List<Footprint> foreign, boolean complete, @Null
         new MarkSurvey(submission.name(), place.code, place.output, place.url, family).ask(client);
     return marks.isEmpty()
         ? unread(place, "it has no mark of this pipeline")
-        : new PlaceSurvey(place, Footprint.foreign(store, history, marks), false, null);
+        : new PlaceSurvey(place, marks.stream().map(it -> it.stamp().pipeline()).toList(), Footprint.foreign(store, history, marks), false, null);
   }
 
   /** Why the pipeline may not simply go on publishing here, or null if it may. */

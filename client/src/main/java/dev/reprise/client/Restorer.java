@@ -75,7 +75,7 @@ public final class Restorer {
               it -> it,
               List.of(),
               0,
-              false,
+              choice.republish(),
               List.copyOf(choice.outputs().keySet()),
               List.of());
       ClusterClient.untilCurrent(

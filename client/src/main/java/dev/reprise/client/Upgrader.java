@@ -119,6 +119,9 @@ final class Upgrader {
         .refuseMisspelt((change.jar() == null ? change.parameters() : parameters).keySet());
     OutputPlaces own = OutputPlaces.of(store, history);
     checkRepublishing(job, start, own);
+    if (!change.redirected().isEmpty() && !change.republish()) {
+      checkRedirects(job);
+    }
     FolderCheck.checkPlaces(job, store);
     if (forks
         || !change.redirected().isEmpty()
@@ -410,17 +413,39 @@ final class Upgrader {
     }
   }
 
-  private void checkRepublishing(Job job, StartingPoint start, OutputPlaces own)
+  private void checkRedirects(Job job) {
+    for (PlaceSurvey.Place was : PlaceSurvey.placesAhead(history)) {
+      String is = job.outputs().get(was.output());
+      if (is != null && change.redirected().contains(was.output())) {
+        new KafkaRedirect(was.output(), was.url(), is).refuseRepeats();
+      }
+    }
+  }
+
+  private List<PlaceSurvey> surveyTopics(Job job) throws IOException {
+    return PlaceSurvey.of(client, store, history,
+        job.outputs().entrySet().stream()
+            .filter(it -> it.getValue().startsWith("kafka://"))
+            .map(it -> new PlaceSurvey.Place(it.getKey(), it.getValue(), current.submission().code()))
+            .toList());
+  }
+
+  private void checkRepublishing(Job job, StartingPoint start, OutputPlaces named)
       throws IOException {
     boolean carriesOn = carriesOn(start);
-    if (forks && carriesOn) {
+    if (!forks && carriesOn) {
+      return;
+    }
+    List<PlaceSurvey> surveys = surveyTopics(job);
+    OutputPlaces own = named.withMarked(surveys);
+    if (carriesOn) {
       checkNotOvertaking(job, own);
     }
-    if (change.republish() || (!forks && carriesOn)) {
+    if (change.republish()) {
       return;
     }
     List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
-    writers.addAll(OutputPlaces.ofRelatives(store, job, history));
+    OutputPlaces.ofRelatives(store, job, history).forEach(it -> writers.add(it.withMarked(surveys)));
     for (OutputPlaces writer : writers) {
       // The pipelines that the origin itself carried on from had ended before it began.
       boolean earlier =

@@ -175,8 +175,8 @@ final class Takeover {
     intents.noteAsked();
     throw new IOException(
         ("can't tell how much of epoch %d is in %s, because %s. To publish it anyway, which may"
-                + " repeat records, run kafka-consumer-groups.sh --group %s --topic %s"
-                + " --reset-offsets --to-latest --execute")
-            .formatted(output.epoch(), topic, reason, producer.id, topic));
+                + " repeat records, run kafka-consumer-groups.sh --bootstrap-server %s --group %s"
+                + " --topic %s --reset-offsets --to-latest --execute")
+            .formatted(output.epoch(), topic, reason, topics.brokers(), producer.id, topic));
   }
 }

@@ -107,6 +107,10 @@ final class Topics implements AutoCloseable {
   }
 
   /** The groups that this login may see. */
+  String brokers() {
+    return settings.brokers();
+  }
+
   List<String> groups() throws IOException {
     return await(admin.listGroups().all()).stream().map(GroupListing::groupId).toList();
   }

@@ -452,11 +452,11 @@ public final class Leader {
     List<String> addresses = seating.nodes().stream().map(Member::address).toList();
     draft.add(
         new Entry.AttemptStarted(
-            next.attempt() + 1,
+            next.nextAttempt(),
             addresses,
             restarts.reason(next),
             seating.vacancies(),
-            guard.token(fence, next.attempt() + 1)));
+            guard.token(fence, next.nextAttempt())));
     LastCursors.incur(draft);
     return seating;
   }

@@ -229,7 +229,7 @@ final class WaitingRequests {
           when !Upgrades.made(id, history) ->
           origin == null
               ? List.of(new Entry.Upgraded(id, submission, plan))
-              : Upgrades.from(origin, id, submission, plan, history.attempt() + 1, history, now);
+              : Upgrades.from(origin, id, submission, plan, history.nextAttempt(), history, now);
       case Request.Restore restore -> guard.needed(restore, history);
       default -> Stream.ofNullable(oneEntry(question, history)).toList();
     };

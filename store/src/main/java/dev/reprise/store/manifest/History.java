@@ -134,6 +134,11 @@ public record History(
     return storedVacancies == null ? List.of() : storedVacancies;
   }
 
+  /** The number that the next attempt must have. */
+  public long nextAttempt() {
+    return pedigree().attemptAfter(attempt, version().submission().name());
+  }
+
   /** The newest version. The pipeline must not be {@link State#ABSENT}. */
   public Version version() {
     return versions.getLast();

@@ -54,6 +54,11 @@ public record Pedigree(List<String> homes, @Nullable String token, List<Restore>
         .orElse(null);
   }
 
+  /** A record's id holds its attempt, so this skips those that a lost history is known to have had. */
+  long attemptAfter(long last, String pipeline) {
+    return 1 + restores.stream().flatMap(it -> it.lost.stream()).filter(it -> it.pipeline().equals(pipeline)).mapToLong(Stamp::attempt).reduce(last, Math::max);
+  }
+
   /** Whether a restore has left that timeline or found it lost, and so answered for all of it. */
   boolean hasLeft(String timeline) {
     boolean foundLost =

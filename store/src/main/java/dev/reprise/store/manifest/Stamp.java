@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeline as {@link Pedigree#timeline} was when the stamp was left
  * @param token that of the epoch's attempt; null if release 0.4.0 or earlier committed it
  * @param committedMillis 0 in a mark of release 0.2.0. It is only ever tested for equality
+ * @param attempt the number of the epoch's attempt, or 0 if it is not known
  */
 public record Stamp(
     String family,
@@ -23,9 +24,15 @@ public record Stamp(
     String timeline,
     long epoch,
     @Nullable String token,
-    long committedMillis) {
+    long committedMillis,
+ long attempt) {
   /** Stands for the output in a stamp that came with no records. */
   public static final String NO_OUTPUT = "";
+
+  /** For a commit whose attempt is not known. */
+  public Stamp(String family, String pipeline, String output, String timeline, long epoch, @Nullable String token, long committedMillis) {
+    this(family, pipeline, output, timeline, epoch, token, committedMillis, 0);
+  }
 
   public static Stamp of(Store store, History history, Epoch epoch) throws IOException {
     Submission submission = history.version().submission();
@@ -36,11 +43,11 @@ public record Stamp(
         history.pedigree().timeline(),
         epoch.number(),
         epoch.token(),
-        epoch.commitMillis());
+        epoch.commitMillis(), epoch.attempt());
   }
 
   public Stamp forOutput(String name) {
-    return new Stamp(family, pipeline, name, timeline, epoch, token, committedMillis);
+    return new Stamp(family, pipeline, name, timeline, epoch, token, committedMillis, attempt);
   }
 
   /** Whether records may have come with it. */
