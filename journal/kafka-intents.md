@@ -67,7 +67,7 @@ A model that had not written the code ran a keyed count from Kafka to Kafka, wit
 
 It found three faults, which `OneTopicIT` now holds.
 
-- **After `restore --republish`, 1,000 records had the ids of other records in the topic.** A stamp now has its attempt, and a restored pipeline starts above the highest that it has lost. A fixed jump would fail on a second restore of one backup, and a token in the id would change a form that every tool parses. Ids can still come again if no mark is left.
+- **After `restore --republish`, 1,000 records had the ids of other records in the topic.** A stamp now has its attempt, and a restored pipeline starts above the highest that it has lost. A fixed jump would fail on a second restore of one backup, and a token in the id would change a form that every tool parses. Where no mark is left, [a random leap](restores.md#an-independent-check) keeps the ids apart.
 - **A second fork that said `127.0.0.1` for `localhost` was not refused,** and 12,975 records were repeated. Places were compared by their URLs alone. A topic that has a relative's mark now counts as that relative's place.
 - **A redirect to the same topic under another `prefix` repeated 500 records.** It now needs `--republish`. Sharing the intents between prefixes was not built: the new producer can't fence the old one, and a lane's name decides where records with no key go, so the old counts would skip the wrong records.
 

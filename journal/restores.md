@@ -65,12 +65,14 @@ A model that had not written the code followed the guide on a directory and on M
 | Three backups under load on each store, one across a kill and one across a pause; then old and empty disks, and MinIO paused for 15 s | 184,500 and 314,000 records once each, and no wait for a restore |
 | The first backup restored and redirected | The new place began at the very next record, and had the rest once each. |
 | A pipeline of 0.4.0 with a retention of 3 s, through kills, a fork, a step back, a new store under old node folders and a renamed store | No wait in 11 steps |
-| The check of promises, scenario `restored`, unchanged | It held. |
+| The check of promises, scenario `restored`, unchanged | It held on both stores, through 22 faults. |
 
 Twice an old disk was taken for a restore. `AwaitedRestoreTest` now has both.
 
 - **A node's note of a lost fork stopped a later fork of that name.** The two are of one family, so a note now goes by the pipeline's own id.
 - **A disk from between two restores asked for a third.** A restore now answers for every timeline of which it found a stamp. If it found none, such a disk still asks once. Ignoring all unknown timelines would miss a volume that is rolled back to before a restore.
+
+**Ids came again after a restore.** Starting above the lost stamps' attempts does nothing for at-least-once output, a sink with no marks or a lost fork, whose readers are the likeliest to drop known ids. Two restores of one backup can then see exactly the same, so only chance or a clock can part them. A restore now adds a random leap of up to nine million attempts, and a fork of a restored pipeline up to half a million. Those are the odds against meeting any one lost attempt. A fork of such a fork gets no offset unless it may repeat lost output.
 
 `BackupTest` once timed out as it waited for a `Collected` entry. That hid no bug: an ended pipeline writes the entry after 60 s, which was also the test's limit, and the objects had gone long before. The present test fails if the sweep ignores the backup's hold.
 

@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
@@ -12,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +112,16 @@ final class ForkClaim {
         && new Manifest(store, earlier.fork).read().state() == History.State.ABSENT;
   }
 
-  long attemptsBefore() {
-    return ((number - 1) % FORKS + 1) * ATTEMPTS_A_FORK;
+  /**
+   * After a restore a lost fork may have had this number, so the fork starts at a random offset.
+   */
+  long attemptsBefore(History origin) {
+    Ancestry ancestry = origin.version().submission().ancestry();
+    boolean restored =
+        !origin.pedigree().restores().isEmpty()
+            || (ancestry != null && !ancestry.repeated().isEmpty());
+    long offset = restored ? ThreadLocalRandom.current().nextLong(ATTEMPTS_A_FORK / 2) : 0;
+    return ((number - 1) % FORKS + 1) * ATTEMPTS_A_FORK + offset;
   }
 
   void release() throws IOException {

@@ -131,7 +131,9 @@ record OutputPlaces(History history, Set<String> urls) {
   /** Adds the places that have its mark, since a server may have many names. */
   OutputPlaces withMarked(List<PlaceSurvey> surveys) {
     Set<String> all = new TreeSet<>(urls);
-    surveys.stream().filter(it -> it.writers().contains(pipeline())).forEach(it -> all.add(it.place().url()));
+    surveys.stream()
+        .filter(it -> it.writers().contains(pipeline()))
+        .forEach(it -> all.add(it.place().url()));
     return new OutputPlaces(history, all);
   }
 

@@ -36,7 +36,12 @@ import org.jspecify.annotations.Nullable;
  * @param complete whether they say all that their history had read when it ended
  * @param doubt why the place may have been used although it shows no sign of that, or null
  */
-record PlaceSurvey(Place place, List<String> writers, List<Footprint> foreign, boolean complete, @Nullable String doubt) {
+record PlaceSurvey(
+    Place place,
+    List<String> writers,
+    List<Footprint> foreign,
+    boolean complete,
+    @Nullable String doubt) {
   /** A place may be left just because it hangs. */
   private static final long PATIENCE_SECONDS = 10;
 
@@ -97,7 +102,11 @@ record PlaceSurvey(Place place, List<String> writers, List<Footprint> foreign, b
       try (Store folder = Stores.open(url.url())) {
         var found = FolderFootprints.read(store, submission.name(), family, folder);
         return new PlaceSurvey(
-            place, List.of(), Footprint.foreign(store, history, found.all()), found.complete(), null);
+            place,
+            List.of(),
+            Footprint.foreign(store, history, found.all()),
+            found.complete(),
+            null);
       }
     }
     if (url.atOnce()) {
@@ -107,7 +116,12 @@ record PlaceSurvey(Place place, List<String> writers, List<Footprint> foreign, b
         new MarkSurvey(submission.name(), place.code, place.output, place.url, family).ask(client);
     return marks.isEmpty()
         ? unread(place, "it has no mark of this pipeline")
-        : new PlaceSurvey(place, marks.stream().map(it -> it.stamp().pipeline()).toList(), Footprint.foreign(store, history, marks), false, null);
+        : new PlaceSurvey(
+            place,
+            marks.stream().map(it -> it.stamp().pipeline()).toList(),
+            Footprint.foreign(store, history, marks),
+            false,
+            null);
   }
 
   /** Why the pipeline may not simply go on publishing here, or null if it may. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
  */
 final class RestoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreCheck.class);
+
+  /** An attempt has ten digits in objects' names, which leaves room for a hundred such leaps. */
+  private static final long LONGEST_LEAP = 9_000_000;
 
   private final Store store;
   private final History history;
@@ -137,6 +141,7 @@ final class RestoreCheck {
         new Pedigree.Restore(
             StoreIdentity.fresh(),
             history.lastEpoch(),
+            attemptBeyond(all),
             all,
             all.stream()
                 .filter(it -> !it.hasOutput() || (choice.republish() && met.contains(it)))
@@ -148,6 +153,19 @@ final class RestoreCheck {
                 ? List.of()
                 : used.stream().map(it -> it.place().url()).distinct().toList());
     return new Request.Restore(name, history.version().request(), restore);
+  }
+
+  /**
+   * A lost history may have had attempts that left no stamp, and so may another restore of this
+   * backup. Only a random leap keeps clear of those.
+   */
+  private long attemptBeyond(List<Stamp> stamps) {
+    long known =
+        stamps.stream()
+            .filter(it -> it.pipeline().equals(name))
+            .mapToLong(Stamp::attempt)
+            .reduce(history.nextAttempt(), Math::max);
+    return known + ThreadLocalRandom.current().nextLong(LONGEST_LEAP);
   }
 
   /**

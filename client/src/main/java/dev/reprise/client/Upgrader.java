@@ -199,7 +199,8 @@ final class Upgrader {
               change.republish(),
               () -> checkRepublishing(job, start, own));
 
-      return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
+      return client.ask(
+          new Request.Submit(id, submission, plan, origin, claim.attemptsBefore(history)));
     } catch (IllegalArgumentException refused) {
       if (!sameJar) {
         store.delete(code.name());
@@ -423,10 +424,14 @@ final class Upgrader {
   }
 
   private List<PlaceSurvey> surveyTopics(Job job) throws IOException {
-    return PlaceSurvey.of(client, store, history,
+    return PlaceSurvey.of(
+        client,
+        store,
+        history,
         job.outputs().entrySet().stream()
             .filter(it -> it.getValue().startsWith("kafka://"))
-            .map(it -> new PlaceSurvey.Place(it.getKey(), it.getValue(), current.submission().code()))
+            .map(it ->
+                new PlaceSurvey.Place(it.getKey(), it.getValue(), current.submission().code()))
             .toList());
   }
 
@@ -445,7 +450,8 @@ final class Upgrader {
       return;
     }
     List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
-    OutputPlaces.ofRelatives(store, job, history).forEach(it -> writers.add(it.withMarked(surveys)));
+    OutputPlaces.ofRelatives(store, job, history)
+        .forEach(it -> writers.add(it.withMarked(surveys)));
     for (OutputPlaces writer : writers) {
       // The pipelines that the origin itself carried on from had ended before it began.
       boolean earlier =

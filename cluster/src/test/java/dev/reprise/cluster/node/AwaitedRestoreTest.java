@@ -13,6 +13,8 @@ import dev.reprise.client.Upgrade;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,30 @@ class AwaitedRestoreTest {
       cluster.addNode();
       assertThat(cluster.client.restorer().waiting(true)).isEmpty();
     }
+  }
+
+  /** A record's id holds its attempt. */
+  @Test
+  void noAttemptComesAgainThoughNothingRemembersTheLostOnes() throws Exception {
+    List<Long> attempts = new ArrayList<>();
+    for (int history = 0; history < 2; history++) {
+      Restores.putBack(backup, dir, false);
+      Restores.loseDisks(dir);
+      try (var cluster = new TestCluster(dir, 1)) {
+        var place = Map.of("unsigned", dir + "/p" + history);
+        cluster
+            .client
+            .restorer()
+            .restore("p", new RestoreChoice(place, Map.of(), true, true, false));
+        fork(cluster.client, "f" + history);
+        cluster.client.resume("p");
+        table.awaitPublished(cluster.client, "p");
+        for (String name : List.of("p", "f")) {
+          attempts.add(new Manifest(cluster.store, name).read().committedAttempt());
+        }
+      }
+    }
+    assertThat(attempts).doesNotHaveDuplicates();
   }
 
   @Test

@@ -99,7 +99,7 @@ final class RestoreScenario {
     History seen = world.ledger(name).history();
     var restore =
         new Pedigree.Restore(
-            "at-" + time.now(), seen.lastEpoch(), List.of(), List.of(), List.of(), List.of());
+            "at-" + time.now(), seen.lastEpoch(), 0, List.of(), List.of(), List.of(), List.of());
     world.copyWaits = false;
     world.ask(
         new Request.Restore(name, seen.version().request(), restore),

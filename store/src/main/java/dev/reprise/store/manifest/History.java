@@ -136,7 +136,7 @@ public record History(
 
   /** The number that the next attempt must have. */
   public long nextAttempt() {
-    return pedigree().attemptAfter(attempt, version().submission().name());
+    return pedigree().attemptAfter(attempt);
   }
 
   /** The newest version. The pipeline must not be {@link State#ABSENT}. */

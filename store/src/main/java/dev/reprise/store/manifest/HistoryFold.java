@@ -163,7 +163,7 @@ final class HistoryFold {
         // A fork begins with a number that none of its relatives has.
         boolean first = attempt == 0 && started.attempt() > 0;
         require(
-            state == State.ACTIVE && (first || started.attempt() == pedigree.attemptAfter(attempt, versions.getLast().submission().name())),
+            state == State.ACTIVE && (first || started.attempt() == pedigree.attemptAfter(attempt)),
             "misnumbers an attempt");
         attempt = started.attempt();
         nodes = started.nodes();

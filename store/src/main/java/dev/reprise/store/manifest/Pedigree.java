@@ -23,6 +23,7 @@ public record Pedigree(List<String> homes, @Nullable String token, List<Restore>
    *
    * @param timeline a random name for the history from here on
    * @param afterEpoch the last epoch of the timeline before
+   * @param afterAttempt the new timeline numbers its attempts above this
    * @param lost the stamps of other histories that the restore found
    * @param accepted those of them in spite of which a place may be written to
    * @param republished the outputs that start afresh in a place which another history may have used
@@ -32,6 +33,7 @@ public record Pedigree(List<String> homes, @Nullable String token, List<Restore>
   public record Restore(
       String timeline,
       long afterEpoch,
+      long afterAttempt,
       List<Stamp> lost,
       List<Stamp> accepted,
       List<String> republished,
@@ -54,9 +56,9 @@ public record Pedigree(List<String> homes, @Nullable String token, List<Restore>
         .orElse(null);
   }
 
-  /** A record's id holds its attempt, so this skips those that a lost history is known to have had. */
-  long attemptAfter(long last, String pipeline) {
-    return 1 + restores.stream().flatMap(it -> it.lost.stream()).filter(it -> it.pipeline().equals(pipeline)).mapToLong(Stamp::attempt).reduce(last, Math::max);
+  /** A record's id holds its attempt, so this skips those that a lost history may have had. */
+  long attemptAfter(long last) {
+    return 1 + Math.max(last, restores.isEmpty() ? 0 : restores.getLast().afterAttempt);
   }
 
   /** Whether a restore has left that timeline or found it lost, and so answered for all of it. */

@@ -25,12 +25,19 @@ public record Stamp(
     long epoch,
     @Nullable String token,
     long committedMillis,
- long attempt) {
+    long attempt) {
   /** Stands for the output in a stamp that came with no records. */
   public static final String NO_OUTPUT = "";
 
   /** For a commit whose attempt is not known. */
-  public Stamp(String family, String pipeline, String output, String timeline, long epoch, @Nullable String token, long committedMillis) {
+  public Stamp(
+      String family,
+      String pipeline,
+      String output,
+      String timeline,
+      long epoch,
+      @Nullable String token,
+      long committedMillis) {
     this(family, pipeline, output, timeline, epoch, token, committedMillis, 0);
   }
 
@@ -43,7 +50,8 @@ public record Stamp(
         history.pedigree().timeline(),
         epoch.number(),
         epoch.token(),
-        epoch.commitMillis(), epoch.attempt());
+        epoch.commitMillis(),
+        epoch.attempt());
   }
 
   public Stamp forOutput(String name) {

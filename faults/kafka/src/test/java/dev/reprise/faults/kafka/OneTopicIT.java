@@ -93,6 +93,9 @@ class OneTopicIT {
       assertThat(rig.awaitOutput("restored", records)).hasSize(records);
     }
 
-    assertThat(rig.kafka.records("restored-out")).as("each history has attempts of its own").map(it -> Kafka.id(it).replaceFirst(".*\\.(a\\d+)\\..*", "$1")).doesNotHaveDuplicates();
+    assertThat(rig.kafka.records("restored-out"))
+        .as("each history has attempts of its own")
+        .map(it -> Kafka.id(it).replaceFirst(".*\\.(a\\d+)\\..*", "$1"))
+        .doesNotHaveDuplicates();
   }
 }
