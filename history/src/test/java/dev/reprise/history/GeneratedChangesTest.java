@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * seed chooses the operators, the change, the input, the parallelism, and where production restarts
  * or is rescaled. For more seeds, give {@code -Dgenerated-changes=200}.
  */
+@Tag("slow")
 class GeneratedChangesTest {
   private static final int LINES = 1_500;
 

@@ -25,12 +25,14 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table that has upserted the output, and then the corrections, has the fix's last values. */
+@Tag("slow")
 class KeyedCorrectionsTest {
   /**
    * Says what the bug and the fix each write for an event: keys and values, such as {@code a1 b0}.

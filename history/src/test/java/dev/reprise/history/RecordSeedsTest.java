@@ -24,12 +24,14 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a waiting record draws and reads is its own, whatever a fix does to the others. */
+@Tag("slow")
 class RecordSeedsTest {
   @TempDir static Path dir;
   private static Recording run;

@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Lists, maps and windows that have outgrown their key's value replay like any other state. */
+@Tag("slow")
 class LargeStateTest {
   @TempDir static Path dir;
   private static Recording run;

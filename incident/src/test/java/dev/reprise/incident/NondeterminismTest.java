@@ -25,12 +25,14 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records {@link Habits} here, and replays each operator in a JVM that differs all it can. */
+@Tag("slow")
 class NondeterminismTest {
   private static final int FIRST_EPOCH = 30;
   private static final List<String> OTHER_MACHINE =

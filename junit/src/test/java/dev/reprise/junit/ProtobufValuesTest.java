@@ -32,9 +32,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A Protobuf message's values are passed on as they are, or it is a bad record. */
+@Tag("slow")
 class ProtobufValuesTest {
   private static final UnknownFieldSet NEWER =
       UnknownFieldSet.newBuilder()

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * store is backed up, the pipeline is forked, and any backup is put back. The model knows only
  * which records each backup had published, and how many times each folder has been written to.
  */
+@Tag("slow")
 class RestoreModelTest {
   private static final int RESTORES = 3;
 

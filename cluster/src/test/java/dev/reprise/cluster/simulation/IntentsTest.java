@@ -7,11 +7,13 @@ import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs an {@link IntentSink} through seeded faults. With no captures, intents are swept early. */
+@Tag("slow")
 class IntentsTest {
   @Test
   void intentsAloneLetEachPartBePublishedOnce() {

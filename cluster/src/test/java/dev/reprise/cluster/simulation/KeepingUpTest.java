@@ -6,9 +6,11 @@ import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Setbacks;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What status says of a pipeline's backlog and restarts. */
+@Tag("slow")
 class KeepingUpTest {
   private static final long USUAL_LAG_MILLIS = 30_000;
 

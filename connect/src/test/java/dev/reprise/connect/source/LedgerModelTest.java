@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * that are much alike. The model keeps every record of every file that was ever read, and says
  * which records are committed and which files ask.
  */
+@Tag("slow")
 class LedgerModelTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
 

@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntFunction;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A method that the JVM accepts still loads, though redirects lengthen it past 32 or 64 KiB. */
+@Tag("slow")
 class LongMethodTest {
   @ParameterizedTest
   @CsvSource(

@@ -36,10 +36,12 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What one pipeline sets for the whole JVM holds for it, and for nobody else. */
+@Tag("slow")
 class OwnSettingsTest {
   private static final Origin ORIGIN = new Origin(1_000_000, 1, 2, true);
 

@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Epoch 1 has expired; 2 and 3 have two tasks an operator and 4 has three; 5 has only the ledger's
  * capture, 6 is a gap, and 7 has two payments.
  */
+@Tag("slow")
 class BundleFetcherTest {
   @TempDir static Path dir;
   private static Recording run;

@@ -46,10 +46,12 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each case differs from production in one way, which only one of the checks can see. */
+@Tag("slow")
 class EachCheckTest {
   private static final long LAST_PAYMENT = 1299;
 

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random chains of steps, timers and a window, on one ordered partition, give what a model gives
  * that knows no batches. Some timers are overdue as they are set. {@code -Dseeds=N} tries more.
  */
+@Tag("slow")
 class StampsModelTest {
   private static final int KEYS = 4;
   private static final long WINDOW = 50;
