@@ -100,3 +100,10 @@ For a cut row we first kept only where each line ended, so that any shorter last
 Checksums inside the rows, a sixteenth apart, settle it. Only objects have them. A row that is a whole JSON object is never a cut one.
 
 Before the fixes, both runs in a directory stopped for good, after 12 and 18 files. After them, under `repeats=new`, 435 files in a directory gave exactly their 443,423 records, and 331 objects their 338,758.
+
+### A file that is replaced before any record of it has been committed
+
+Only a file that had given records was compared by its id. An unread one was known by its length and last bytes, and one whose reading was rolled back by the bytes that were read.
+So under `repeats=new`, an equal or longer successor passed for it, and its records were lost in silence. All 16 variants in `ReplacedFileTest` showed that.
+Both are now compared by their ids under that option, and stop the input as a half-read file does. A file whose first records may be mended is left out.
+So are the files that a step back or a restore must read again, since their way on is to put back a copy, which has another id.

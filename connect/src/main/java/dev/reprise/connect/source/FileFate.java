@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out from a listing what has become of one followed file, and throws if that is harmful. */
 final class FileFate {
+  static final String SUCCEEDED_TOO_SOON =
+      "was replaced before all of it had been read (if by a copy of itself, leave out"
+          + " repeats=new until that has been read)";
+
   private static final int HEAD_BYTES = 4096;
 
   private final FollowedFile file;
@@ -105,10 +109,7 @@ final class FileFate {
       }
       if (now == null && !file.read.all()) {
         if (succeeded) {
-          source.goOnWithout(
-              file.name,
-              "was replaced before all of it had been read (if by a copy of itself, leave out"
-                  + " repeats=new until that has been read)");
+          source.goOnWithout(file.name, SUCCEEDED_TOO_SOON);
         } else if (!asks) {
           source.goOnWithout(file.name, "was deleted before all of it had been read");
         } else if (!wasCopiedToNewObject()) {

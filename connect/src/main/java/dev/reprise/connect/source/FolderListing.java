@@ -84,4 +84,9 @@ final class FolderListing {
     }
     return false;
   }
+
+  /** It is 0 on S3, and if the directory is missing. */
+  long directoryInode() {
+    return directory == null ? 0 : directory.inode();
+  }
 }

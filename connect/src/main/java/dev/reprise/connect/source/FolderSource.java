@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -247,6 +248,29 @@ public final class FolderSource implements Source {
   /** A hash of what differs once the file has been written to. */
   long version(String name) throws IOException {
     return FileId.hash(folder.version(name));
+  }
+
+  /**
+   * Whether what is listed under a name is another file, or another upload, whatever its bytes.
+   *
+   * @param directory the inode of the folder in which it is listed
+   */
+  boolean isAnotherFile(String name, FileTraits was, FolderListing.Entry now, long directory) throws IOException {
+    if (!was.id().isKnown() || was.id().equals(now.id())) {
+      return false;
+    }
+    boolean rewritten = was.modifiedMillis() != now.modifiedMillis();
+    if (remote) {
+      return rewritten || (now.version().isKnown() && !now.version().equals(was.id()));
+    }
+    try {
+      // Files get new ids and keep their times when their whole folder is moved to another disk.
+      return lister.knowsBirthOf(name)
+          ? rewritten || directory == was.directory()
+          : rewritten && now.id().number() != was.id().number();
+    } catch (NoSuchFileException _) {
+      return true;
+    }
   }
 
   FileId objectId(String name, FolderListing.Entry listed) throws IOException {

@@ -360,7 +360,7 @@ final class FolderWatch {
     }
 
     if (!started) {
-      new OwedFiles(source, listing, open).check(seen, owns);
+      new OwedFiles(source, listing, open).check(seen, owns, repeatsAreNew());
     }
     if (round == 1) {
       formerNames.recall(listing);

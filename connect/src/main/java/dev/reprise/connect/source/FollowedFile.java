@@ -90,47 +90,26 @@ final class FollowedFile extends FileReader {
   }
 
   /**
-   * Whether what is listed under its name is another file, or another upload, whatever its bytes.
-   *
-   * @param directory the inode of the folder in which it is listed
-   */
-  private boolean isOtherThan(Entry now, long directory) throws IOException {
-    FileTraits was = read.traits();
-    if (!was.id().isKnown() || was.id().equals(now.id())) {
-      return false;
-    }
-    boolean rewritten = was.modifiedMillis() != now.modifiedMillis();
-    if (source.remote) {
-      return rewritten || (now.version().isKnown() && !now.version().equals(was.id()));
-    }
-    try {
-      // Files get new ids and keep their times when their whole folder is moved to another disk.
-      return source.lister.knowsBirthOf(name)
-          ? rewritten || directory == was.directory()
-          : rewritten && now.id().number() != was.id().number();
-    } catch (NoSuchFileException _) {
-      return true;
-    }
-  }
-
-  /**
    * Whether it counts as deleted, though no listing has lacked its name. Unless repeats are new,
    * that takes a file with just its bytes, since more are growth and others are a change.
    */
   boolean hasSuccessorIn(FolderListing listing) throws IOException {
     Entry now = listing.inputs.get(name);
-    if (now == null || !gaveRecords()) {
+    if (now == null) {
       return false;
     }
-    long directory = listing.directory == null ? 0 : listing.directory.inode();
+    long directory = listing.directoryInode();
     if (watch.repeatsAreNew()) {
-      return isOtherThan(now, directory);
+      // A file that may be mended, or has been given up, has no end noted.
+      return (gaveRecords() || (!read.all() && read.traits().end().isKnown()))
+          && source.isAnotherFile(name, read.traits(), now, directory);
     }
-    return read.all()
+    return gaveRecords()
+        && read.all()
         && read.from() == 0
         && now.length() == read.offset()
         && now.length() == read.traits().length()
-        && isOtherThan(now, directory)
+        && source.isAnotherFile(name, read.traits(), now, directory)
         && read.startsFile(folder, name);
   }
 
@@ -141,7 +120,7 @@ final class FollowedFile extends FileReader {
         && was.id().isKnown()
         && (source.remote
             ? length > was.length()
-            : isOtherThan(source.lister.entryNow(name), was.directory()));
+            : source.isAnotherFile(name, was, source.lister.entryNow(name), was.directory()));
   }
 
   /** Whether more than a header has been read, which any number of files may share. */

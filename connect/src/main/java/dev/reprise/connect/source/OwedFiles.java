@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.source.FolderListing.Entry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,8 @@ final class OwedFiles {
     this.open = open;
   }
 
-  void check(SeenFiles seen, Predicate<String> owns) throws IOException {
-
+  void check(SeenFiles seen, Predicate<String> owns, boolean repeatsAreNew) throws IOException {
+    List<String> succeeded = new ArrayList<>();
     for (var each : seen.claim(owns).entrySet()) {
       String name = each.getKey();
       if (source.lister.isInput(name)
@@ -40,6 +41,9 @@ final class OwedFiles {
             check(name, reached, seen.wasBegun(name));
           }
         }
+        if (repeatsAreNew && hasSuccessor(name, seen.owedAfterRollback(name))) {
+          succeeded.add(name);
+        }
       }
     }
 
@@ -49,6 +53,16 @@ final class OwedFiles {
           "was deleted or replaced%s, and what was read of it must be read again"
               .formatted(missing.size() == 1 ? "" : ", like the others that are named here"));
     }
+    if (!succeeded.isEmpty()) {
+      throw source.missing(succeeded, FileFate.SUCCEEDED_TOO_SOON);
+    }
+  }
+
+  private boolean hasSuccessor(String name, FileTraits owed) throws IOException {
+    Entry now = listing.inputs.get(name);
+    return now != null
+        && source.isAnotherFile(name, owed, now, listing.directoryInode())
+        && (source.remote || nameOf(owed.id()) == null); // A renamed file is still there to read.
   }
 
   /** One file can't stand for two that had its name, even if their bytes were equal. */

@@ -63,6 +63,8 @@ public final class SeenFiles {
   private final Map<String, Integer> noted = new HashMap<>();
 
   private final Set<String> begun = new HashSet<>();
+  private final Set<String> mendable = new HashSet<>();
+  private final Map<String, FileTraits> owed = new HashMap<>();
 
   /** For each name, the number of the latest of its files whose reading has been undone. */
   private final Map<String, Long> latestUndone = new HashMap<>();
@@ -89,9 +91,20 @@ public final class SeenFiles {
 
   private void recall(FileRead file) {
     expect(file);
-    if (!file.saysMendable()) {
-      noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
+    if (file.saysMendable()) {
+      mendable.add(file.name());
+      return;
     }
+    ReadSoFar reached = ReadSoFar.of(file);
+    noted.merge(file.name(), weight(reached), Math::max);
+    if (reached.offset() > 0 || reached.traits().end().isKnown()) {
+      owed.put(file.name(), reached.traits());
+    }
+  }
+
+  /** The file of that name in which a rolled-back attempt saw records, unless it may be mended. */
+  FileTraits owedAfterRollback(String file) {
+    return mendable.contains(file) ? FileTraits.NONE : owed.getOrDefault(file, FileTraits.NONE);
   }
 
   /** What those notes say of one input. */

@@ -12,11 +12,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that take another's name, whether or not a listing has shown the name to be free. */
@@ -82,6 +85,35 @@ class ReplacedFileTest {
     run.url = isNew ? run.url + "&lost=a" : run.url.replace("&repeats=new", "");
     assertThat(String.join("", run.start(1).readAll().commit().committed))
         .isEqualTo(isNew ? "112" : "12");
+  }
+
+  static Stream<Arguments> uncommittedFiles() {
+    return Stream.of("found", "found commit restart", "found restart", "commit read restart")
+        .flatMap(steps ->
+            Stream.of("1\n", "1\n2\n")
+                .flatMap(text ->
+                    Stream.of(Arguments.of(false, steps, text), Arguments.of(true, steps, text))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("uncommittedFiles")
+  void ifRepeatsAreNewAFileWithNoCommittedRecordMayNotBeReplaced(
+      boolean onS3, String steps, String text) throws IOException {
+    follow(onS3, "&repeats=new");
+    put("1\n");
+    run.tasks.getFirst().look();
+    if (steps.contains("commit")) {
+      run.commit();
+    }
+    if (steps.contains("read")) {
+      run.readAll();
+    }
+    put(text);
+    assertThatThrownBy(() -> (steps.contains("restart") ? run.start(2) : run).readAll().commit())
+        .hasMessageContainingAll("was replaced", "leave out repeats=new", "lost=a ");
+    assertThatThrownBy(() -> run.start(1).readAll().commit()).hasMessageContaining("lost=a ");
+    run.url = text.equals("1\n") ? run.url.replace("&repeats=new", "") : run.url + "&lost=a";
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(text.lines().toList());
   }
 
   @ParameterizedTest
