@@ -19,8 +19,8 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -255,7 +255,8 @@ public final class FolderSource implements Source {
    *
    * @param directory the inode of the folder in which it is listed
    */
-  boolean isAnotherFile(String name, FileTraits was, FolderListing.Entry now, long directory) throws IOException {
+  boolean isAnotherFile(String name, FileTraits was, FolderListing.Entry now, long directory)
+      throws IOException {
     if (!was.id().isKnown() || was.id().equals(now.id())) {
       return false;
     }
