@@ -58,3 +58,12 @@ Three bugs were mended.
 - **`try` lost that step's stamps in an attempt's first epoch,** and so changed two lines for a parameter that changes none. It began an epoch before any channel had spoken, which counted them all as having had input.
 
 One is left. In one of the 20 idle runs, `try` with such a parameter said that an operator's state differed, though no line did. Its watermark rose a step sooner than production's, probably because it was moved on while idle.
+
+It now has a case. That pipeline showed it in six of nine more runs. It seems to need the live input to leap ahead before the quiet one first falls idle: six pipelines that woke and fell idle 120 times in all never showed it, though their timers were also of another kind. The cause is not known.
+
+The spread window has a case too. Of its 200 overdue results, these many were late in a fast run and in a slow one:
+
+| Window | 0.4.0 | Now |
+|---|---|---|
+| Not spread | 34 and 78 | 100 and 100 |
+| Spread | 34 and 77 | 25 and 77 |
