@@ -15,3 +15,8 @@ against all the others. A case showed each.
 
 The JVM lets only one class loader have a native library's file. A kept test that fails with `UnsatisfiedLinkError` on fresh classes runs again on the first classes that had native code. A child JVM would keep such tests apart
 too, but could not take a definition that the test has set up, and was not built.
+
+## Trials
+
+A trial at first shared classes among nodes with equal defaults, to save copies. Unchanged code then diverged if a lookup's client had set another zone on each node. A trial now goes by the node in the log, as an audit does.
+It holds a copy of the code's static data for each node, and that cost was not measured. A log of release 0.4.0 names no node, so like nodes still share classes there.

@@ -35,7 +35,17 @@ class TrialIT {
 
   @Test
   void aConstantHasTheZoneOfEachTasksOwnNode() throws Exception {
-    start("Asia/Tokyo", "America/Lima");
+    start("TZ", "Asia/Tokyo", "America/Lima");
+    checkBothZonesAreTried();
+  }
+
+  @Test
+  void aConstantHasTheZoneThatAClientSetOnEachOfTwoLikeNodes() throws Exception {
+    start("SITE_ZONE", "Asia/Tokyo", "America/Lima");
+    checkBothZonesAreTried();
+  }
+
+  private void checkBothZonesAreTried() throws Exception {
     Files.write(dir.resolve("in/a.csv"), IntStream.range(0, 50).mapToObj(i -> i + ",b").toList());
     Outputs.await(dir.resolve("out"), 50);
     stop();
@@ -69,7 +79,7 @@ class TrialIT {
 
   /** One file leaves, another has its name for a while, and the first comes back with a new row. */
   private Shell.Result tryHeadersAround(String other) throws Exception {
-    start("UTC");
+    start("TZ", "UTC");
     readAndMoveAway("from,to\na,b\n", "first", 2);
     readAndMoveAway(other, "second", 4);
     Files.move(Files.writeString(dir.resolve("first"), "e,f\n", APPEND), dir.resolve("in/a.csv"));
@@ -90,12 +100,14 @@ class TrialIT {
     await(() -> history().lastEpoch() >= seen);
   }
 
-  /** Starts a node in each zone, with a task on each. */
-  private void start(String... zones) throws Exception {
+  /** Starts a node for each zone, which it finds in an environment variable, and a task on each. */
+  private void start(String variable, String... zones) throws Exception {
     shell = new Shell(dir);
     Files.createDirectory(dir.resolve("in"));
     for (int i = 0; i < zones.length; i++) {
-      shell.with(Map.of("TZ", zones[i])).ok("cluster", "up", "--dir", "cluster", "--nodes", i + 1);
+      shell
+          .with(Map.of(variable, zones[i]))
+          .ok("cluster", "up", "--dir", "cluster", "--nodes", i + 1);
     }
     shell.ok(
         "submit",
@@ -103,6 +115,7 @@ class TrialIT {
         "--name=moves",
         "--parallelism=" + zones.length,
         "--epoch=300ms",
+        "--set=client=" + variable.equals("SITE_ZONE"),
         "--in=in=in?follow=true",
         "--out=out=out");
   }

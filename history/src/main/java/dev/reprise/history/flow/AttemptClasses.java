@@ -11,12 +11,12 @@ import java.util.stream.Stream;
 
 /**
  * The classes on which a run's tasks go through one attempt. A constant may hold its node's zone,
- * locale or charset, so nodes that differ in those get classes of their own. Like nodes share them,
- * since each copy takes memory and is compiled anew.
+ * or one that code has set there, so each node gets classes of its own. A log up to release 0.4.0
+ * tells nodes apart only by their defaults.
  */
 final class AttemptClasses implements Closeable {
   private final PipelineCode jar;
-  private final Map<List<String>, PipelineCode> byDefaults = new HashMap<>();
+  private final Map<List<String>, PipelineCode> byNode = new HashMap<>();
 
   AttemptClasses(PipelineCode jar) {
     this.jar = jar;
@@ -24,21 +24,21 @@ final class AttemptClasses implements Closeable {
 
   /** Those for the node that wrote this log. */
   synchronized PipelineCode of(LogHeader log) throws IOException {
-    List<String> defaults =
-        Stream.of("zone", "locale", "charset")
+    List<String> node =
+        Stream.of(LogHeader.CLASSES, "zone", "locale", "charset")
             .map(it -> log.environment().getOrDefault(it, ""))
             .toList();
-    PipelineCode code = byDefaults.get(defaults);
+    PipelineCode code = byNode.get(node);
     if (code == null) {
       code = jar.again();
-      byDefaults.put(defaults, code);
+      byNode.put(node, code);
     }
     return code;
   }
 
   @Override
   public synchronized void close() throws IOException {
-    for (PipelineCode code : byDefaults.values()) {
+    for (PipelineCode code : byNode.values()) {
       code.close();
     }
   }
