@@ -18,3 +18,8 @@ separator, left a rejected row rejected, and was not used by replays.
 result as text or CSV is either the same or refused.
 
 A row that spans production's reads is held back, and comes as events that production lacked. A repair may not end while one is held, since the pipeline would go on from the middle of it.
+
+## The byte order mark
+
+The reader of text drops a file's mark before the log has it, so a fix to JSON or CSV got a dead letter without one. The log's bits for carriage returns now begin with one for the mark. Leaving the mark in the line for the
+decoder to drop was not built, since it would change what production's tasks are given. A log of release 0.4.0 has no such bit, and is read as having had no mark.

@@ -23,8 +23,9 @@ public sealed interface LogEntry {
    * @param offset the reader's, before these lines
    * @param firstLine counted from 1
    * @param context what the format needs to decode these lines
-   * @param returns a bit for each line, from the lowest of the first byte, which is set if a
-   *     carriage return was cut from its end. Null if that was not recorded
+   * @param returns bits, from the lowest of the first byte. The first is set if a byte order mark
+   *     was cut from the first line, and then each line's if a carriage return was cut from its
+   *     end. Null if that was not recorded
    */
   record Lines(
       int partition,

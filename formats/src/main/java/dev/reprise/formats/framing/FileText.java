@@ -1,5 +1,7 @@
 package dev.reprise.formats.framing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -34,11 +36,14 @@ public final class FileText {
     ByteReader in = lines.in;
     while (in.remaining() > 0) {
       int start = in.position();
-      int number = lines.line++;
+      int number = ++lines.line;
       Bytes row = SetAside.Found.read(0, in).value();
       var whole = new Bytes(in.array(), start, in.position());
       if (UnreadableLine.isCutShort(whole, row)) {
         return whole;
+      }
+      if (number == 1 && lines.returns != null && lines.returns.get(Framing.BYTE_ORDER_MARK_BIT)) {
+        text.write("\uFEFF".getBytes(UTF_8));
       }
       text.write(row.array(), row.from(), row.length());
       if (lines.returns != null

@@ -7,6 +7,9 @@ import java.io.IOException;
 
 /** Cuts one file that is not JSON Lines into records, and writes each as a line for a source. */
 public interface Framing {
+  /** In {@link #droppedReturns}, it says that the first line lost a byte order mark. */
+  int BYTE_ORDER_MARK_BIT = 0;
+
   static Framing of(Encoding encoding) {
     return switch (encoding) {
       case Encoding.Lines _ -> new LineFraming(LineFraming.NO_SEPARATOR, false);
@@ -43,6 +46,7 @@ public interface Framing {
 
   /**
    * The lines of the last {@link #cut} that lost a carriage return, as a {@code BitSet}'s bytes.
+   * They are counted from 1, after {@link #BYTE_ORDER_MARK_BIT}.
    */
   default byte[] droppedReturns() {
     return new byte[0];

@@ -73,7 +73,7 @@ final class LineFraming implements Framing {
     byte[] array = bytes.array();
     int from = bytes.from();
     droppedReturns.clear();
-    for (int count = 0, line = 0; count < limit && from < bytes.to(); count++, line++) {
+    for (int count = 0, line = 1; count < limit && from < bytes.to(); count++, line++) {
       int end = endOfRow(array, from, bytes.to(), last);
       if (end == INCOMPLETE) {
         break;
@@ -93,7 +93,11 @@ final class LineFraming implements Framing {
             lines);
       } else if (separator == NO_SEPARATOR) {
         boolean first = offset == 0 && from == bytes.from();
-        writeText(array, first ? afterByteOrderMark(array, from, textEnd) : from, textEnd, lines);
+        int text = first ? afterByteOrderMark(array, from, textEnd) : from;
+        if (text > from) {
+          droppedReturns.set(BYTE_ORDER_MARK_BIT);
+        }
+        writeText(array, text, textEnd, lines);
       } else {
         TextLines.writeLine(array, from, textEnd, lines);
       }

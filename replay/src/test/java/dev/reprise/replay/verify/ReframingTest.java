@@ -65,6 +65,23 @@ class ReframingTest {
     assertThat(refused).isBetween(1, 4000);
   }
 
+  @Test
+  void aByteOrderMarkComesBackWhereItWas() throws Exception {
+    for (String shape :
+        List.of("^a\nb\r\n", "^^a\r\n^b\n", "^\n^a\n", "^\"a\nb\"\n", "a\r\n^a\n")) {
+      String file = shape.replace("^", "\u00ef\u00bb\u00bf");
+      for (Encoding was : ENCODINGS) {
+        for (Encoding is : ENCODINGS) {
+          for (int limit = 1; limit <= 2; limit++) {
+            assertThat(reframed(read(file, was, limit), was, is))
+                .as("%s from %s to %s", shape, was, is)
+                .isEqualTo(numbered(read(file, is, Integer.MAX_VALUE)));
+          }
+        }
+      }
+    }
+  }
+
   private static List<String> reframed(List<LogEntry.Lines> log, Encoding was, Encoding is)
       throws Exception {
     var source =
