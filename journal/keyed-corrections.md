@@ -50,3 +50,11 @@ It found four bugs, which are fixed.
 - **A trial had one set of classes for all nodes.** With a zone in a constant, unchanged code changed 123 of 200 lines. Nodes with different defaults now get classes of their own. A copy for every node would also cover a zone that a client sets, but each copy has its own static data and is compiled anew. That cost was not measured, and the case was [closed later](fresh-classes.md#trials).
 - **A returning file got another's header,** if both had had its name and had ended at the same byte and line. Each file that left is now kept by where it ended, and a tie between different headers is refused. A tie with a file that left before the range still can't be seen.
 - **A lone carriage return in a row's last quoted cell failed the source for good,** in production. FastCSV passes over the next line feed, so rows are now fed with CRLF. Over all 97,655 rows of up to 7 characters from an alphabet of 5, only those that had crashed changed.
+
+## A place that changes hands
+
+Going by each name's newest URL was wrong once an output moved to a place that another had used. In a test with three keys, two live ones got tombstones, and the third got a value from the other place.
+The search for earlier values now goes by where each epoch was published. A moved output's lines follow it only to a place that had not been used.
+
+Inside a range, one name would need last values for two places, and a correction can't say which it is for. Adding the place to each correction was not built, since a script that ignored it would do the same harm. Such a range is
+refused if keys of that place differ. A first version refused for every output that had moved, and so failed the test of a renamed output whose old place had no lines. Only outputs with keyed lines count now.

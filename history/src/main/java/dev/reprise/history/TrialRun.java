@@ -104,6 +104,9 @@ final class TrialRun implements Closeable {
     if (stopped == null) {
       flow.checkWhole();
     }
+    if (isWhole()) {
+      lines.checkPlaces(archive.history());
+    }
     LineChanges.Sum sum = lines.finish(isWhole(), archive, first, progress);
     RunFindings findings = flow.findings();
     List<Epoch> done = flow.done();

@@ -2,6 +2,7 @@ package dev.reprise.history;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.Envelope;
@@ -9,6 +10,7 @@ import dev.reprise.api.Format;
 import dev.reprise.api.Pipeline;
 import dev.reprise.incident.Recording;
 import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Verdict;
@@ -247,6 +249,57 @@ class KeyedCorrectionsTest {
       assertThat(only("add"))
           .map(KeyedCorrectionsTest::row)
           .containsExactly(new Script.Row("a", 0));
+    }
+  }
+
+  /** In epoch 3, {@code large} takes the place of {@code posted}, which moves to a new one. */
+  private Recording recordATakeover() throws Exception {
+    var run = record("a1 b1", "a1 b1");
+    run.restartWith(Map.of("output", "large", "fixed-output", "large"))
+        .start(1, Set.of("in", "ledger"));
+    commit(run, List.of(new Script.Step("", "b0 c2", "b0 c2")));
+    run.restartWith(Map.of("output", "large", "fixed-output", "large"))
+        .writing("large", dir.resolve("posted").toString())
+        .writing("posted", dir.resolve("elsewhere").toString())
+        .start(1, Set.of("in", "ledger"));
+    commit(run, List.of(new Script.Step("", "a3 b3 c3", "")));
+    return run.stop();
+  }
+
+  @Test
+  void anOutputThatTookOverAPlaceGetsTheValuesThatWereThere() throws Exception {
+    try (var run = recordATakeover()) {
+      assertThat(attempt(run, 3).unverified()).isEmpty();
+      assertThat(only("add"))
+          .allMatch(it -> it.get("output").asText().equals("large"))
+          .map(KeyedCorrectionsTest::row)
+          .containsExactlyInAnyOrder(
+              new Script.Row("a", 1), new Script.Row("b", 1), new Script.Row("c", 0));
+    }
+  }
+
+  @Test
+  void keysAreNotCorrectedAcrossATakeover() throws Exception {
+    try (var run = recordATakeover()) {
+      assertThatThrownBy(() -> attempt(run, 1))
+          .isInstanceOf(CannotVerify.class)
+          .hasMessageContaining("--from-epoch 3");
+      assertThat(dir.resolve("corrections-1")).doesNotExist();
+    }
+  }
+
+  @Test
+  void anOutputThatMovedToANewPlaceKeepsItsKeys() throws Exception {
+    try (var run = record("a1 b1", "a1 b2")) {
+      run.restartWith(Map.of())
+          .writing("posted", dir.resolve("elsewhere").toString())
+          .start(1, Set.of("in", "ledger"));
+      commit(run, List.of(new Script.Step("", "a2 c2", "")));
+      run.stop();
+      for (int from = 1; from <= 2; from++) {
+        attempt(run, from);
+        check(from);
+      }
     }
   }
 

@@ -445,7 +445,7 @@ public final class PipelineRun implements Closeable {
         join(task);
       }
       running.remove().epoch.traffic().close();
-      lines.addEpoch(oldest.epoch.changed());
+      lines.addEpoch(oldest.epoch.capture().epoch(), oldest.epoch.changed());
       done.add(oldest.epoch.capture().epoch());
     }
   }

@@ -70,14 +70,16 @@ final class EarlierLines {
     Epoch at = archive.history().epoch(epoch).orElseThrow();
     for (TaskSnapshot task : archive.manifest().snapshots(at)) {
       for (String output : task.staged().stream().map(StagedPart::output).distinct().toList()) {
-        if (wanted.contains(tables.of(output))) {
-          read(at, task, output, listener);
+        for (String table : tables.holding(archive.history(), at, output)) {
+          if (wanted.contains(table)) {
+            read(at, task, output, table, listener);
+          }
         }
       }
     }
   }
 
-  private void read(Epoch at, TaskSnapshot task, String output, Listener listener)
+  private void read(Epoch at, TaskSnapshot task, String output, String table, Listener listener)
       throws IOException {
     Map<Integer, Route> routes = new TreeMap<>();
     StoredObject order = null;
@@ -85,7 +87,7 @@ final class EarlierLines {
       if (part.output().equals(output)) {
         String ids =
             Layout.outputIds(task.operator(), task.index(), at.attempt(), epoch, part.route());
-        routes.computeIfAbsent(part.route(), _ -> new Route(output, ids)).unread.add(part);
+        routes.computeIfAbsent(part.route(), _ -> new Route(output, table, ids)).unread.add(part);
         order = part.order();
       }
     }
@@ -109,8 +111,10 @@ final class EarlierLines {
     private Bytes rest = Bytes.EMPTY;
     private long number;
 
-    Route(String output, String published) {
-      this.ids = new RouteIds(output, tables.of(output), published, "");
+    /** Lines that an output has left behind are corrected under the name that has their place. */
+    Route(String output, String table, String published) {
+      this.ids =
+          new RouteIds(tables.of(output).equals(table) ? output : table, table, published, "");
     }
 
     boolean passOne(Listener listener) throws IOException {

@@ -1,8 +1,10 @@
 package dev.reprise.history.lines;
 
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.stored.Archive;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,9 +12,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** All the lines in which a run differs from what production published. */
@@ -44,6 +49,7 @@ public final class LineChanges implements Closeable {
   private final @Nullable Path corrections;
   private final List<ChangedLines> all = new ArrayList<>();
   private final OutputTables tables = new OutputTables();
+  private final Map<Epoch, Set<String>> keyedOutputs = new HashMap<>();
   private final KeyChanges keys;
 
   /** {@code corrections} is the file that {@link #finish} may write, if any. */
@@ -66,13 +72,37 @@ public final class LineChanges implements Closeable {
   }
 
   /** Takes the next epoch's routes, which have been closed. */
-  public void addEpoch(Collection<ChangedLines> routes) throws IOException {
+  public void addEpoch(Epoch epoch, Collection<ChangedLines> routes) throws IOException {
     List<ChangedLines> sorted =
         routes.stream()
             .sorted(Comparator.comparing(it -> it.ids.added() + it.ids.published()))
             .toList();
+    sorted.stream()
+        .filter(it -> !it.keyed.isEmpty())
+        .forEach(
+            it -> keyedOutputs.computeIfAbsent(epoch, _ -> new HashSet<>()).add(it.ids.output()));
     keys.addEpoch(sorted);
     sorted.stream().filter(it -> !it.isEmpty()).forEach(all::add);
+  }
+
+  /**
+   * Refuses to correct keys over epochs in which their place was another output's. A correction
+   * names only its output, so one that is meant for the old place would be applied to the new.
+   */
+  public void checkPlaces(History history) throws IOException, CannotVerify {
+    Map<String, Long> takenOver =
+        corrections == null ? Map.of() : tables.takenOver(history, keyedOutputs);
+    if (takenOver.isEmpty()) {
+      return;
+    }
+    for (Keys differing : keys.sum(false)) {
+      Long until = takenOver.get(differing.output);
+      if (until != null) {
+        throw new CannotVerify(
+            "keys of %s differ, but its place has passed from one output to another since epoch %s, so corrections could overwrite or delete the wrong keys there. Start after that move, with --from-epoch %s or later, or write the outputs anew with `reprise fork --from-epoch`"
+                .formatted(differing.output, until, until + 1));
+      }
+    }
   }
 
   /**

@@ -1,10 +1,13 @@
 package dev.reprise.history.lines;
 
 import dev.reprise.connect.Servers;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Says which outputs write one table, and so share their keys. They are those that have one URL,
@@ -35,8 +38,7 @@ final class OutputTables {
     for (var other : urls.entrySet()) {
       if (Servers.leadToOnePlace(url, other.getValue())) {
         return of(other.getKey());
-      } else if (!beside.contains(other.getKey())
-          && Servers.leadToOnePlace(Servers.place(url), Servers.place(other.getValue()))) {
+      } else if (!beside.contains(other.getKey()) && agreeButForOptions(url, other.getValue())) {
         table = of(other.getKey());
       }
     }
@@ -46,5 +48,66 @@ final class OutputTables {
   /** A table has the name of one of its outputs. An output that production lacks has its own. */
   synchronized String of(String output) {
     return tables.getOrDefault(output, output);
+  }
+
+  /**
+   * The tables that have an output's lines of an epoch. If it has moved since, they stay with
+   * whichever output has the old place. They count in the new place too, unless that had lines of
+   * its own by then.
+   */
+  synchronized Set<String> holding(History history, Epoch epoch, String output) {
+    String then = history.placeOf(epoch, output);
+    String now = urls.getOrDefault(output, then);
+    if (isOnePlace(then, now)) {
+      return Set.of(of(output));
+    }
+    Set<String> found = new TreeSet<>();
+    urls.forEach((other, url) -> {
+      if (isOnePlace(url, then)) {
+        found.add(of(other));
+      }
+    });
+    if ((found.isEmpty() && agreeButForOptions(then, now)) || !wasUsed(now, history, epoch)) {
+      found.add(of(output));
+    }
+    return found;
+  }
+
+  private static boolean wasUsed(String url, History history, Epoch upTo) {
+    return history.versions().stream()
+        .filter(it -> it.firstAttempt() <= upTo.attempt())
+        .flatMap(it -> it.submission().outputs().values().stream())
+        .anyMatch(it -> isOnePlace(url, it));
+  }
+
+  private static boolean isOnePlace(String url, String other) {
+    return url.startsWith("kafka:")
+        ? agreeButForOptions(url, other)
+        : Servers.leadToOnePlace(url, other);
+  }
+
+  private static boolean agreeButForOptions(String url, String other) {
+    return Servers.leadToOnePlace(Servers.place(url), Servers.place(other));
+  }
+
+  /**
+   * The tables whose lines, in any of these epochs, were not those of the outputs that now write
+   * them. Each has the last such epoch.
+   *
+   * @param written the outputs that have lines with keys in each epoch
+   */
+  Map<String, Long> takenOver(History history, Map<Epoch, Set<String>> written) {
+    Map<String, Long> until = new HashMap<>();
+    for (var entry : written.entrySet()) {
+      Epoch epoch = entry.getKey();
+      for (String output : entry.getValue()) {
+        Set<String> odd = new TreeSet<>(holding(history, epoch, output));
+        if (!odd.remove(of(output))) {
+          odd.add(of(output));
+        }
+        odd.forEach(table -> until.merge(table, epoch.number(), Math::max));
+      }
+    }
+    return until;
   }
 }
