@@ -48,7 +48,7 @@ It found four bugs, which are fixed.
 
 - **A renamed output lost a live key.** Keys went by the output's name, so the search for an earlier value missed the old name's lines, and wrote a tombstone. Keys now go by each name's newest URL. Going by each epoch's own URL would give a moved output two last values under one name. Joining all names that ever shared a place would join a moved output with another that took over its old topic.
 - **A trial had one set of classes for all nodes.** With a zone in a constant, unchanged code changed 123 of 200 lines. Nodes with different defaults now get classes of their own. A copy for every node would also cover a zone that a client sets, but each copy has its own static data and is compiled anew. That cost was not measured, and the case was [closed later](fresh-classes.md#trials).
-- **A returning file got another's header,** if both had had its name and had ended at the same byte and line. Each file that left is now kept by where it ended, and a tie between different headers is refused. A tie with a file that left before the range still can't be seen.
+- **A returning file got another's header,** if both had had its name and had ended at the same byte and line. Each file that left is now kept by where it ended, and a tie between different headers is refused. A tie with a file that left before the range was later reproduced too. A return is now refused if the ledger at the range's start has a departure under that name, or if a file that the range never read left at that place.
 - **A lone carriage return in a row's last quoted cell failed the source for good,** in production. FastCSV passes over the next line feed, so rows are now fed with CRLF. Over all 97,655 rows of up to 7 characters from an alphabet of 5, only those that had crashed changed.
 
 ## A place that changes hands

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trials of what only a real cluster records: nodes that differ, and answers about files. */
 @Timeout(180)
@@ -57,7 +59,7 @@ class TrialIT {
 
   @Test
   void aFileThatComesBackAfterAnotherHasItsOwnHeader() throws Exception {
-    tryHeadersAround("to,from\ndd,cc\n").exitedWith(1);
+    tryHeadersAround("to,from\ndd,cc\n", false).exitedWith(1);
 
     List<String> lines = Outputs.lines(dir.resolve("out"));
     for (String text : Files.readAllLines(dir.resolve("corrections"))) {
@@ -69,30 +71,56 @@ class TrialIT {
     assertThat(lines).containsExactlyInAnyOrder("a>b UTC", "cc>dd UTC", "e>f UTC");
   }
 
-  @Test
-  void noHeaderIsGuessedIfBothFilesEndedAtOnePlace() throws Exception {
-    Shell.Result result = tryHeadersAround("to,from\nd,c\n").exitedWith(3);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noHeaderIsGuessedIfBothFilesEndedAtOnePlace(boolean afterTheFirstLeft) throws Exception {
+    Shell.Result result = tryHeadersAround("to,from\nd,c\n", afterTheFirstLeft).exitedWith(3);
 
     assertThat(result.out() + result.err()).contains("needs the file's header");
     assertThat(dir.resolve("corrections")).doesNotExist();
   }
 
-  /** One file leaves, another has its name for a while, and the first comes back with a new row. */
-  private Shell.Result tryHeadersAround(String other) throws Exception {
+  @Test
+  void aFileOfAnotherNameThatLeftBeforeTheRangeRaisesNoDoubt() throws Exception {
     start("TZ", "UTC");
-    readAndMoveAway("from,to\na,b\n", "first", 2);
-    readAndMoveAway(other, "second", 4);
+    readAndMoveAway("b.csv", "to,from\nd,c\n", "other", 2);
+    long from = history().lastEpoch() + 1;
+    readAndMoveAway("a.csv", "from,to\na,b\n", "first", 4);
+    Files.move(Files.writeString(dir.resolve("first"), "e,f\n", APPEND), dir.resolve("in/a.csv"));
+    await(() ->
+        Outputs.lines(dir.resolve("out")).size() == 5
+            || shell.run("status", "moves").out().contains("reprise answer"));
+    shell.run("answer", "moves", "--all", "repeat");
+    Outputs.await(dir.resolve("out"), 5);
+    stop();
+
+    shell.run("try", "moves", "--set", "header=true", "--from-epoch", from).exitedWith(1);
+  }
+
+  /** One file leaves, another has its name for a while, and the first comes back with a new row. */
+  private Shell.Result tryHeadersAround(String other, boolean afterTheFirstLeft) throws Exception {
+    start("TZ", "UTC");
+    readAndMoveAway("a.csv", "from,to\na,b\n", "first", 2);
+    long from = afterTheFirstLeft ? history().lastEpoch() + 1 : 1;
+    readAndMoveAway("a.csv", other, "second", 4);
     Files.move(Files.writeString(dir.resolve("first"), "e,f\n", APPEND), dir.resolve("in/a.csv"));
     await(() -> shell.run("status", "moves").out().contains("reprise answer"));
     shell.ok("answer", "moves", "--all", "repeat");
     Outputs.await(dir.resolve("out"), 5);
     stop();
     return shell.run(
-        "try", "moves", "--set", "header=true", "--from-epoch", 1, "--corrections", "corrections");
+        "try",
+        "moves",
+        "--set",
+        "header=true",
+        "--from-epoch",
+        from,
+        "--corrections",
+        "corrections");
   }
 
-  private void readAndMoveAway(String text, String to, int lines) throws Exception {
-    Path file = Files.move(Files.writeString(dir.resolve(to), text), dir.resolve("in/a.csv"));
+  private void readAndMoveAway(String name, String text, String to, int lines) throws Exception {
+    Path file = Files.move(Files.writeString(dir.resolve(to), text), dir.resolve("in/" + name));
     Outputs.await(dir.resolve("out"), lines);
     Files.move(file, dir.resolve(to));
     // The folder is listed before each commit, but the next may have had its listing already.

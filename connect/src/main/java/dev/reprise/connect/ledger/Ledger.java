@@ -13,6 +13,7 @@ import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
+import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.LedgerSnapshot;
@@ -135,6 +136,27 @@ public final class Ledger implements AutoCloseable {
 
   public Use use(String name) throws IOException {
     return requireNonNullElse(get(key('n', "", name), Use.class), new Use(0, null, null));
+  }
+
+  /** Whether a file of this name may have left by the time of a task's snapshot. */
+  public static boolean mayHaveLeft(Store store, TaskSnapshot task, String name)
+      throws IOException {
+    if (task.deleted().stream().anyMatch(it -> it.name().equals(name))) {
+      return true;
+    }
+    for (StoredObject page : task.forgotten()) {
+      for (Digest digest : Digest.inPage(Checked.read(store, page))) {
+        if (digest.nameHash() == name.hashCode()) {
+          return true;
+        }
+      }
+    }
+    LedgerSnapshot ledger = task.ledger();
+    return ledger != null
+        && !ledger.runs().isEmpty()
+        && !new SnapshotReader(store, 1, ledger.runs())
+            .getAll(List.of(key('n', "", name), key('d', name.hashCode(), "")))
+            .isEmpty();
   }
 
   /** Records that a file has gone, and what was read of it, if anything was. */

@@ -1,7 +1,9 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +20,17 @@ final class Drift {
 
   final Map<String, Long> watermarks = new ConcurrentSkipListMap<>();
 
-  final OwnReader files = new OwnReader();
+  final OwnReader files;
 
   /** The partitions whose watermarks now differ from production's. */
   private final Map<Partition, Long> partitions = new ConcurrentHashMap<>();
 
   /** The partitions that are awake only for what production could not read. */
   private final Set<Partition> awake = ConcurrentHashMap.newKeySet();
+
+  Drift(Store store) {
+    this.files = new OwnReader(store);
+  }
 
   void noteAwake(Plan.Operator source, Position position, boolean is) {
     var partition = new Partition(source.name(), position.nameIn(source));
@@ -70,8 +76,8 @@ final class Drift {
   }
 
   /** The run starts again from production's snapshots. */
-  void forgetPositions() {
-    files.forgetAll();
+  void startFrom(List<TaskSnapshot> snapshots) {
+    files.startFrom(snapshots);
     partitions.clear();
     awake.clear();
   }

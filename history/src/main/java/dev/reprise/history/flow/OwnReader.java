@@ -2,16 +2,20 @@ package dev.reprise.history.flow;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
+import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.verify.Reframing;
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -40,6 +44,18 @@ final class OwnReader {
 
   /** The files whose names others have taken. An answer can have production read on in one. */
   private final Map<Stop, List<Reframing>> replaced = new ConcurrentHashMap<>();
+
+  /** Where files went whose headers the run never saw. */
+  private final Set<Stop> unseen = ConcurrentHashMap.newKeySet();
+
+  private final Store store;
+
+  /** Production's as the run began. They tell which names had had files before. */
+  private volatile List<TaskSnapshot> starting = List.of();
+
+  OwnReader(Store store) {
+    this.store = store;
+  }
 
   /**
    * The steps that stand in place of one of a folder's. Lines that an earlier read had to hold back
@@ -83,7 +99,7 @@ final class OwnReader {
     var place = new Place(read.offset(), read.firstLine());
     Place left = hasLines ? gone.remove(name) : null;
     if (left != null) {
-      takeName(name, left, place);
+      takeName(name, left, place, needsHeader(is) && mayBeUnseen(name, place));
     }
     Reframing file = files.get(name);
     LogEntry.Lines own = read;
@@ -103,17 +119,35 @@ final class OwnReader {
     }
     if (read.then() == LogEntry.Lines.Then.GONE && files.containsKey(name)) {
       gone.putIfAbsent(name, place);
+    } else if (read.then() == LogEntry.Lines.Then.GONE && needsHeader(is)) {
+      unseen.add(new Stop(name, place));
     } else if (read.then() == LogEntry.Lines.Then.ENDED) {
       forget(name);
     }
     return own;
   }
 
+  private static boolean needsHeader(Plan.Operator source) {
+    return source.encoding() instanceof Encoding.Csv csv && csv.header() != null;
+  }
+
+  /** Whether a file that comes back may be one of which the run has read nothing. */
+  private boolean mayBeUnseen(File name, Place place) throws IOException {
+    for (TaskSnapshot task : starting) {
+      if (task.operator().equals(name.source) && Ledger.mayHaveLeft(store, task, name.name)) {
+        return true;
+      }
+    }
+    return unseen.contains(new Stop(name, place));
+  }
+
   /**
    * Finds which of a name's files production reads on in. If several with different headers were
-   * left at that place, the log does not say, and so it is none of them.
+   * left at that place, the log does not say, and so it is none of them. Nor is it any if it {@code
+   * mayBeUnseen}.
    */
-  private void takeName(File name, Place left, Place place) throws CannotVerify {
+  private void takeName(File name, Place left, Place place, boolean mayBeUnseen)
+      throws CannotVerify {
     List<Reframing> there =
         new ArrayList<>(replaced.getOrDefault(new Stop(name, place), List.of()));
     Reframing last = files.get(name);
@@ -121,7 +155,9 @@ final class OwnReader {
       there.add(last);
     }
     Reframing found =
-        there.stream().map(Reframing::header).distinct().count() == 1 ? there.getLast() : null;
+        !mayBeUnseen && there.stream().map(Reframing::header).distinct().count() == 1
+            ? there.getLast()
+            : null;
     if (last != null && !last.equals(found)) {
       forget(name);
       replaced.computeIfAbsent(new Stop(name, left), _ -> new ArrayList<>()).add(last);
@@ -146,7 +182,9 @@ final class OwnReader {
   }
 
   /** After a gap, a name may be another file's. */
-  void forgetAll() {
+  void startFrom(List<TaskSnapshot> snapshots) {
+    starting = snapshots;
+    unseen.clear();
     files.clear();
     gone.clear();
     replaced.clear();

@@ -108,7 +108,7 @@ public final class PipelineRun implements Closeable {
   private final Progress progress;
   private final RecordedAnswers answers;
   private final LineChanges lines;
-  private final Drift drift = new Drift();
+  private final Drift drift;
   private final GraphChanges graphs = new GraphChanges();
   private final AddedInputs addedInputs = new AddedInputs();
   private final Traffic.Slabs slabs = new Traffic.Slabs();
@@ -150,6 +150,7 @@ public final class PipelineRun implements Closeable {
   public PipelineRun(Candidate candidate, Scratch scratch, LineChanges lines, Progress progress) {
     this.candidate = candidate;
     this.scratch = scratch;
+    this.drift = new Drift(scratch.store());
     this.jars = new Jars(scratch);
     this.lines = lines;
     this.progress = progress;
@@ -194,7 +195,7 @@ public final class PipelineRun implements Closeable {
       throws IOException, CannotVerify {
     closeTasks();
     if (own == null) {
-      drift.forgetPositions();
+      drift.startFrom(capture.starting());
     }
     AttemptClasses code = codeFor(capture);
     Map<String, String> parameters = new TreeMap<>(capture.version().submission().parameters());
