@@ -231,7 +231,7 @@ final class KeyedRun extends TaskRun {
     changed |= out.differed();
     boolean rose = step.result().watermark() > wasEmitted;
     wasEmitted = Math.max(wasEmitted, step.result().watermark());
-    if (!(next instanceof Step it) || it.kind() == Event.Kind.TIMER) {
+    if (!(next instanceof Step it) || it.kind() == Event.Kind.TIMER || hasProductionsDueTimers()) {
       if (rose) {
         fire(wasEmitted); // Production had no timer left behind a watermark that it had just
         // emitted.
@@ -242,11 +242,21 @@ final class KeyedRun extends TaskRun {
     }
   }
 
+  /**
+   * Whether timers are due that were due in production too. Those that were set for a time already
+   * past don't show in the watermark that it emitted.
+   */
+  private boolean hasProductionsDueTimers() {
+    return !changed
+        && task().timersDue()
+        && task().recordedWatermark() == scheduler().recordedWatermark();
+  }
+
   private void begin(Step step, boolean isProductions) throws IOException {
     current = step;
     fed = 0;
     placed = isProductions;
-    hurried = productionIsBehind();
+    hurried = productionIsBehind() || (isProductions && hasProductionsDueTimers());
     departures().begin(step);
   }
 
