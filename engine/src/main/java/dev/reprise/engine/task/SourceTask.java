@@ -26,6 +26,7 @@ import dev.reprise.formats.skeleton.LinePacker;
 import dev.reprise.formats.skeleton.SkeletonLearner;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
+import java.util.function.IntToLongFunction;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +81,8 @@ public final class SourceTask implements Task {
   private long partitionWatermark;
 
   private boolean sawATime;
+
+  private @Nullable IntToLongFunction spacing;
 
   public SourceTask(Dataflow dataflow, Plan plan, LogHeader start) {
     var chain = new EmitterChain(dataflow, plan, start);
@@ -210,6 +213,14 @@ public final class SourceTask implements Task {
   }
 
   /**
+   * Says how far each line of the next causes lies beyond their first, since a bundle may lack lines
+   * between them. Null means that none is missing.
+   */
+  public void spaceLines(@Nullable IntToLongFunction distances) {
+    spacing = distances;
+  }
+
+  /**
    * Returns the partition's watermark after the lines. The loop has a method to itself, so that it
    * keeps its compiled code when something new happens to a partition.
    */
@@ -219,7 +230,8 @@ public final class SourceTask implements Task {
         inForce == null
             ? Long.MIN_VALUE
             : Math.max(EndOfInput.last(watermark), inForce.getAsLong());
-    for (long line = chunk.firstLine(); in.remaining() > 0; line++) {
+    for (int index = 0; in.remaining() > 0; index++) {
+      long line = chunk.firstLine() + (spacing == null ? index : spacing.applyAsLong(index));
       int start = in.position();
       partitionWatermark = reached;
       long allowed;

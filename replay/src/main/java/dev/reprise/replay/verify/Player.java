@@ -246,6 +246,9 @@ public final class Player {
     } else {
       outside.play(readings, new EventNumbers(recorded, task, addedEvents));
     }
+    if (task instanceof SourceTask source) {
+      source.spaceLines(recorded.numbers().isEmpty() ? null : index -> recorded.number(index) - recorded.number(0));
+    }
     Outbox outbox = task.outbox();
     int routes = outbox.routes().size();
     outbox.trace().clear();
