@@ -25,7 +25,7 @@ These figures are computed, not measured.
 | A small socket buffer | No less, since a proxy's buffers accept the rest | |
 | Slow start | Under 1 MiB, plus one object | A burst of 8 large objects takes 4 rounds of requests, where it took 1 |
 
-We chose slow start. After an abort, or a second in which no log was sent, another upload starts only while under 1 MiB is in flight. Each byte that lands allows one more. Urgent logs of a bounded input are exempt, as they are from every other wait.
+We built slow start, and [took it out again](#slow-start-lost). After an abort, or a second in which no log was sent, another upload starts only while under 1 MiB is in flight. Each byte that lands allows one more. Urgent logs of a bounded input are exempt, as they are from every other wait.
 `UploadQueueTest.logsInFlightGrowOnlyAsTheyLand` covers it.
 
 ## What remains
@@ -42,3 +42,8 @@ The case's link has room for about 270 kB on each node. A cap of S with a floor 
 
 `faults/run pressure` was tried on three cores, which are too few for it. `throttled` passed, with commits at most 1,974 ms late. `no_room` missed its limit of 4 s in both runs, with 7,282 and 7,184 ms.
 In the second, records were already 7.7 s old before the throttle began, and that fell to about 3 s under it, so the cap does not look like the cause. `outage` did not catch up in time on shared cores, and took 112 s on quiet ones, where it was stopped before its checks. The other six were not reached.
+
+## Slow start lost
+
+On six cores, `faults/run pressure no_room` took 5 epochs to record in full again after the throttle, against a limit of 2. Without slow start it took none. Each is one run.
+Since the cap did not mend its case either, it left the product, and is kept as [a patch](paths/logs-slow-start.patch).

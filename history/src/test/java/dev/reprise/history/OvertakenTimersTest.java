@@ -9,11 +9,10 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.sample.Bank;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.List;
-import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -80,7 +79,13 @@ class OvertakenTimersTest {
   /** Two partitions merge, so a batch sets more timers than one slice fires. */
   private static void append(Path folder, int count) throws Exception {
     for (String file : List.of("a", "b")) {
-      Files.write(folder.resolve(file), IntStream.range(0, count).mapToObj(it -> "{\"key\":\"%s%d\",\"time\":60000}".formatted(file, it)).toList(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      Files.write(
+          folder.resolve(file),
+          IntStream.range(0, count)
+              .mapToObj(it -> "{\"key\":\"%s%d\",\"time\":60000}".formatted(file, it))
+              .toList(),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
     }
   }
 }

@@ -26,7 +26,6 @@ import dev.reprise.formats.skeleton.LinePacker;
 import dev.reprise.formats.skeleton.SkeletonLearner;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
-import java.util.function.IntToLongFunction;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -213,8 +213,8 @@ public final class SourceTask implements Task {
   }
 
   /**
-   * Says how far each line of the next causes lies beyond their first, since a bundle may lack lines
-   * between them. Null means that none is missing.
+   * Says how far each line of the next causes lies beyond their first, since a bundle may lack
+   * lines between them. Null means that none is missing.
    */
   public void spaceLines(@Nullable IntToLongFunction distances) {
     spacing = distances;

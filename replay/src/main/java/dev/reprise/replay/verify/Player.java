@@ -247,7 +247,10 @@ public final class Player {
       outside.play(readings, new EventNumbers(recorded, task, addedEvents));
     }
     if (task instanceof SourceTask source) {
-      source.spaceLines(recorded.numbers().isEmpty() ? null : index -> recorded.number(index) - recorded.number(0));
+      source.spaceLines(
+          recorded.numbers().isEmpty()
+              ? null
+              : index -> recorded.number(index) - recorded.number(0));
     }
     Outbox outbox = task.outbox();
     int routes = outbox.routes().size();

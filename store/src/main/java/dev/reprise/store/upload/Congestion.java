@@ -46,8 +46,6 @@ final class Congestion {
   private long toldAt;
 
   private double toldNanosPerByte;
-  private long allowedBytes = SMALL_BYTES;
-  private long captureLandedAt;
   private long abortedBytes;
   private long holdNanos;
   private long abortedAt;
@@ -110,22 +108,6 @@ final class Congestion {
     return Math.min((int) window, restarted);
   }
 
-  /**
-   * Whether another capture may join those under way. What the network has accepted can't be
-   * recalled, and the link may have narrowed during a pause. So, as in TCP's slow start, few bytes
-   * may be in flight after one, and each that lands allows one more.
-   */
-  boolean hasRoomBeside(long captureBytesInFlight) {
-    return captureBytesInFlight < allowedBytes;
-  }
-
-  /** A capture is about to start while none is under way. */
-  void capturesResume(long now) {
-    if (now - captureLandedAt > GRACE_NANOS) {
-      allowedBytes = SMALL_BYTES;
-    }
-  }
-
   /** Captures have been held back, and must not all start at once. */
   void restartCaptures() {
     restarted = 1;
@@ -138,7 +120,6 @@ final class Congestion {
     holdNanos = Math.clamp(4 * holdNanos, FIRST_HOLD_NANOS, LONGEST_HOLD_NANOS);
     abortedAt = now;
     window = 1;
-    allowedBytes = SMALL_BYTES;
   }
 
   /** A long hold would outlast the node, and its logs with it. */
@@ -155,9 +136,7 @@ final class Congestion {
     return holdNanos > 0;
   }
 
-  void captureLanded(long bytes, long now) {
-    allowedBytes += bytes;
-    captureLandedAt = now;
+  void captureLanded() {
     holdNanos = 0;
     restarted = Math.min(MOST_CAPTURES, restarted + 1);
   }

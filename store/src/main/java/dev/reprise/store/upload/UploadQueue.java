@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
  * Compaction and capture start nothing while a checkpoint is under way, unless that is small and
- * not overdue. {@link Congestion} sets the width of capture's lane, and its bytes in flight.
+ * not overdue. {@link Congestion} sets the width of capture's lane.
  *
  * <p>Other nodes share the store too, and a node can't see their checkpoints. So while its own are
  * slow, a pipeline's captures wait from each barrier until its commit, and use only the time that
@@ -72,7 +72,6 @@ public final class UploadQueue implements AutoCloseable {
   private static final class Lane {
     final Deque<Upload> waiting = new ArrayDeque<>();
     final Queue<Upload> running = new ArrayDeque<>();
-    long runningBytes;
   }
 
   private final Store store;
@@ -324,18 +323,11 @@ public final class UploadQueue implements AutoCloseable {
     if (capturesUrgent.getAsBoolean()) {
       start(lane(CAPTURE), Congestion.MOST_CAPTURES, _ -> true);
     }
-    if (lane(CHECKPOINT).runningBytes < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
+    long awaited = lane(CHECKPOINT).running.stream().mapToLong(upload -> upload.bytes).sum();
+    if (awaited < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
       if (!congestion.holdsCaptures(now)) {
-        if (lane(CAPTURE).running.isEmpty()) {
-          congestion.capturesResume(now);
-        }
-        start(
-            lane(CAPTURE),
-            congestion.captures(),
-            upload ->
-                congestion.hasRoomBeside(lane(CAPTURE).runningBytes)
-                    && !awaitsSlowCommit(upload.session));
+        start(lane(CAPTURE), congestion.captures(), upload -> !awaitsSlowCommit(upload.session));
         start(lane(CAPTURE), 1, upload -> upload.session.pipeline.equals(brisk));
       }
     }
@@ -407,7 +399,6 @@ public final class UploadQueue implements AutoCloseable {
         waiting.remove();
         upload.startedAt = System.nanoTime();
         lane.running.add(upload);
-        lane.runningBytes += upload.bytes;
         threads.execute(() -> run(upload));
       }
     }
@@ -433,7 +424,6 @@ public final class UploadQueue implements AutoCloseable {
     }
     synchronized (this) {
       lane(upload.priority).running.remove(upload);
-      lane(upload.priority).runningBytes -= upload.bytes;
       if (!upload.isDone() && upload.withdrawn.getCount() > 0) {
         upload.abort = new Abort();
         lane(upload.priority).waiting.addFirst(upload);
@@ -488,7 +478,7 @@ public final class UploadQueue implements AutoCloseable {
     long now = System.nanoTime();
     congestion.landed(upload.bytes, start, now, lane(CAPTURE).running.size());
     if (upload.priority == CAPTURE) {
-      congestion.captureLanded(upload.bytes, now);
+      congestion.captureLanded();
       brisk = now - start < BRISK_NANOS ? upload.session.pipeline : null;
     }
     if ((upload.priority == CHECKPOINT || upload.priority == OUTPUT)

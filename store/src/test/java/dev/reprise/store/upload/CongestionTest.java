@@ -70,7 +70,7 @@ class CongestionTest {
   void capturesThatWereHeldBackStartOneByOneAndAreSmallOnASlowLink() {
     congestion.restartCaptures();
     assertThat(congestion.captures()).isOne();
-    congestion.captureLanded(0, 0);
+    congestion.captureLanded();
     assertThat(congestion.captures()).isEqualTo(2);
     upload(20, 1000);
     assertThat(congestion.briefBytes()).isBetween(BYTES / 5, BYTES / 3);
@@ -121,15 +121,5 @@ class CongestionTest {
     congestion.landed(40_000, 0, 900 * MILLI, 0);
     congestion.capturesAborted(BYTES, 1_000 * MILLI, 2_100 * MILLI);
     assertThat(congestion.holdsCaptures(3_200 * MILLI)).isFalse();
-  }
-
-  @Test
-  void afterAPauseTheLinkMustShowAgainWhatItCarries() {
-    var link = new Congestion(0);
-    link.captureLanded(64 << 20, 1);
-    link.capturesResume(2);
-    assertThat(link.hasRoomBeside(32 << 20)).isTrue();
-    link.capturesResume(2 * Congestion.GRACE_NANOS);
-    assertThat(link.hasRoomBeside(Congestion.SMALL_BYTES)).isFalse();
   }
 }

@@ -76,18 +76,6 @@ class UploadQueueTest {
   }
 
   @Test
-  void logsInFlightGrowOnlyAsTheyLand() throws Exception {
-    int bytes = 2 << 20;
-    for (int i = 0; i < 8; i++) {
-      assertThat(session.put(CAPTURE, "log" + i, ByteBuffer.allocate(bytes))).isNotDone();
-    }
-    assertThat(queue.bytesUnderWay(bytes)).isEqualTo(bytes);
-    writes.take().land();
-    writes.take();
-    assertThat(queue.bytesUnderWay(bytes)).isEqualTo(2L * bytes);
-  }
-
-  @Test
   void stuckCapturesHoldUpNoCheckpoint() throws Exception {
     for (int i = 0; i < 50; i++) {
       assertThat(put(CAPTURE, "log" + i)).isNotDone();
