@@ -7,7 +7,8 @@ Each contract had an independent tester, and every one of them found bugs, which
 | The scripts of bugs that earlier releases had | 5b38e87d | 319 of 321 are right. One is the open stall of one key's timers. The other looks for a sentence in a page of the manual that has moved. |
 | The scripts of bugs that 0.4.0 had | 7df23ef0 | All 12 are right. |
 | The check of promises, by a model that wrote none of the code | 7df23ef0 | Eight scenarios held and two broke. `restored` held on an earlier commit. Nine were not run to their end. |
-| `faults/run pressure`, on six cores | 7df23ef0 | `no_room` and `full_directory` were slow to record again. The first was [slow start](logs-in-flight.md#slow-start-lost). In the second the leader began another attempt, and it took 9 epochs. |
+| `faults/run pressure`, on six cores | 7df23ef0 | Seven scenarios passed. `no_room` took 5 epochs to record in full again and `full_directory` took 9, against a limit of 2. Both passed once without [slow start](logs-in-flight.md#slow-start-lost), but 0.4.0 missed `no_room` too, so the cause is not known. |
+| `faults/run --rounds 4`, on eight cores | 7df23ef0 | Every promise held, in 4,239 epochs. The whole campaign has 24 rounds. |
 
 Published output was right in both broken scenarios. Both were new faults of replay:
 

@@ -45,5 +45,5 @@ In the second, records were already 7.7 s old before the throttle began, and tha
 
 ## Slow start lost
 
-On six cores, `faults/run pressure no_room` took 5 epochs to record in full again after the throttle, against a limit of 2. Without slow start it took none. Each is one run.
-Since the cap did not mend its case either, it left the product, and is kept as [a patch](paths/logs-slow-start.patch).
+On six cores, `faults/run pressure no_room` took 5 epochs to record in full again after the throttle, against a limit of 2. Without slow start it took none. But 0.4.0 also took 5, and each is one run, so that does not convict the cap.
+Since the cap did not mend its case, and no run showed it to gain anything, it left the product, and is kept as [a patch](paths/logs-slow-start.patch).
