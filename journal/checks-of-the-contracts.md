@@ -10,7 +10,7 @@ Each contract had an independent tester, and every one of them found bugs, which
 | `faults/run pressure`, on six cores | 7df23ef0 | Seven scenarios passed. `no_room` took 5 epochs to record in full again and `full_directory` took 9, against a limit of 2. Both passed once without [slow start](logs-in-flight.md#slow-start-lost), but 0.4.0 missed `no_room` too, so the cause is not known. |
 | `faults/run --rounds 4`, on eight cores | 7df23ef0 | Every promise held, in 4,239 epochs. The whole campaign has 24 rounds. |
 
-Published output was right in both broken scenarios. Both were new faults of replay:
+Published output was right in both broken scenarios. Both were new faults of replay, and both scenarios held once these were mended:
 
 - `try` of unchanged code fired timers earlier than production had. It told from the emitted watermark whether production had left timers due, but a timer that is set for a time already past does not hold that back.
   A task whose state has not changed now takes its own due timers for production's. `OvertakenTimersTest` reported 11,904 changed lines before that. Its first form passed on the faulty code, since one ordered partition never leaves more timers than one slice fires.

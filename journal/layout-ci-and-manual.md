@@ -28,6 +28,8 @@ Failsafe ignores `-DskipTests`, so the first build ran every integration test in
 The fixture `Recording` took 150 ms of silence for completion, which a starved task shows too. Each task now counts the times that it finds nothing to do, and the fixture waits for a pass over all tasks that changes nothing.
 The whole suite then passed at a load of 120 on 32 cores. An earlier run at that load failed one test, and that was a real race in the new driver of keyed tasks.
 
+The first run on a quiet machine failed in `BackupIT`. It read the manifest as soon as the last files had appeared, but `Published` is written after them. It now waits for that entry.
+
 `ForkTest`'s failure had [a known cause](bugs/node-stops-before-its-uploads.md), and did not come back. The cases of open bugs left the gate. `UploadQueueTest` still sleeps, since that queue reads the real clock.
 
 ## The manual

@@ -104,7 +104,8 @@ class BackupIT {
         });
     assertThat(numbers("out")).isEqualTo(before);
     assertThat(numbers("again").length()).isEqualTo(count);
-    assertThat(history("cluster/store").published()).isGreaterThan(backedUp);
+    // An epoch's files appear before the manifest says that it is published.
+    eventually("a newer published epoch", () -> history("cluster/store").published() > backedUp);
     shell.ok("cancel", "p");
     assertThat(shell.ok("audit", "p").out()).contains("identical");
   }
