@@ -32,6 +32,7 @@
     <module>replay</module>
     <module>incident</module>
     <module>history</module>
+    <module>sql/runtime</module>
     <module>junit</module>
     <module>s3</module>
     <module>kafka</module>

@@ -1,0 +1,143 @@
+package dev.reprise.sql.runtime.functions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.Charset;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Digests, encodings and URLs. */
+public final class EncodingFunctions {
+  private static final Pattern URL =
+      Pattern.compile(
+          "(?is)(?<PROTOCOL>https?|ftp|file):(?://(?<AUTHORITY>(?:(?<USERINFO>[^/?#@]*)@)?"
+              + "(?<HOST>\\[[^]]*]|[^/?#:]*)(?::\\d*)?)(?=[/?#]|$)|(?!//))"
+              + "(?<FILE>(?<PATH>[^?#]*)(?:\\?(?<QUERY>[^#]*))?)(?:#(?<REF>.*))?");
+
+  private EncodingFunctions() {}
+
+  @SqlFunction("MD5(STRING) STRING")
+  public static String md5(String text) {
+    return digest("MD5", text);
+  }
+
+  @SqlFunction("SHA1(STRING) STRING")
+  public static String sha1(String text) {
+    return digest("SHA-1", text);
+  }
+
+  @SqlFunction("SHA224(STRING) STRING")
+  public static String sha224(String text) {
+    return digest("SHA-224", text);
+  }
+
+  @SqlFunction("SHA256(STRING) STRING")
+  public static String sha256(String text) {
+    return digest("SHA-256", text);
+  }
+
+  @SqlFunction("SHA384(STRING) STRING")
+  public static String sha384(String text) {
+    return digest("SHA-384", text);
+  }
+
+  @SqlFunction("SHA512(STRING) STRING")
+  public static String sha512(String text) {
+    return digest("SHA-512", text);
+  }
+
+  @SqlFunction("SHA2(STRING, INT) STRING")
+  public static String sha2(String text, int bits) {
+    return digest("SHA-" + bits, text);
+  }
+
+  @SqlFunction("BIN(BIGINT) STRING")
+  public static String bin(long value) {
+    return Long.toBinaryString(value);
+  }
+
+  @SqlFunction("HEX(BIGINT) STRING")
+  public static String hex(long value) {
+    return StringFunctions.upper(Long.toHexString(value));
+  }
+
+  @SqlFunction("HEX(STRING) STRING")
+  public static String hex(String text) {
+    return HexFormat.of().withUpperCase().formatHex(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("TO_BASE64(STRING) STRING")
+  public static String toBase64(String text) {
+    return Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("FROM_BASE64(STRING) STRING")
+  public static String fromBase64(String text) {
+    return new String(Base64.getDecoder().decode(text), UTF_8);
+  }
+
+  @SqlFunction("ENCODE(STRING, STRING) BYTES")
+  public static byte[] encode(String text, String charset) {
+    return text.getBytes(Charset.forName(charset));
+  }
+
+  @SqlFunction("DECODE(BYTES, STRING) STRING")
+  public static String decode(byte[] bytes, String charset) {
+    return new String(bytes, Charset.forName(charset));
+  }
+
+  @SqlFunction("URL_ENCODE(STRING) STRING")
+  public static String urlEncode(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+
+  @SqlFunction("URL_DECODE(STRING) STRING")
+  public static @Nullable String urlDecode(String text) {
+    try {
+      return URLDecoder.decode(text, UTF_8);
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  @SqlFunction("PARSE_URL(STRING, STRING) STRING")
+  public static @Nullable String parseUrl(String url, String part) {
+    Matcher matcher = URL.matcher(url.trim());
+    if (!URL.namedGroups().containsKey(part) || !matcher.matches()) {
+      return null;
+    }
+    return part.equals("PROTOCOL")
+        ? StringFunctions.lower(matcher.group(part))
+        : matcher.group(part);
+  }
+
+  @SqlFunction("PARSE_URL(STRING, STRING, STRING) STRING")
+  public static @Nullable String parseUrl(String url, String part, String key) {
+    String query = part.equals("QUERY") ? parseUrl(url, part) : null;
+    if (query == null) {
+      return null;
+    }
+    for (String pair : query.split("&", -1)) {
+      if (pair.startsWith(key + "=")) {
+        return pair.substring(key.length() + 1);
+      }
+    }
+    return null;
+  }
+
+  private static String digest(String algorithm, String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance(algorithm).digest(text.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalArgumentException("there is no digest called " + algorithm, e);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.reprise.sql.runtime.operators;
+
+import dev.reprise.api.Flow;
+import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.ListState;
+import dev.reprise.api.StateField;
+import dev.reprise.sql.runtime.Weighted;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
+public final class Changelogs {
+  private Changelogs() {}
+
+  /**
+   * Turns upserts into retractions, by keeping each key's row. A row of weight 1 replaces that row,
+   * and one of weight -1 deletes it, whatever its other columns hold.
+   */
+  public static <K, R extends Weighted<R>> Flow<R> normalize(
+      KeyedFlow<K, R> upserts, String name, Class<R> type) {
+    return upserts.process(
+        name,
+        type,
+        type,
+        (row, state, out) -> {
+          R old = state.get();
+          if (row.equals(old)) {
+            return;
+          }
+          if (old != null) {
+            out.emit(old.withWeight(-1));
+          }
+          if (row.weight() > 0) {
+            out.emit(state.set(row));
+          } else {
+            state.remove();
+          }
+        });
+  }
+
+  /**
+   * Turns retractions into upserts. After a shuffle on another key, a key's new row can arrive
+   * before its old one is retracted. So all of its live rows are kept, and the newest is shown.
+   */
+  public static <K, R extends Weighted<R>> Flow<R> upserts(
+      KeyedFlow<K, R> changes, String name, Class<R> type) {
+    StateField<ListState<R>> hidden = StateField.list("hidden", type);
+    return changes
+        .keeping(hidden)
+        .process(
+            name,
+            type,
+            type,
+            (row, state, out) -> {
+              R shown = state.get();
+              if (row.weight() > 0) {
+                if (shown != null) {
+                  state.get(hidden).add(shown);
+                }
+                out.emit(state.set(row));
+                return;
+              }
+              if (shown == null) {
+                return;
+              }
+              ListState<R> older = state.get(hidden);
+              List<R> live = new ArrayList<>();
+              if (older.size() > 0) {
+                older.forEach(live::add);
+                older.clear();
+              }
+              live.add(shown);
+              live.remove(row.withWeight(1));
+              if (live.isEmpty()) {
+                state.remove();
+                out.emit(row);
+                return;
+              }
+              R newest = live.removeLast();
+              live.forEach(older::add);
+              if (!newest.equals(shown)) {
+                out.emit(state.set(newest));
+              }
+            });
+  }
+}
