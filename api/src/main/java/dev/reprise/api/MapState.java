@@ -12,12 +12,20 @@ import org.jspecify.annotations.Nullable;
 public interface MapState<K, V> extends Iterable<Map.Entry<K, V>> {
   @Nullable V get(K key);
 
+  default boolean containsKey(K key) {
+    return get(key) != null;
+  }
+
   void put(K key, V value);
 
   /** Returns the value that the key had, or null. */
   @Nullable V remove(K key);
 
   long size();
+
+  default boolean isEmpty() {
+    return size() == 0;
+  }
 
   void clear();
 }

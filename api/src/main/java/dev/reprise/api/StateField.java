@@ -18,6 +18,11 @@ public sealed interface StateField<V> {
     return new OfMap<>(name, keyType, valueType);
   }
 
+  static <K, V> StateField<SortedMapState<K, V>> sortedMap(
+      String name, Class<K> keyType, Class<V> valueType) {
+    return new OfSortedMap<>(name, keyType, valueType);
+  }
+
   static <T, A> StateField<TotalState<T, A>> total(String name, Aggregate<T, A> aggregate) {
     return new OfTotal<>(name, aggregate);
   }
@@ -43,6 +48,9 @@ public sealed interface StateField<V> {
 
   record OfMap<K, V>(String name, Class<K> keyType, Class<V> valueType)
       implements StateField<MapState<K, V>> {}
+
+  record OfSortedMap<K, V>(String name, Class<K> keyType, Class<V> valueType)
+      implements StateField<SortedMapState<K, V>> {}
 
   record OfTotal<T, A>(String name, Aggregate<T, A> aggregate)
       implements StateField<TotalState<T, A>> {}

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Period;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -258,6 +259,19 @@ class FieldsTest {
     refuses(flow -> flow.keeping(LIST, StateField.list("list", Long.class)), "two fields");
     refuses(flow -> flow.keeping(StateField.list("a b", Long.class)), "'a b'");
     refuses(flow -> flow.expireAfter(Duration.ZERO), "can't expire");
+    refuses(
+        flow -> flow.keeping(StateField.sortedMap("m", Period.class, Long.class)),
+        "sorted map m: period can't be sorted");
+    refuses(
+        flow -> flow.keeping(StateField.sortedMap("m", Backwards.class, Long.class)),
+        "Backwards has a compareTo");
+  }
+
+  record Backwards(long n) implements Comparable<Backwards> {
+    @Override
+    public int compareTo(Backwards other) {
+      return Long.compare(other.n, n);
+    }
   }
 
   private static void refuses(Consumer<KeyedFlow<String, Event>> use, String message) {

@@ -48,10 +48,14 @@ public final class Keys {
 
   /** The hash of a key that is about to be sent, which must not be too long. */
   public static long checkedHash(ByteWriter key) {
-    if (key.size() > MAX_BYTES) {
-      throw tooLong(key.size());
-    }
+    checkLength(key.size());
     return hash(key.array(), 0, key.size());
+  }
+
+  public static void checkLength(int bytes) {
+    if (bytes > MAX_BYTES) {
+      throw tooLong(bytes);
+    }
   }
 
   private static IllegalArgumentException tooLong(int bytes) {

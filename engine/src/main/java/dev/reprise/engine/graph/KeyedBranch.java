@@ -60,6 +60,9 @@ record KeyedBranch<K, T>(
       if (all.stream().anyMatch(other -> other.name().equals(field.name()))) {
         throw new IllegalArgumentException("two fields are called " + field.name());
       }
+      if (field instanceof StateField.OfSortedMap<?, ?> map) {
+        SortedKeyCheck.check(map);
+      }
       all.add(field);
     }
     // So that the order in which they are declared does not change the state's bytes.

@@ -71,9 +71,7 @@ final class TypeChecks {
       types.put("value", it.stateType());
       for (StateField<?> field : it.fields()) {
         types.put("field " + field.name(), typeOf(field));
-        if (field instanceof StateField.OfMap<?, ?> map) {
-          types.put("keys of " + field.name(), map.keyType());
-        }
+        keyOf(field).forEach(key -> types.put("keys of " + field.name(), key));
       }
     } else {
       putNumbered("state ", stateTypes(logic).toList(), types);
@@ -89,12 +87,16 @@ final class TypeChecks {
 
   private static Stream<Class<?>> keysOfFields(Logic.Keyed logic) {
     return logic instanceof Logic.Processed<?, ?, ?, ?> it
-        ? it.fields().stream()
-            .flatMap(field ->
-                field instanceof StateField.OfMap<?, ?> map
-                    ? Stream.of(map.keyType())
-                    : Stream.empty())
+        ? it.fields().stream().flatMap(TypeChecks::keyOf)
         : Stream.empty();
+  }
+
+  private static Stream<Class<?>> keyOf(StateField<?> field) {
+    return switch (field) {
+      case StateField.OfMap<?, ?> it -> Stream.of(it.keyType());
+      case StateField.OfSortedMap<?, ?> it -> Stream.of(it.keyType());
+      default -> Stream.empty();
+    };
   }
 
   private static Stream<Class<?>> stateTypes(Logic.Keyed logic) {
@@ -116,6 +118,7 @@ final class TypeChecks {
     return switch (field) {
       case StateField.OfList<?> it -> it.elementType();
       case StateField.OfMap<?, ?> it -> it.valueType();
+      case StateField.OfSortedMap<?, ?> it -> it.valueType();
       case StateField.OfTotal<?, ?> it -> it.aggregate().type();
       case StateField.OfTimers<?> it -> it.idType();
     };

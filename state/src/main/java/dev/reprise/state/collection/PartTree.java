@@ -187,16 +187,47 @@ public final class PartTree {
     return true;
   }
 
+  /** The last entry before a key, or with null the last of all. */
+  public @Nullable Found lower(byte @Nullable [] key) {
+    TreeNode at = lower(root, key);
+    return at == null ? null : new Found(at.key(), at.value());
+  }
+
+  private @Nullable TreeNode lower(byte[] node, byte @Nullable [] key) {
+    var at = new TreeNode(node);
+    if (!at.seekBefore(key)) {
+      return null;
+    }
+    if (at.height() == 0) {
+      return at;
+    }
+    TreeNode found = lower(parts.read(at.child()), key);
+    return found == null && at.previous() ? lower(parts.read(at.child()), key) : found;
+  }
+
   /** Goes through the entries in order, and carries on from its place after a change. */
   final class Cursor {
-    private byte[] from = NOTHING;
+    private final boolean backwards;
+    private byte[] from;
+    private byte @Nullable [] to;
     private @Nullable TreeNode leaf;
     private long changesSeen;
 
+    Cursor() {
+      this(NOTHING, null, false);
+    }
+
+    /** It stops before {@code to}, if there is one. */
+    Cursor(byte[] from, byte @Nullable [] to, boolean backwards) {
+      this.from = from;
+      this.to = to;
+      this.backwards = backwards;
+    }
+
     @Nullable Found next() {
       TreeNode at = leaf;
-      if (at == null || changesSeen != changes || !at.next()) {
-        at = ceiling(root, from);
+      if (at == null || changesSeen != changes || !(backwards ? at.previous() : at.next())) {
+        at = backwards ? lower(root, to) : ceiling(root, from);
       }
       leaf = at;
       changesSeen = changes;
@@ -204,7 +235,15 @@ public final class PartTree {
         return null;
       }
       byte[] key = at.key();
-      from = Arrays.copyOf(key, key.length + 1);
+      if (Arrays.compareUnsigned(key, from) < 0
+          || (to != null && Arrays.compareUnsigned(key, to) >= 0)) {
+        return null;
+      }
+      if (backwards) {
+        to = key;
+      } else {
+        from = Arrays.copyOf(key, key.length + 1);
+      }
       return new Found(key, at.value());
     }
   }

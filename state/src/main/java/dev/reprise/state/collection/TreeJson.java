@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.codec.SortKeys;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.store.Json;
 import java.util.Arrays;
@@ -38,7 +40,7 @@ public final class TreeJson {
   private final Function<String, JsonNode> parser;
 
   /** A set of timers has a key and no values. */
-  private record Types(@Nullable Schema key, List<Schema> values) {
+  private record Types(@Nullable Schema key, @Nullable SortKeys sortKeys, List<Schema> values) {
     boolean areTimers() {
       return key != null && values.isEmpty();
     }
@@ -75,6 +77,9 @@ public final class TreeJson {
             List.of(holder, entries.name()),
             new Types(
                 key == null ? null : marked.apply(new Schema.Parser().parse(key)),
+                key != null && schema.getName().startsWith(TreeSchemas.SORTED_MAP)
+                    ? SortKeys.of(new Schema.Parser().parse(key))
+                    : null,
                 values.stream().map(marked).toList()));
       }
     } else if (schema.isUnion()) {
@@ -181,6 +186,11 @@ public final class TreeJson {
       return values(types, at.value());
     }
     var key = new ByteReader(at.key());
+    if (types.sortKeys != null) {
+      var avro = new ByteWriter();
+      types.sortKeys.decode(key, avro);
+      key = new ByteReader(avro.toArray());
+    }
     ObjectNode entry = Json.MAPPER.createObjectNode();
     if (types.areTimers()) {
       key.readByte();

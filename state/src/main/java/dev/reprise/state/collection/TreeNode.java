@@ -5,6 +5,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.bytes.Varints;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over one node of a {@link PartTree}. Nodes are never changed; an edit makes a copy.
@@ -126,6 +127,35 @@ final class TreeNode {
     passOver(key, 1);
     end = previous;
     next();
+  }
+
+  /**
+   * Moves to the last entry before a key, or the child that it would be under, and says whether
+   * there is one. Null is after every key.
+   */
+  boolean seekBefore(byte @Nullable [] key) {
+    if (key == null) {
+      start = bytes.length;
+    } else {
+      if (height() > 0) {
+        next();
+      }
+      passOver(key, 0);
+    }
+    return previous();
+  }
+
+  /** Moves back, unless it is at the first entry. */
+  boolean previous() {
+    int after = start;
+    if (after == 1) {
+      return false;
+    }
+    end = 1;
+    do {
+      next();
+    } while (end < after);
+    return true;
   }
 
   /**

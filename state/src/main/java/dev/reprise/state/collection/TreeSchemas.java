@@ -19,6 +19,7 @@ public final class TreeSchemas {
 
   static final String NAMESPACE = "dev.reprise.tree";
   static final String WAITING = "waiting";
+  static final String SORTED_MAP = "sorted_map_";
   static final String KEY = "key";
   static final String VALUES = "values";
 
@@ -156,6 +157,11 @@ public final class TreeSchemas {
       case StateField.OfMap<?, ?> map ->
           optionalTree(
               "map_" + field.name(),
+              Codecs.of(map.keyType()).schema(),
+              schemas(Stream.of(map.valueType())));
+      case StateField.OfSortedMap<?, ?> map ->
+          optionalTree(
+              SORTED_MAP + field.name(),
               Codecs.of(map.keyType()).schema(),
               schemas(Stream.of(map.valueType())));
       case StateField.OfTimers<?> timers ->

@@ -68,7 +68,8 @@ public final class TreeUpgrade {
   }
 
   private static String label(String tree) {
-    return tree.replaceFirst("^(list|map|total|timers)_", "the $1 ");
+    return tree.replaceFirst("^" + TreeSchemas.SORTED_MAP, "the sorted map ")
+        .replaceFirst("^(list|map|total|timers)_", "the $1 ");
   }
 
   static Map<String, Schema.Field> treesIn(Schema schema) {

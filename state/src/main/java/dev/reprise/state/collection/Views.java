@@ -41,23 +41,24 @@ public final class Views {
       case StateField.OfList<?> list -> views.new ListView<>(Codecs.of(list.elementType()));
       case StateField.OfMap<?, ?> map ->
           views.new MapView<>(Codecs.of(map.keyType()), Codecs.of(map.valueType()));
+      case StateField.OfSortedMap<?, ?> map ->
+          new SortedMapView<>(tree, Codecs.of(map.keyType()), Codecs.of(map.valueType()), time);
       case StateField.OfTotal<?, ?> total -> views.new TotalView<>(total);
       case StateField.OfTimers<?> timers -> new TimerSet<>(tree, Codecs.of(timers.idType()));
     };
   }
 
-  private static <T> byte[] encode(Codec<T> codec, T value) {
+  static <T> byte[] encode(Codec<T> codec, T value) {
     var out = new ByteWriter();
     codec.write(Objects.requireNonNull(value, "state can't hold null"), out);
     return out.toArray();
   }
 
-  private static <T> @Nullable T decode(Codec<T> codec, @Nullable ByteReader bytes) {
+  static <T> @Nullable T decode(Codec<T> codec, @Nullable ByteReader bytes) {
     return bytes == null ? null : codec.read(bytes);
   }
 
-  private <T> Iterator<T> iterate(Function<PartTree.Found, T> decoder) {
-    PartTree.Cursor cursor = tree.new Cursor();
+  static <T> Iterator<T> iterate(PartTree.Cursor cursor, Function<PartTree.Found, T> decoder) {
     return new Iterator<>() {
       private PartTree.@Nullable Found ahead;
 
@@ -117,7 +118,7 @@ public final class Views {
 
     @Override
     public Iterator<E> iterator() {
-      return iterate(found -> codec.read(found.value()));
+      return iterate(tree.new Cursor(), found -> codec.read(found.value()));
     }
   }
 
@@ -158,6 +159,7 @@ public final class Views {
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
       return iterate(
+          tree.new Cursor(),
           found -> Map.entry(keys.read(new ByteReader(found.key())), values.read(found.value())));
     }
   }

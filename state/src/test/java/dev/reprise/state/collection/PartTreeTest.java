@@ -9,8 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -18,34 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PartTreeTest {
-  private static final class CountedParts implements Parts {
-    final Map<Long, byte[]> parts = new HashMap<>();
-    long nextId;
-    long bytesMoved;
-
-    @Override
-    public byte[] read(long id) {
-      bytesMoved += parts.get(id).length;
-      return parts.get(id);
-    }
-
-    @Override
-    public void write(long id, byte[] bytes) {
-      bytesMoved += bytes.length;
-      parts.put(id, bytes);
-    }
-
-    @Override
-    public void remove(long id) {
-      assertNotNull(parts.remove(id));
-    }
-
-    @Override
-    public long newId() {
-      return nextId++;
-    }
-  }
-
   @SuppressWarnings("ArrayRecordComponent")
   private record Written(long time, byte[] value) {}
 

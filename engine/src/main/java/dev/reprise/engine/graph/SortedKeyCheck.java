@@ -1,0 +1,54 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.StateField;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.SortKeys;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Refuses a sorted map whose keys have no order, or one that their bytes would not show. */
+final class SortedKeyCheck {
+  private SortedKeyCheck() {}
+
+  static void check(StateField.OfSortedMap<?, ?> map) {
+    try {
+      SortKeys.of(Codecs.of(map.keyType()).schema());
+      refuseOwnOrder(map.keyType(), new HashSet<>());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "in the keys of the sorted map " + map.name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void refuseOwnOrder(Type type, Set<Type> seen) {
+    if (type instanceof ParameterizedType generic) {
+      refuseOwnOrder(generic.getRawType(), seen);
+      for (Type argument : generic.getActualTypeArguments()) {
+        refuseOwnOrder(argument, seen);
+      }
+    } else if (type instanceof Class<?> array && array.isArray()) {
+      refuseOwnOrder(array.componentType(), seen);
+    } else if (type instanceof Class<?> own
+        && !own.getPackageName().startsWith("java.")
+        && !own.isEnum()
+        && seen.add(own)) {
+      if (Comparable.class.isAssignableFrom(own)) {
+        throw new IllegalArgumentException(
+            own.getSimpleName()
+                + " has a compareTo, which state can't call. Use a record without one, whose"
+                + " components are what it compares, in that order");
+      }
+      for (Class<?> at = own; at != null; at = at.getSuperclass()) {
+        for (Field field : at.getDeclaredFields()) {
+          if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0) {
+            refuseOwnOrder(field.getGenericType(), seen);
+          }
+        }
+      }
+    }
+  }
+}

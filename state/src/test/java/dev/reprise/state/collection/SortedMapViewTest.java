@@ -1,0 +1,122 @@
+package dev.reprise.state.collection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import dev.reprise.api.SortedMapState;
+import dev.reprise.data.codec.Codecs;
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class SortedMapViewTest {
+  private final Random random = new Random(1);
+  private final CountedParts parts = new CountedParts();
+
+  @Test
+  void numbersMatchATreeMap() {
+    new Trial<>(Long.class, () -> random.nextLong(-20, 20)).run();
+    new Trial<>(Long.class, () -> random.nextLong(-20_000, 20_000)).run();
+  }
+
+  @Test
+  void longStringsMatchATreeMap() {
+    new Trial<>(String.class, () -> "x".repeat(200) + random.nextInt(3000)).run();
+  }
+
+  @Test
+  void equalDecimalsAreOneKeyThatKeepsItsFirstScale() {
+    new Trial<>(
+            BigDecimal.class,
+            () -> BigDecimal.valueOf(random.nextInt(-900, 900), 1).setScale(random.nextInt(1, 4)))
+        .run();
+  }
+
+  private final class Trial<K extends Comparable<K>> {
+    private final TreeMap<K, Integer> model = new TreeMap<>();
+    private final SortedMapState<K, Integer> map;
+    private final Supplier<K> keys;
+
+    Trial(Class<K> type, Supplier<K> keys) {
+      this.keys = keys;
+      map =
+          new SortedMapView<>(
+              new PartTree(parts), Codecs.of(type), Codecs.of(Integer.class), () -> 0);
+    }
+
+    void run() {
+      for (int step = 0; step < 10_000; step++) {
+        change();
+        K key = keys.get();
+        assertEquals(model.get(key), map.get(key));
+        assertEquals(model.floorEntry(key), map.floorEntry(key));
+        assertEquals(model.ceilingEntry(key), map.ceilingEntry(key));
+        assertEquals(model.lowerEntry(key), map.lowerEntry(key));
+        assertEquals(model.higherEntry(key), map.higherEntry(key));
+        assertEquals(model.firstEntry(), map.firstEntry());
+        assertEquals(model.lastEntry(), map.lastEntry());
+        assertEquals(model.size(), map.size());
+        if (step % 100 == 0) {
+          useARange(key, keys.get(), random.nextBoolean(), random.nextBoolean());
+        }
+      }
+      map.descending().clear();
+      assertThat(parts.parts).isEmpty();
+    }
+
+    private void change() {
+      K key = keys.get();
+      switch (random.nextInt(12)) {
+        case 0 -> assertEquals(model.pollFirstEntry(), map.pollFirstEntry());
+        case 1 -> assertEquals(model.pollLastEntry(), map.pollLastEntry());
+        case 2, 3 -> assertEquals(model.remove(key), map.remove(key));
+        default -> {
+          int value = random.nextInt();
+          model.put(key, value);
+          map.put(key, value);
+        }
+      }
+    }
+
+    private void useARange(K from, K to, boolean withFrom, boolean withTo) {
+      NavigableMap<K, Integer> between =
+          from.compareTo(to) > 0 ? new TreeMap<>() : model.subMap(from, withFrom, to, withTo);
+      switch (random.nextInt(8)) {
+        case 0 -> iterate(model, map);
+        case 1 -> iterateEitherWay(model.descendingMap(), map.descending());
+        case 2, 3 -> iterateEitherWay(model.headMap(to, withTo), map.headMap(to, withTo));
+        case 4 -> iterateEitherWay(model.tailMap(from, withFrom), map.tailMap(from, withFrom));
+        case 5, 6 -> iterateEitherWay(between, map.subMap(from, withFrom, to, withTo));
+        default -> {
+          between.clear();
+          map.subMap(from, withFrom, to, withTo).clear();
+        }
+      }
+    }
+
+    private void iterateEitherWay(
+        NavigableMap<K, Integer> expected, SortedMapState.Range<K, Integer> range) {
+      iterate(expected, range);
+      iterate(expected.descendingMap(), range.descending());
+    }
+
+    /** The map changes meanwhile. */
+    private void iterate(NavigableMap<K, Integer> expected, Iterable<Map.Entry<K, Integer>> range) {
+      var actual = range.iterator();
+      for (var next = expected.firstEntry();
+          next != null;
+          next = expected.higherEntry(next.getKey())) {
+        assertEquals(next, actual.next());
+        if (random.nextInt(20) == 0) {
+          change();
+        }
+      }
+      assertFalse(actual.hasNext());
+    }
+  }
+}
