@@ -1,0 +1,115 @@
+package dev.reprise.sql.runtime.operators;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import dev.reprise.api.MapState;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.reprise.sql.runtime.functions.StringFunctions;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** The steps that generated {@link Aggregator}s are made of. */
+public final class Accumulators {
+  private Accumulators() {}
+
+  /**
+   * Notes a value for several DISTINCT aggregates, each of which has a bit in the mask. Returns the
+   * bits of those to which it is new.
+   */
+  public static <V> long firstSeen(MapState<V, Long> seen, V value, long mask) {
+    long before = Objects.requireNonNullElse(seen.get(value), 0L);
+    if ((mask & ~before) != 0) {
+      seen.put(value, before | mask);
+    }
+    return mask & ~before;
+  }
+
+  /**
+   * Counts a value in or out for {@code width} DISTINCT aggregates, each of which has a bit in the
+   * mask. Returns the bits of those for which it has just appeared or disappeared.
+   */
+  public static <V> long recount(MapState<V, long[]> seen, V value, long mask, int width, int weight) {
+    long[] stored = seen.get(value);
+    long[] counts = stored == null ? new long[width] : stored.clone();
+    long changed = 0;
+    boolean any = false;
+    for (int i = 0; i < width; i++) {
+      if (((mask >>> i) & 1) != 0 && counts[i] + weight >= 0) {
+        changed |= counts[i] == 0 || counts[i] + weight == 0 ? 1L << i : 0;
+        counts[i] += weight;
+      }
+      any |= counts[i] > 0;
+    }
+    if (any) {
+      seen.put(value, counts);
+    } else {
+      seen.remove(value);
+    }
+    return changed;
+  }
+
+  /** The greater or the lesser of two values. A null is passed over. */
+  public static <V extends Comparable<V>> @Nullable V extreme(@Nullable V a, @Nullable V b, boolean greatest) {
+    return a == null || (b != null && (b.compareTo(a) > 0) == greatest) ? b : a;
+  }
+
+  /** The greater or the lesser of two texts, by code points. A null is passed over. */
+  public static @Nullable String extreme(@Nullable String a, @Nullable String b, boolean greatest) {
+    return a == null || (b != null && (StringFunctions.compare(b, a) > 0) == greatest) ? b : a;
+  }
+
+  /** Counts a value in or out, and returns the extreme, which was {@code before}. */
+  public static <V extends Comparable<V>> @Nullable V extreme(SortedMapState<V, Long> counts, @Nullable V before, V value, int weight, boolean greatest) {
+    boolean gone = count(counts, value, weight);
+    if (weight > 0) {
+      return extreme(before, value, greatest);
+    }
+    return gone && value.equals(before) ? end(counts, greatest) : before;
+  }
+
+  /** Counts a text in or out by its UTF-8, and returns the extreme, which was {@code before}. */
+  public static @Nullable String extreme(SortedMapState<byte[], Long> counts, @Nullable String before, String value, int weight, boolean greatest) {
+    boolean gone = count(counts, value.getBytes(UTF_8), weight);
+    if (weight > 0) {
+      return extreme(before, value, greatest);
+    }
+    if (!gone) {
+      return before;
+    }
+    byte[] end = end(counts, greatest);
+    return end == null ? null : new String(end, UTF_8);
+  }
+
+  /** A copy of the list with the value added last, or with its first occurrence taken out. */
+  public static <V> List<@Nullable V> listed(List<@Nullable V> values, @Nullable V value, int weight) {
+    List<@Nullable V> result = new ArrayList<>(values);
+    if (weight > 0) {
+      result.add(value);
+    } else {
+      result.remove(value);
+    }
+    return result;
+  }
+
+  /** The last {@code limit} values, once this one has been added. */
+  public static <V> List<@Nullable V> recent(List<@Nullable V> values, @Nullable V value, int limit) {
+    return Accumulators.<V>listed(values.subList(Math.max(values.size() - limit + 1, 0), values.size()), value, 1);
+  }
+
+  /** Returns whether the value is then absent. */
+  private static <V> boolean count(MapState<V, Long> counts, V value, int weight) {
+    long count = Objects.requireNonNullElse(counts.get(value), 0L) + weight;
+    if (count > 0) {
+      counts.put(value, count);
+    } else {
+      counts.remove(value);
+    }
+    return count <= 0;
+  }
+
+  private static <V> @Nullable V end(SortedMapState<V, Long> counts, boolean last) {
+    Map.Entry<V, Long> entry = last ? counts.lastEntry() : counts.firstEntry();
+    return entry == null ? null : entry.getKey();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.reprise.sql.runtime.operators;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a variance is made from, by Welford's method.
+ *
+ * @param squares the sum of the squared distances from the mean
+ */
+public record Moments(long count, double mean, double squares) {
+  public static final Moments NONE = new Moments(0, 0, 0);
+
+  public Moments add(double value, int weight) {
+    long total = count + weight;
+    if (total <= 0) {
+      return NONE;
+    }
+    double next = mean + weight * (value - mean) / total;
+    return new Moments(total, next, total == 1 ? 0 : squares + weight * (value - mean) * (value - next));
+  }
+
+  /** Null if there are too few values. */
+  public @Nullable Double variance(boolean ofSample) {
+    long freedom = ofSample ? count - 1 : count;
+    return freedom <= 0 ? null : Math.max(squares, 0) / freedom;
+  }
+
+  /** Null if there are too few values. */
+  public @Nullable Double deviation(boolean ofSample) {
+    Double variance = variance(ofSample);
+    return variance == null ? null : Math.sqrt(variance);
+  }
+}
