@@ -38,4 +38,7 @@ public interface KeyState<S> {
    * reaches the timer's time, or {@link Long#MAX_VALUE} if the input ended before that.
    */
   long watermark();
+
+  /** Counts the record being handled as late, in the pipeline's status and metrics. */
+  void countLate();
 }

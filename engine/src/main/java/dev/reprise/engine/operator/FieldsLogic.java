@@ -452,4 +452,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   public long watermark() {
     return clockTimers != null && clockTimers.firing() ? slot.watermark : timerChain.watermark();
   }
+
+  @Override
+  public void countLate() {
+    outbox.countLate();
+  }
 }

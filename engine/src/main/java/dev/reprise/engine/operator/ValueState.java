@@ -74,4 +74,9 @@ final class ValueState<S> implements KeyState<S> {
   public long watermark() {
     return chain.watermark();
   }
+
+  @Override
+  public void countLate() {
+    outbox.countLate();
+  }
 }

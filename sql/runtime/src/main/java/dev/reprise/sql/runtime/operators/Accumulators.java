@@ -1,13 +1,14 @@
 package dev.reprise.sql.runtime.operators;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.MapState;
+import dev.reprise.sql.runtime.functions.StringFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.reprise.api.MapState;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.reprise.sql.runtime.functions.StringFunctions;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
 
 /** The steps that generated {@link Aggregator}s are made of. */
 public final class Accumulators {
@@ -29,7 +30,8 @@ public final class Accumulators {
    * Counts a value in or out for {@code width} DISTINCT aggregates, each of which has a bit in the
    * mask. Returns the bits of those for which it has just appeared or disappeared.
    */
-  public static <V> long recount(MapState<V, long[]> seen, V value, long mask, int width, int weight) {
+  public static <V> long recount(
+      MapState<V, long[]> seen, V value, long mask, int width, int weight) {
     long[] stored = seen.get(value);
     long[] counts = stored == null ? new long[width] : stored.clone();
     long changed = 0;
@@ -50,7 +52,8 @@ public final class Accumulators {
   }
 
   /** The greater or the lesser of two values. A null is passed over. */
-  public static <V extends Comparable<V>> @Nullable V extreme(@Nullable V a, @Nullable V b, boolean greatest) {
+  public static <V extends Comparable<V>> @Nullable V extreme(
+      @Nullable V a, @Nullable V b, boolean greatest) {
     return a == null || (b != null && (b.compareTo(a) > 0) == greatest) ? b : a;
   }
 
@@ -60,7 +63,8 @@ public final class Accumulators {
   }
 
   /** Counts a value in or out, and returns the extreme, which was {@code before}. */
-  public static <V extends Comparable<V>> @Nullable V extreme(SortedMapState<V, Long> counts, @Nullable V before, V value, int weight, boolean greatest) {
+  public static <V extends Comparable<V>> @Nullable V extreme(
+      SortedMapState<V, Long> counts, @Nullable V before, V value, int weight, boolean greatest) {
     boolean gone = count(counts, value, weight);
     if (weight > 0) {
       return extreme(before, value, greatest);
@@ -69,7 +73,12 @@ public final class Accumulators {
   }
 
   /** Counts a text in or out by its UTF-8, and returns the extreme, which was {@code before}. */
-  public static @Nullable String extreme(SortedMapState<byte[], Long> counts, @Nullable String before, String value, int weight, boolean greatest) {
+  public static @Nullable String extreme(
+      SortedMapState<byte[], Long> counts,
+      @Nullable String before,
+      String value,
+      int weight,
+      boolean greatest) {
     boolean gone = count(counts, value.getBytes(UTF_8), weight);
     if (weight > 0) {
       return extreme(before, value, greatest);
@@ -82,7 +91,8 @@ public final class Accumulators {
   }
 
   /** A copy of the list with the value added last, or with its first occurrence taken out. */
-  public static <V> List<@Nullable V> listed(List<@Nullable V> values, @Nullable V value, int weight) {
+  public static <V> List<@Nullable V> listed(
+      List<@Nullable V> values, @Nullable V value, int weight) {
     List<@Nullable V> result = new ArrayList<>(values);
     if (weight > 0) {
       result.add(value);
@@ -93,8 +103,10 @@ public final class Accumulators {
   }
 
   /** The last {@code limit} values, once this one has been added. */
-  public static <V> List<@Nullable V> recent(List<@Nullable V> values, @Nullable V value, int limit) {
-    return Accumulators.<V>listed(values.subList(Math.max(values.size() - limit + 1, 0), values.size()), value, 1);
+  public static <V> List<@Nullable V> recent(
+      List<@Nullable V> values, @Nullable V value, int limit) {
+    return Accumulators.<V>listed(
+        values.subList(Math.max(values.size() - limit + 1, 0), values.size()), value, 1);
   }
 
   /** Returns whether the value is then absent. */

@@ -2,10 +2,10 @@ package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
-import java.util.List;
 import dev.reprise.api.MapState;
-import org.jspecify.annotations.Nullable;
 import dev.reprise.api.StateField;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds rows into the totals of a query's aggregates. The generator writes one for each operator.
@@ -26,7 +26,9 @@ public interface Aggregator<T, A> {
   /** How many rows are in the totals. */
   long rows(A totals);
 
-  /** The maps that are kept beside the totals, such as that of the values which DISTINCT has seen. */
+  /**
+   * The maps that are kept beside the totals, such as that of the values which DISTINCT has seen.
+   */
   List<StateField<? extends MapState<?, ?>>> fields();
 
   /** An aggregator that has no fields, and whose totals can be made in parts. */

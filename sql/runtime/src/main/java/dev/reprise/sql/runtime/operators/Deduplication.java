@@ -1,13 +1,13 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.function.BiPredicate;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
-import org.jspecify.annotations.Nullable;
-import dev.reprise.sql.runtime.RowKind;
 import dev.reprise.api.StateField;
+import dev.reprise.sql.runtime.RowKind;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one record of each key. The input must only append. */
 public final class Deduplication {
@@ -21,32 +21,42 @@ public final class Deduplication {
 
   /** Passes on the first record of each key to arrive. */
   public static <K, T> Flow<T> first(KeyedFlow<K, T> records, String name, Class<T> type) {
-    return records.process(name, Boolean.class, type, (record, state, out) -> {
-      if (state.get() == null) {
-        state.set(true);
-        out.emit(record);
-      }
-    });
+    return records.process(
+        name,
+        Boolean.class,
+        type,
+        (record, state, out) -> {
+          if (state.get() == null) {
+            state.set(true);
+            out.emit(record);
+          }
+        });
   }
 
   /**
    * Passes on each key's earliest record, once the watermark has reached its time. A record that is
    * at or before the watermark is counted as late, and dropped.
    */
-  public static <K, T> Flow<T> earliest(KeyedFlow<K, T> records, String name, Class<T> type, ToLongFunction<T> timeMillis) {
+  public static <K, T> Flow<T> earliest(
+      KeyedFlow<K, T> records, String name, Class<T> type, ToLongFunction<T> timeMillis) {
     StateField<ListState<T>> waiting = StateField.list("waiting", type);
-    return records.keeping(waiting).process(name, Long.class, type,
-        (record, state, _) -> {
-          long time = timeMillis.applyAsLong(record);
-          if (time <= state.watermark()) {
-            state.countLate();
-          } else if (time < state.orElse(Long.MAX_VALUE)) {
-            state.wakeAt(state.set(time));
-            state.get(waiting).clear();
-            state.get(waiting).add(record);
-          }
-        },
-        (_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()));
+    return records
+        .keeping(waiting)
+        .process(
+            name,
+            Long.class,
+            type,
+            (record, state, _) -> {
+              long time = timeMillis.applyAsLong(record);
+              if (time <= state.watermark()) {
+                state.countLate();
+              } else if (time < state.orElse(Long.MAX_VALUE)) {
+                state.wakeAt(state.set(time));
+                state.get(waiting).clear();
+                state.get(waiting).add(record);
+              }
+            },
+            (_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()));
   }
 
   /**
@@ -54,15 +64,25 @@ public final class Deduplication {
    *
    * @param replaces whether a new record, which is its first argument, replaces the kept one
    */
-  public static <K, T, O> Flow<O> best(KeyedFlow<K, T> records, String name, Class<T> type, BiPredicate<T, T> replaces, Class<O> resultType, Result<T, O> result) {
-    return records.process(name, type, resultType, (record, state, out) -> {
-      T kept = state.get();
-      if (kept == null) {
-        Weights.emit(out, result.of(state.set(record), RowKind.INSERT));
-      } else if (replaces.test(record, kept) && !record.equals(kept)) {
-        Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
-        Weights.emit(out, result.of(state.set(record), RowKind.UPDATE_AFTER));
-      }
-    });
+  public static <K, T, O> Flow<O> best(
+      KeyedFlow<K, T> records,
+      String name,
+      Class<T> type,
+      BiPredicate<T, T> replaces,
+      Class<O> resultType,
+      Result<T, O> result) {
+    return records.process(
+        name,
+        type,
+        resultType,
+        (record, state, out) -> {
+          T kept = state.get();
+          if (kept == null) {
+            Weights.emit(out, result.of(state.set(record), RowKind.INSERT));
+          } else if (replaces.test(record, kept) && !record.equals(kept)) {
+            Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
+            Weights.emit(out, result.of(state.set(record), RowKind.UPDATE_AFTER));
+          }
+        });
   }
 }

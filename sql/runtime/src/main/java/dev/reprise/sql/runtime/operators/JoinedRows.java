@@ -1,11 +1,11 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.function.BiConsumer;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.ListState;
-import java.util.Map;
 import dev.reprise.api.MapState;
 import dev.reprise.api.StateField;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** The rows that one side of a {@link RegularJoin} keeps for each key. */
 sealed interface JoinedRows<R> {
@@ -36,10 +36,14 @@ sealed interface JoinedRows<R> {
     private static final Counts ONE = new Counts(1, 0);
 
     @Override
-    public boolean accepts(KeyState<?> state, R row, int weight) { return true; }
+    public boolean accepts(KeyState<?> state, R row, int weight) {
+      return true;
+    }
 
     @Override
-    public void add(KeyState<?> state, R row, int weight, long partners) { state.get(field).add(row); }
+    public void add(KeyState<?> state, R row, int weight, long partners) {
+      state.get(field).add(row);
+    }
 
     @Override
     public void forEach(KeyState<?> state, BiConsumer<R, Counts> each) {
@@ -52,7 +56,9 @@ sealed interface JoinedRows<R> {
   /** Each distinct row, with its counts. */
   record Counted<R>(StateField<MapState<R, Counts>> field) implements JoinedRows<R> {
     @Override
-    public boolean accepts(KeyState<?> state, R row, int weight) { return weight > 0 || state.get(field).get(row) != null; }
+    public boolean accepts(KeyState<?> state, R row, int weight) {
+      return weight > 0 || state.get(field).get(row) != null;
+    }
 
     @Override
     public void add(KeyState<?> state, R row, int weight, long partners) {

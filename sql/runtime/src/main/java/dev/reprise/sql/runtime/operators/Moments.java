@@ -16,7 +16,8 @@ public record Moments(long count, double mean, double squares) {
       return NONE;
     }
     double next = mean + weight * (value - mean) / total;
-    return new Moments(total, next, total == 1 ? 0 : squares + weight * (value - mean) * (value - next));
+    return new Moments(
+        total, next, total == 1 ? 0 : squares + weight * (value - mean) * (value - next));
   }
 
   /** Null if there are too few values. */

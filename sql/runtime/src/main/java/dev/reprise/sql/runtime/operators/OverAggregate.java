@@ -1,14 +1,14 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
-import java.util.List;
 import dev.reprise.api.ListState;
-import java.util.Objects;
 import dev.reprise.api.StateField;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -22,54 +22,74 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
   public static final long UNBOUNDED = -1;
 
   /** Orders rows as they arrive. Only a frame of rows can be bounded. */
-  public <K, O> Flow<O> byArrival(KeyedFlow<K, T> rows, String name, Class<O> resultType, BiFunction<T, A, O> result) {
+  public <K, O> Flow<O> byArrival(
+      KeyedFlow<K, T> rows, String name, Class<O> resultType, BiFunction<T, A, O> result) {
     StateField<ListState<T>> frame = frame();
-    return aggregator.keptBy(rows).keeping(frame).process(name, aggregator.type(), resultType,
-        (row, state, out) -> out.emit(result.apply(row, enter(row, state, frame))));
+    return aggregator
+        .keptBy(rows)
+        .keeping(frame)
+        .process(
+            name,
+            aggregator.type(),
+            resultType,
+            (row, state, out) -> out.emit(result.apply(row, enter(row, state, frame))));
   }
 
   /** Holds each row until the watermark reaches its time. A late row is counted and dropped. */
-  public <K, O> Flow<O> byTime(KeyedFlow<K, T> rows, String name, ToLongFunction<T> time, Class<O> resultType, BiFunction<T, A, O> result) {
+  public <K, O> Flow<O> byTime(
+      KeyedFlow<K, T> rows,
+      String name,
+      ToLongFunction<T> time,
+      Class<O> resultType,
+      BiFunction<T, A, O> result) {
     StateField<ListState<T>> frame = frame();
     TimeQueue<T> waiting = new TimeQueue<>("waiting", aggregator.rowType());
     boolean expires = !byRows && preceding != UNBOUNDED;
-    return aggregator.keptBy(rows).keeping(frame, waiting.field()).process(name, aggregator.type(), resultType,
-        (row, state, _) -> {
-          if (time.applyAsLong(row) <= state.watermark()) {
-            state.countLate();
-          } else {
-            waiting.add(state, time.applyAsLong(row), row);
-            state.wakeAt(waiting.firstTime(state));
-          }
-        },
-        (_, state, out) -> {
-          long now = waiting.firstTime(state);
-          if (now == TimeQueue.NEVER) { // No frame can reach the key's rows any more.
-            state.remove();
-            state.get(frame).clear();
-            aggregator.clearFields(state);
-            return;
-          }
-          while (expires && state.get(frame).first() instanceof T oldest && time.applyAsLong(oldest) < now - preceding) {
-            leave(state, frame);
-          }
-          List<T> peers = new ArrayList<>();
-          for (T row = waiting.poll(state, now); row != null; row = waiting.poll(state, now)) {
-            A totals = enter(row, state, frame);
-            if (byRows) {
-              out.emit(result.apply(row, totals));
-            } else {
-              peers.add(row);
-            }
-          }
-          for (T row : peers) {
-            out.emit(result.apply(row, state.orElse(aggregator.empty())));
-          }
-          long next = waiting.firstTime(state);
-          if (next != TimeQueue.NEVER || expires) {
-            state.wakeAt(next != TimeQueue.NEVER ? next : now + preceding);
-          }
-        });
+    return aggregator
+        .keptBy(rows)
+        .keeping(frame, waiting.field())
+        .process(
+            name,
+            aggregator.type(),
+            resultType,
+            (row, state, _) -> {
+              if (time.applyAsLong(row) <= state.watermark()) {
+                state.countLate();
+              } else {
+                waiting.add(state, time.applyAsLong(row), row);
+                state.wakeAt(waiting.firstTime(state));
+              }
+            },
+            (_, state, out) -> {
+              long now = waiting.firstTime(state);
+              if (now == TimeQueue.NEVER) { // No frame can reach the key's rows any more.
+                state.remove();
+                state.get(frame).clear();
+                aggregator.clearFields(state);
+                return;
+              }
+              while (expires
+                  && state.get(frame).first() instanceof T oldest
+                  && time.applyAsLong(oldest) < now - preceding) {
+                leave(state, frame);
+              }
+              List<T> peers = new ArrayList<>();
+              for (T row = waiting.poll(state, now); row != null; row = waiting.poll(state, now)) {
+                A totals = enter(row, state, frame);
+                if (byRows) {
+                  out.emit(result.apply(row, totals));
+                } else {
+                  peers.add(row);
+                }
+              }
+              for (T row : peers) {
+                out.emit(result.apply(row, state.orElse(aggregator.empty())));
+              }
+              long next = waiting.firstTime(state);
+              if (next != TimeQueue.NEVER || expires) {
+                state.wakeAt(next != TimeQueue.NEVER ? next : now + preceding);
+              }
+            });
   }
 
   private StateField<ListState<T>> frame() {

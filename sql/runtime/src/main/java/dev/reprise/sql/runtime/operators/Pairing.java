@@ -10,7 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leftOuter whether a left row with no partner gives a result, with null for the right one
  */
-public record Pairing<L, R, O>(Class<L> leftType, Class<R> rightType, boolean leftOuter, boolean rightOuter, BiPredicate<L, R> condition, Class<O> resultType, Result<L, R, O> result) {
+public record Pairing<L, R, O>(
+    Class<L> leftType,
+    Class<R> rightType,
+    boolean leftOuter,
+    boolean rightOuter,
+    BiPredicate<L, R> condition,
+    Class<O> resultType,
+    Result<L, R, O> result) {
   /** Makes the result of a pair, or of a row alone. A weight of -1 retracts it. */
   @FunctionalInterface
   public interface Result<L, R, O> {
@@ -19,7 +26,14 @@ public record Pairing<L, R, O>(Class<L> leftType, Class<R> rightType, boolean le
 
   /** The same join with its sides exchanged, so that one piece of code serves both. */
   Pairing<R, L, O> mirrored() {
-    return new Pairing<>(rightType, leftType, rightOuter, leftOuter, (right, left) -> condition.test(left, right), resultType, (right, left, weight) -> result.of(left, right, weight));
+    return new Pairing<>(
+        rightType,
+        leftType,
+        rightOuter,
+        leftOuter,
+        (right, left) -> condition.test(left, right),
+        resultType,
+        (right, left, weight) -> result.of(left, right, weight));
   }
 
   /** Joins rows that are all known. Only the left ones may be retractions. */
@@ -49,6 +63,4 @@ public record Pairing<L, R, O>(Class<L> leftType, Class<R> rightType, boolean le
       }
     }
   }
-
-
 }

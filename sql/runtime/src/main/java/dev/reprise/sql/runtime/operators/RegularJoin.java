@@ -8,8 +8,8 @@ import dev.reprise.api.KeyedFlow;
 import java.util.function.Predicate;
 
 /**
- * A join with no bound in time, which keeps every row of both sides. A row of an outer side is given
- * alone while it has no partner, and that result is retracted when one comes.
+ * A join with no bound in time, which keeps every row of both sides. A row of an outer side is
+ * given alone while it has no partner, and that result is retracted when one comes.
  */
 public final class RegularJoin {
   private RegularJoin() {}
@@ -19,21 +19,35 @@ public final class RegularJoin {
    *
    * @param leftCanPair false for a row that needn't be kept, such as one whose key is NULL
    */
-  public static <K, L, R, O> Flow<O> of(KeyedFlow<K, L> lefts, KeyedFlow<K, R> rights, String name, Pairing<L, R, O> pairing, Predicate<L> leftCanPair, Predicate<R> rightCanPair) {
+  public static <K, L, R, O> Flow<O> of(
+      KeyedFlow<K, L> lefts,
+      KeyedFlow<K, R> rights,
+      String name,
+      Pairing<L, R, O> pairing,
+      Predicate<L> leftCanPair,
+      Predicate<R> rightCanPair) {
     JoinedRows<L> leftRows = JoinedRows.of("left", pairing.leftType(), pairing.leftOuter());
     JoinedRows<R> rightRows = JoinedRows.of("right", pairing.rightType(), pairing.rightOuter());
     Side<L, R, O> left = new Side<>(leftRows, rightRows, pairing, leftCanPair);
     Side<R, L, O> right = new Side<>(rightRows, leftRows, pairing.mirrored(), rightCanPair);
-    return lefts.connect(rights).keeping(leftRows.field(), rightRows.field()).process(name, Boolean.class, pairing.resultType(), (either, state, out) -> {
-      switch (either) {
-        case Either.Left<L, R>(L row) -> left.take(row, state, out);
-        case Either.Right<L, R>(R row) -> right.take(row, state, out);
-      }
-    });
+    return lefts
+        .connect(rights)
+        .keeping(leftRows.field(), rightRows.field())
+        .process(
+            name,
+            Boolean.class,
+            pairing.resultType(),
+            (either, state, out) -> {
+              switch (either) {
+                case Either.Left<L, R>(L row) -> left.take(row, state, out);
+                case Either.Right<L, R>(R row) -> right.take(row, state, out);
+              }
+            });
   }
 
   /** One side's view of the join, in which it is the left. */
-  private record Side<L, R, O>(JoinedRows<L> own, JoinedRows<R> others, Pairing<L, R, O> pairing, Predicate<L> canPair) {
+  private record Side<L, R, O>(
+      JoinedRows<L> own, JoinedRows<R> others, Pairing<L, R, O> pairing, Predicate<L> canPair) {
     void take(L change, KeyState<?> state, Emitter<O> out) {
       int weight = Weights.of(change);
       L row = Weights.inserted(change);
@@ -42,12 +56,14 @@ public final class RegularJoin {
         if (!own.accepts(state, row, weight)) {
           return;
         }
-        others.forEach(state, (other, counts) -> {
-          if (pairing.condition().test(row, other)) {
-            partners[0] += counts.copies();
-            pair(row, weight, other, counts, state, out);
-          }
-        });
+        others.forEach(
+            state,
+            (other, counts) -> {
+              if (pairing.condition().test(row, other)) {
+                partners[0] += counts.copies();
+                pair(row, weight, other, counts, state, out);
+              }
+            });
         own.add(state, row, weight, pairing.leftOuter() ? partners[0] : 0);
       }
       if (pairing.leftOuter() && partners[0] == 0) {
@@ -55,7 +71,8 @@ public final class RegularJoin {
       }
     }
 
-    private void pair(L row, int weight, R other, JoinedRows.Counts counts, KeyState<?> state, Emitter<O> out) {
+    private void pair(
+        L row, int weight, R other, JoinedRows.Counts counts, KeyState<?> state, Emitter<O> out) {
       boolean outer = pairing.rightOuter();
       for (int i = 0; i < counts.copies(); i++) {
         if (outer && counts.partners() == 0) {

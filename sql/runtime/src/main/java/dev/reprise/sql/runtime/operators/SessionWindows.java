@@ -1,17 +1,17 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.function.BinaryOperator;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.StateField;
 import java.util.Map;
 import java.util.Objects;
-import dev.reprise.api.StateField;
+import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 
 /**
- * SESSION, by Flink's rules. Rows that are exactly one gap apart share a session, a retraction never
- * splits one, and a row is late only if the session that it would be in has closed. Times are
+ * SESSION, by Flink's rules. Rows that are exactly one gap apart share a session, a retraction
+ * never splits one, and a row is late only if the session that it would be in has closed. Times are
  * milliseconds, and a session closes when the watermark reaches its end.
  */
 public final class SessionWindows {
@@ -27,44 +27,80 @@ public final class SessionWindows {
   }
 
   /** Gives a result for each session, and keeps only its totals. */
-  public static <K, T, A, O> Flow<O> aggregate(KeyedFlow<K, T> rows, String name, ToLongFunction<T> time, long gap, Aggregator.Merging<T, A> aggregator, Class<O> resultType, WindowAggregates.Result<K, A, O> result) {
-    StateField<SortedMapState<Span, A>> field = StateField.sortedMap("sessions", Span.class, aggregator.type());
-    return rows.keeping(field).process(name, Boolean.class, resultType,
-        (row, state, _) -> {
-          A one = aggregator.add(aggregator.empty(), row, Weights.of(row), null);
-          add(state, state.get(field), time.applyAsLong(row), gap, one, aggregator::merge);
-        },
-        (key, state, out) -> {
-          Map.Entry<Span, A> closed = close(state, state.get(field));
-          if (aggregator.rows(closed.getValue()) > 0) {
-            out.emit(result.of(key, closed.getKey().start(), closed.getKey().end(), closed.getValue()));
-          }
-        });
+  public static <K, T, A, O> Flow<O> aggregate(
+      KeyedFlow<K, T> rows,
+      String name,
+      ToLongFunction<T> time,
+      long gap,
+      Aggregator.Merging<T, A> aggregator,
+      Class<O> resultType,
+      WindowAggregates.Result<K, A, O> result) {
+    StateField<SortedMapState<Span, A>> field =
+        StateField.sortedMap("sessions", Span.class, aggregator.type());
+    return rows.keeping(field)
+        .process(
+            name,
+            Boolean.class,
+            resultType,
+            (row, state, _) -> {
+              A one = aggregator.add(aggregator.empty(), row, Weights.of(row), null);
+              add(state, state.get(field), time.applyAsLong(row), gap, one, aggregator::merge);
+            },
+            (key, state, out) -> {
+              Map.Entry<Span, A> closed = close(state, state.get(field));
+              if (aggregator.rows(closed.getValue()) > 0) {
+                out.emit(
+                    result.of(
+                        key, closed.getKey().start(), closed.getKey().end(), closed.getValue()));
+              }
+            });
   }
 
   /** Keeps each row until its session closes, and then gives it with the session's bounds. */
-  public static <K, T, O> Flow<O> assign(KeyedFlow<K, T> rows, String name, ToLongFunction<T> time, long gap, Class<T> rowType, Class<O> resultType, Result<T, O> result) {
-    StateField<SortedMapState<Span, Long>> field = StateField.sortedMap("sessions", Span.class, Long.class);
+  public static <K, T, O> Flow<O> assign(
+      KeyedFlow<K, T> rows,
+      String name,
+      ToLongFunction<T> time,
+      long gap,
+      Class<T> rowType,
+      Class<O> resultType,
+      Result<T, O> result) {
+    StateField<SortedMapState<Span, Long>> field =
+        StateField.sortedMap("sessions", Span.class, Long.class);
     TimeQueue<T> waiting = new TimeQueue<>("waiting", rowType);
-    return rows.keeping(field, waiting.field()).process(name, Boolean.class, resultType,
-        (row, state, _) -> {
-          if (add(state, state.get(field), time.applyAsLong(row), gap, 1L, Long::sum)) {
-            waiting.add(state, time.applyAsLong(row), row);
-          }
-        },
-        (_, state, out) -> {
-          Span span = close(state, state.get(field)).getKey();
-          for (T row = waiting.poll(state, span.end()); row != null; row = waiting.poll(state, span.end())) {
-            out.emit(result.of(row, span.start(), span.end()));
-          }
-        });
+    return rows.keeping(field, waiting.field())
+        .process(
+            name,
+            Boolean.class,
+            resultType,
+            (row, state, _) -> {
+              if (add(state, state.get(field), time.applyAsLong(row), gap, 1L, Long::sum)) {
+                waiting.add(state, time.applyAsLong(row), row);
+              }
+            },
+            (_, state, out) -> {
+              Span span = close(state, state.get(field)).getKey();
+              for (T row = waiting.poll(state, span.end());
+                  row != null;
+                  row = waiting.poll(state, span.end())) {
+                out.emit(result.of(row, span.start(), span.end()));
+              }
+            });
   }
 
   /** Merges a row's own session with those that it touches. Returns false if the row is late. */
-  private static <A> boolean add(KeyState<?> state, SortedMapState<Span, A> open, long time, long gap, A one, BinaryOperator<A> merge) {
+  private static <A> boolean add(
+      KeyState<?> state,
+      SortedMapState<Span, A> open,
+      long time,
+      long gap,
+      A one,
+      BinaryOperator<A> merge) {
     Span merged = new Span(time, time + gap);
     A totals = one;
-    for (Map.Entry<Span, A> entry : open.headMap(new Span(time + gap, Long.MAX_VALUE), true).descending()) {
+    boolean alone = true;
+    for (Map.Entry<Span, A> entry :
+        open.headMap(new Span(time + gap, Long.MAX_VALUE), true).descending()) {
       Span span = entry.getKey();
       if (span.end() < time) {
         break;
@@ -72,8 +108,9 @@ public final class SessionWindows {
       merged = new Span(Math.min(merged.start(), span.start()), Math.max(merged.end(), span.end()));
       totals = merge.apply(entry.getValue(), totals);
       open.remove(span);
+      alone = false;
     }
-    if (merged.end() <= state.watermark()) {
+    if (alone && merged.end() <= state.watermark()) {
       state.countLate();
       return false;
     }

@@ -3,12 +3,12 @@ package dev.reprise.sql.runtime.operators;
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
-import java.util.List;
 import dev.reprise.api.ListState;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.reprise.api.StateField;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins each record with a table as it stood at some time. A later change of the table changes no
@@ -28,69 +28,97 @@ public final class TemporalJoins {
 
   /**
    * Gives each record with its key's latest version at or before its own time, once the watermark
-   * has reached that time. A {@link Weighted} version of weight -1 deletes the key from its time on.
-   * A late record is counted, and is joined at once with the versions that are still kept.
+   * has reached that time. A {@link Weighted} version of weight -1 deletes the key from its time
+   * on. A late record is counted, and is joined at once with the versions that are still kept.
    */
-  public static <K, L, R, O> Flow<O> asOf(Timed<K, L> records, Timed<K, R> versions, String name, Class<O> resultType, Result<L, R, O> result) {
+  public static <K, L, R, O> Flow<O> asOf(
+      Timed<K, L> records,
+      Timed<K, R> versions,
+      String name,
+      Class<O> resultType,
+      Result<L, R, O> result) {
     TimeQueue<L> waiting = new TimeQueue<>("waiting", records.type());
-    StateField<SortedMapState<Long, R>> history = StateField.sortedMap("versions", Long.class, versions.type());
-    return records.records().connect(versions.records()).keeping(waiting.field(), history).process(name, Long.class, resultType,
-        (either, state, out) -> {
-          long time;
-          switch (either) {
-            case Either.Left<L, R>(L record) -> {
-              time = records.timeMillis().applyAsLong(record);
-              if (time <= state.watermark()) {
-                state.countLate();
-                Weights.emit(out, result.of(record, versionAt(time, state.get(history))));
-                return;
+    StateField<SortedMapState<Long, R>> history =
+        StateField.sortedMap("versions", Long.class, versions.type());
+    return records
+        .records()
+        .connect(versions.records())
+        .keeping(waiting.field(), history)
+        .process(
+            name,
+            Long.class,
+            resultType,
+            (either, state, out) -> {
+              long time;
+              switch (either) {
+                case Either.Left<L, R>(L record) -> {
+                  time = records.timeMillis().applyAsLong(record);
+                  if (time <= state.watermark()) {
+                    state.countLate();
+                    Weights.emit(out, result.of(record, versionAt(time, state.get(history))));
+                    return;
+                  }
+                  waiting.add(state, time, record);
+                }
+                case Either.Right<L, R>(R version) -> {
+                  time = versions.timeMillis().applyAsLong(version);
+                  state.get(history).put(time, version);
+                }
               }
-              waiting.add(state, time, record);
-            }
-            case Either.Right<L, R>(R version) -> {
-              time = versions.timeMillis().applyAsLong(version);
-              state.get(history).put(time, version);
-            }
-          }
-          TimeQueue.wakeBy(time, state);
-        },
-        (_, state, out) -> {
-          state.remove();
-          long now = state.time();
-          SortedMapState<Long, R> kept = state.get(history);
-          for (L record = waiting.poll(state, now); record != null; record = waiting.poll(state, now)) {
-            Weights.emit(out, result.of(record, versionAt(records.timeMillis().applyAsLong(record), kept)));
-          }
-          if (kept.floorEntry(now) instanceof Map.Entry<Long, R> current) {
-            kept.headMap(current.getKey(), Weights.of(current.getValue()) < 0).clear();
-          }
-          Map.Entry<Long, R> next = kept.higherEntry(now);
-          TimeQueue.wakeBy(Math.min(waiting.firstTime(state), next == null ? TimeQueue.NEVER : next.getKey()), state);
-        });
+              TimeQueue.wakeBy(time, state);
+            },
+            (_, state, out) -> {
+              state.remove();
+              long now = state.time();
+              SortedMapState<Long, R> kept = state.get(history);
+              for (L record = waiting.poll(state, now);
+                  record != null;
+                  record = waiting.poll(state, now)) {
+                Weights.emit(
+                    out,
+                    result.of(record, versionAt(records.timeMillis().applyAsLong(record), kept)));
+              }
+              if (kept.floorEntry(now) instanceof Map.Entry<Long, R> current) {
+                kept.headMap(current.getKey(), Weights.of(current.getValue()) < 0).clear();
+              }
+              Map.Entry<Long, R> next = kept.higherEntry(now);
+              TimeQueue.wakeBy(
+                  Math.min(
+                      waiting.firstTime(state), next == null ? TimeQueue.NEVER : next.getKey()),
+                  state);
+            });
   }
 
   /**
    * Joins each record with the whole of a table, whose input must be bounded and untimed. Such an
    * input holds the watermark back until it ends, so records wait for the first watermark.
    */
-  public static <K, L, R, O> Flow<O> lookup(KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, Pairing<L, R, O> pairing) {
+  public static <K, L, R, O> Flow<O> lookup(
+      KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, Pairing<L, R, O> pairing) {
     StateField<ListState<L>> waiting = StateField.list("waiting", pairing.leftType());
     StateField<ListState<R>> rows = StateField.list("table", pairing.rightType());
-    return records.connect(table).keeping(waiting, rows).process(name, Boolean.class, pairing.resultType(),
-        (either, state, out) -> {
-          switch (either) {
-            case Either.Left<L, R>(L record) when state.watermark() > Long.MIN_VALUE -> pairing.joinAll(List.of(record), state.get(rows), out);
-            case Either.Left<L, R>(L record) -> {
-              state.get(waiting).add(record);
-              state.wakeAt(Long.MIN_VALUE);
-            }
-            case Either.Right<L, R>(R row) -> state.get(rows).add(row);
-          }
-        },
-        (_, state, out) -> {
-          pairing.joinAll(state.get(waiting), state.get(rows), out);
-          state.get(waiting).clear();
-        });
+    return records
+        .connect(table)
+        .keeping(waiting, rows)
+        .process(
+            name,
+            Boolean.class,
+            pairing.resultType(),
+            (either, state, out) -> {
+              switch (either) {
+                case Either.Left<L, R>(L record) when state.watermark() > Long.MIN_VALUE ->
+                    pairing.joinAll(List.of(record), state.get(rows), out);
+                case Either.Left<L, R>(L record) -> {
+                  state.get(waiting).add(record);
+                  state.wakeAt(Long.MIN_VALUE);
+                }
+                case Either.Right<L, R>(R row) -> state.get(rows).add(row);
+              }
+            },
+            (_, state, out) -> {
+              pairing.joinAll(state.get(waiting), state.get(rows), out);
+              state.get(waiting).clear();
+            });
   }
 
   private static <R> @Nullable R versionAt(long time, SortedMapState<Long, R> history) {

@@ -1,10 +1,10 @@
 package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.KeyState;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.reprise.api.StateField;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A field of state in which each key's rows wait in order of time. */
 record TimeQueue<R>(StateField<SortedMapState<Arrival, R>> field) {
@@ -19,7 +19,8 @@ record TimeQueue<R>(StateField<SortedMapState<Arrival, R>> field) {
     SortedMapState<Arrival, R> rows = state.get(field);
     Map.Entry<Arrival, R> before = rows.floorEntry(Arrival.lastAt(time));
     boolean tied = before != null && before.getKey().time() == time;
-    Arrival arrival = new Arrival(time, tied ? Objects.requireNonNull(before).getKey().number() + 1 : 0);
+    Arrival arrival =
+        new Arrival(time, tied ? Objects.requireNonNull(before).getKey().number() + 1 : 0);
     rows.put(arrival, row);
     return arrival;
   }
@@ -45,10 +46,9 @@ record TimeQueue<R>(StateField<SortedMapState<Arrival, R>> field) {
   }
 
   /** Brings the timer forward to this time, for a key whose value is its timer's time. */
-    static void wakeBy(long time, KeyState<Long> state) {
-      if (time < state.orElse(Long.MAX_VALUE)) {
-        state.wakeAt(state.set(time));
-      }
+  static void wakeBy(long time, KeyState<Long> state) {
+    if (time < state.orElse(Long.MAX_VALUE)) {
+      state.wakeAt(state.set(time));
     }
-
+  }
 }

@@ -6,10 +6,10 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
-import java.util.Map;
 import dev.reprise.api.MapState;
-import java.util.Objects;
 import dev.reprise.api.StateField;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /** Joins that forget a row once no partner can come. Their inputs and their results only append. */
@@ -18,57 +18,101 @@ public final class TimedJoins {
 
   /**
    * Pairs each left row with the right ones whose time is from {@code lower} to {@code upper}
-   * milliseconds after its own. A row of an outer side is given alone when it is forgotten, if it has
-   * had no partner. A late row is counted, and pairs with whatever is still kept.
+   * milliseconds after its own. A row of an outer side is given alone when it is forgotten, if it
+   * has had no partner. A late row is counted, and pairs with whatever is still kept.
    */
-  public static <K, L, R, O> Flow<O> interval(KeyedFlow<K, L> lefts, KeyedFlow<K, R> rights, String name, Pairing<L, R, O> pairing, ToLongFunction<L> leftTime, ToLongFunction<R> rightTime, long lower, long upper) {
+  public static <K, L, R, O> Flow<O> interval(
+      KeyedFlow<K, L> lefts,
+      KeyedFlow<K, R> rights,
+      String name,
+      Pairing<L, R, O> pairing,
+      ToLongFunction<L> leftTime,
+      ToLongFunction<R> rightTime,
+      long lower,
+      long upper) {
     IntervalSide<L, R, O> left = new IntervalSide<>("left", pairing, leftTime, lower, upper);
-    IntervalSide<R, L, O> right = new IntervalSide<>("right", pairing.mirrored(), rightTime, -upper, -lower);
-    return lefts.connect(rights).keeping(left.rows.field(), left.unpaired, right.rows.field(), right.unpaired).process(name, Long.class, pairing.resultType(),
-        (either, state, out) -> {
-          switch (either) {
-            case Either.Left<L, R>(L row) -> left.take(row, right, state, out);
-            case Either.Right<L, R>(R row) -> right.take(row, left, state, out);
-          }
-        },
-        (_, state, out) -> {
-          long now = Objects.requireNonNull(state.remove());
-          left.expire(now, state, out);
-          right.expire(now, state, out);
-        });
+    IntervalSide<R, L, O> right =
+        new IntervalSide<>("right", pairing.mirrored(), rightTime, -upper, -lower);
+    return lefts
+        .connect(rights)
+        .keeping(left.rows.field(), left.unpaired, right.rows.field(), right.unpaired)
+        .process(
+            name,
+            Long.class,
+            pairing.resultType(),
+            (either, state, out) -> {
+              switch (either) {
+                case Either.Left<L, R>(L row) -> left.take(row, right, state, out);
+                case Either.Right<L, R>(R row) -> right.take(row, left, state, out);
+              }
+            },
+            (_, state, out) -> {
+              long now = Objects.requireNonNull(state.remove());
+              left.expire(now, state, out);
+              right.expire(now, state, out);
+            });
   }
 
   /**
    * Joins the rows of a key, which includes their window, when the watermark closes that window. A
    * row that comes after that is counted as late.
    */
-  public static <K, L, R, O> Flow<O> window(KeyedFlow<K, L> lefts, KeyedFlow<K, R> rights, String name, Pairing<L, R, O> pairing, ToLongFunction<L> leftClosesAt, ToLongFunction<R> rightClosesAt) {
+  public static <K, L, R, O> Flow<O> window(
+      KeyedFlow<K, L> lefts,
+      KeyedFlow<K, R> rights,
+      String name,
+      Pairing<L, R, O> pairing,
+      ToLongFunction<L> leftClosesAt,
+      ToLongFunction<R> rightClosesAt) {
     StateField<ListState<L>> left = StateField.list("left", pairing.leftType());
     StateField<ListState<R>> right = StateField.list("right", pairing.rightType());
-    return lefts.connect(rights).keeping(left, right).process(name, Boolean.class, pairing.resultType(),
-        (either, state, _) -> {
-          switch (either) {
-            case Either.Left<L, R>(L row) -> hold(row, leftClosesAt, state, left);
-            case Either.Right<L, R>(R row) -> hold(row, rightClosesAt, state, right);
-          }
-        },
-        (_, state, out) -> {
-          pairing.joinAll(state.get(left), state.get(right), out);
-          state.get(left).clear();
-          state.get(right).clear();
-        });
+    return lefts
+        .connect(rights)
+        .keeping(left, right)
+        .process(
+            name,
+            Boolean.class,
+            pairing.resultType(),
+            (either, state, _) -> {
+              switch (either) {
+                case Either.Left<L, R>(L row) -> hold(row, leftClosesAt, state, left);
+                case Either.Right<L, R>(R row) -> hold(row, rightClosesAt, state, right);
+              }
+            },
+            (_, state, out) -> {
+              pairing.joinAll(state.get(left), state.get(right), out);
+              state.get(left).clear();
+              state.get(right).clear();
+            });
   }
 
-  private static <T> void hold(T row, ToLongFunction<T> closesAt, KeyState<?> state, StateField<ListState<T>> field) {
+  private static <T> void hold(
+      T row, ToLongFunction<T> closesAt, KeyState<?> state, StateField<ListState<T>> field) {
     if (WindowAggregates.wakesOnTime(state, closesAt.applyAsLong(row))) {
       state.get(field).add(row);
     }
   }
 
-  /** One side's view of an interval join, in which it is the left. The key's value is its timer's time. */
-  private record IntervalSide<L, R, O>(TimeQueue<L> rows, StateField<MapState<Arrival, Boolean>> unpaired, Pairing<L, R, O> pairing, ToLongFunction<L> time, long lower, long upper) {
-    IntervalSide(String name, Pairing<L, R, O> pairing, ToLongFunction<L> time, long lower, long upper) {
-      this(new TimeQueue<>(name, pairing.leftType()), StateField.map(name + "_unpaired", Arrival.class, Boolean.class), pairing, time, lower, upper);
+  /**
+   * One side's view of an interval join, in which it is the left. The key's value is its timer's
+   * time.
+   */
+  private record IntervalSide<L, R, O>(
+      TimeQueue<L> rows,
+      StateField<MapState<Arrival, Boolean>> unpaired,
+      Pairing<L, R, O> pairing,
+      ToLongFunction<L> time,
+      long lower,
+      long upper) {
+    IntervalSide(
+        String name, Pairing<L, R, O> pairing, ToLongFunction<L> time, long lower, long upper) {
+      this(
+          new TimeQueue<>(name, pairing.leftType()),
+          StateField.map(name + "_unpaired", Arrival.class, Boolean.class),
+          pairing,
+          time,
+          lower,
+          upper);
     }
 
     void take(L row, IntervalSide<R, L, O> others, KeyState<Long> state, Emitter<O> out) {
@@ -112,6 +156,5 @@ public final class TimedJoins {
         kept.remove(arrival);
       }
     }
-
   }
 }

@@ -1,21 +1,21 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import dev.reprise.api.StateField;
 import dev.reprise.sql.runtime.RowKind;
 import dev.reprise.sql.runtime.SortKey;
 import dev.reprise.sql.runtime.Sorting;
-import dev.reprise.api.StateField;
-import java.util.function.ToLongFunction;
 import dev.reprise.sql.runtime.Weighted;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the first {@code limit} records of each key in some order. Ties go to the earlier arrival.
@@ -50,67 +50,90 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit) {
   }
 
   /** Inserts each record that enters the top, and deletes each that leaves it. */
-  public <K, O> Flow<O> members(KeyedFlow<K, T> records, String name, Class<O> resultType, Deduplication.Result<T, O> result) {
-    return tracking(records, name, resultType, (_, _, entered, left, _, out) -> {
-      if (left != null) {
-        Weights.emit(out, result.of(left, RowKind.DELETE));
-      }
-      if (entered != null) {
-        Weights.emit(out, result.of(entered, RowKind.INSERT));
-      }
-    });
+  public <K, O> Flow<O> members(
+      KeyedFlow<K, T> records,
+      String name,
+      Class<O> resultType,
+      Deduplication.Result<T, O> result) {
+    return tracking(
+        records,
+        name,
+        resultType,
+        (_, _, entered, left, _, out) -> {
+          if (left != null) {
+            Weights.emit(out, result.of(left, RowKind.DELETE));
+          }
+          if (entered != null) {
+            Weights.emit(out, result.of(entered, RowKind.INSERT));
+          }
+        });
   }
 
   /** Updates each rank whose record has changed. So one record may change {@code limit} results. */
-  public <K, O> Flow<O> ranked(KeyedFlow<K, T> records, String name, Class<O> resultType, Result<T, O> result) {
-    return tracking(records, name, resultType, (moved, size, entered, left, inserted, out) -> {
-      List<T> now = new ArrayList<>();
-      moved.forEach(entry -> now.add(entry.getValue()));
-      List<T> before = new ArrayList<>(now);
-      if (entered != null) {
-        before.remove(inserted ? 0 : before.size() - 1);
-      }
-      if (left != null) {
-        before.add(inserted ? before.size() : 0, left);
-      }
-      long firstRank = size - now.size() + 1;
-      for (int i = 0; i < Math.max(now.size(), before.size()); i++) {
-        if (i == before.size()) {
-          Weights.emit(out, result.of(now.get(i), firstRank + i, RowKind.INSERT));
-        } else if (i == now.size()) {
-          Weights.emit(out, result.of(before.get(i), firstRank + i, RowKind.DELETE));
-        } else if (!now.get(i).equals(before.get(i))) {
-          Weights.emit(out, result.of(before.get(i), firstRank + i, RowKind.UPDATE_BEFORE));
-          Weights.emit(out, result.of(now.get(i), firstRank + i, RowKind.UPDATE_AFTER));
-        }
-      }
-    });
+  public <K, O> Flow<O> ranked(
+      KeyedFlow<K, T> records, String name, Class<O> resultType, Result<T, O> result) {
+    return tracking(
+        records,
+        name,
+        resultType,
+        (moved, size, entered, left, inserted, out) -> {
+          List<T> now = new ArrayList<>();
+          moved.forEach(entry -> now.add(entry.getValue()));
+          List<T> before = new ArrayList<>(now);
+          if (entered != null) {
+            before.remove(inserted ? 0 : before.size() - 1);
+          }
+          if (left != null) {
+            before.add(inserted ? before.size() : 0, left);
+          }
+          long firstRank = size - now.size() + 1;
+          for (int i = 0; i < Math.max(now.size(), before.size()); i++) {
+            if (i == before.size()) {
+              Weights.emit(out, result.of(now.get(i), firstRank + i, RowKind.INSERT));
+            } else if (i == now.size()) {
+              Weights.emit(out, result.of(before.get(i), firstRank + i, RowKind.DELETE));
+            } else if (!now.get(i).equals(before.get(i))) {
+              Weights.emit(out, result.of(before.get(i), firstRank + i, RowKind.UPDATE_BEFORE));
+              Weights.emit(out, result.of(now.get(i), firstRank + i, RowKind.UPDATE_AFTER));
+            }
+          }
+        });
   }
 
   /**
    * Inserts the top once, when the watermark reaches {@code closesAt}, and then forgets the key. It
    * is for keys that include a window. A record that comes after that is counted as late.
    */
-  public <K, O> Flow<O> atClose(KeyedFlow<K, T> records, String name, ToLongFunction<T> closesAt, Class<O> resultType, Result<T, O> result) {
+  public <K, O> Flow<O> atClose(
+      KeyedFlow<K, T> records,
+      String name,
+      ToLongFunction<T> closesAt,
+      Class<O> resultType,
+      Result<T, O> result) {
     StateField<SortedMapState<byte[], T>> field = field();
     Watcher<T, O> nobody = (_, _, _, _, _, _) -> {};
-    return records.keeping(field).process(name, Cutoff.class, resultType,
-        (record, state, out) -> {
-          if (WindowAggregates.wakesOnTime(state, closesAt.applyAsLong(record))) {
-            apply(record, state, field, nobody, out);
-          }
-        },
-        (_, state, out) -> {
-          long rank = 0;
-          for (Map.Entry<byte[], T> entry : state.get(field)) {
-            if (++rank > limit) {
-              break;
-            }
-            Weights.emit(out, result.of(entry.getValue(), rank, RowKind.INSERT));
-          }
-          state.get(field).clear();
-          state.remove();
-        });
+    return records
+        .keeping(field)
+        .process(
+            name,
+            Cutoff.class,
+            resultType,
+            (record, state, out) -> {
+              if (WindowAggregates.wakesOnTime(state, closesAt.applyAsLong(record))) {
+                apply(record, state, field, nobody, out);
+              }
+            },
+            (_, state, out) -> {
+              long rank = 0;
+              for (Map.Entry<byte[], T> entry : state.get(field)) {
+                if (++rank > limit) {
+                  break;
+                }
+                Weights.emit(out, result.of(entry.getValue(), rank, RowKind.INSERT));
+              }
+              state.get(field).clear();
+              state.remove();
+            });
   }
 
   @FunctionalInterface
@@ -122,19 +145,37 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit) {
      * @param size how many records the top has
      * @param inserted whether the cause was an insertion, and not a retraction
      */
-    void changed(Iterable<Map.Entry<byte[], T>> moved, long size, @Nullable T entered, @Nullable T left, boolean inserted, Emitter<O> out);
+    void changed(
+        Iterable<Map.Entry<byte[], T>> moved,
+        long size,
+        @Nullable T entered,
+        @Nullable T left,
+        boolean inserted,
+        Emitter<O> out);
   }
 
   private StateField<SortedMapState<byte[], T>> field() {
     return StateField.sortedMap("rows", byte[].class, type);
   }
 
-  private <K, O> Flow<O> tracking(KeyedFlow<K, T> records, String name, Class<O> resultType, Watcher<T, O> watcher) {
+  private <K, O> Flow<O> tracking(
+      KeyedFlow<K, T> records, String name, Class<O> resultType, Watcher<T, O> watcher) {
     StateField<SortedMapState<byte[], T>> field = field();
-    return records.keeping(field).process(name, Cutoff.class, resultType, (record, state, out) -> apply(record, state, field, watcher, out));
+    return records
+        .keeping(field)
+        .process(
+            name,
+            Cutoff.class,
+            resultType,
+            (record, state, out) -> apply(record, state, field, watcher, out));
   }
 
-  private <O> void apply(T record, KeyState<Cutoff> state, StateField<SortedMapState<byte[], T>> field, Watcher<T, O> watcher, Emitter<O> out) {
+  private <O> void apply(
+      T record,
+      KeyState<Cutoff> state,
+      StateField<SortedMapState<byte[], T>> field,
+      Watcher<T, O> watcher,
+      Emitter<O> out) {
     if (Weights.of(record) < 0) {
       retract(Weights.inserted(record), state, state.get(field), watcher, out);
       return;
@@ -160,11 +201,17 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit) {
       last = Objects.requireNonNull(rows.lastEntry()).getKey();
     }
     state.set(new Cutoff(cutoff.arrivals() + 1, last));
-    watcher.changed(from(rows, place, last), last == null ? rows.size() : limit, record, left, true, out);
+    watcher.changed(
+        from(rows, place, last), last == null ? rows.size() : limit, record, left, true, out);
   }
 
   /** A retraction of a record that is not there is ignored. */
-  private <O> void retract(T record, KeyState<Cutoff> state, SortedMapState<byte[], T> rows, Watcher<T, O> watcher, Emitter<O> out) {
+  private <O> void retract(
+      T record,
+      KeyState<Cutoff> state,
+      SortedMapState<byte[], T> rows,
+      Watcher<T, O> watcher,
+      Emitter<O> out) {
     byte[] place = placeOf(record, rows);
     if (place == null) {
       return;
@@ -182,13 +229,15 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit) {
     } else {
       state.set(new Cutoff(cutoff.arrivals(), last));
     }
-    watcher.changed(from(rows, place, last), size, next == null ? null : next.getValue(), record, false, out);
+    watcher.changed(
+        from(rows, place, last), size, next == null ? null : next.getValue(), record, false, out);
   }
 
   private byte @Nullable [] placeOf(T record, SortedMapState<byte[], T> rows) {
     SortKey key = sorting.keyOf(record);
     byte[] firstTie = key.toBytes();
-    for (Map.Entry<byte[], T> tie : rows.subMap(firstTie, true, key.ascending(Long.MAX_VALUE).toBytes(), true)) {
+    for (Map.Entry<byte[], T> tie :
+        rows.subMap(firstTie, true, key.ascending(Long.MAX_VALUE).toBytes(), true)) {
       if (tie.getValue().equals(record)) {
         return tie.getKey();
       }
@@ -196,7 +245,10 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit) {
     return null;
   }
 
-  private static <T> Iterable<Map.Entry<byte[], T>> from(SortedMapState<byte[], T> rows, byte[] first, byte @Nullable [] last) {
-    return () -> (last == null ? rows.tailMap(first, true) : rows.subMap(first, true, last, true)).iterator();
+  private static <T> Iterable<Map.Entry<byte[], T>> from(
+      SortedMapState<byte[], T> rows, byte[] first, byte @Nullable [] last) {
+    return () ->
+        (last == null ? rows.tailMap(first, true) : rows.subMap(first, true, last, true))
+            .iterator();
   }
 }

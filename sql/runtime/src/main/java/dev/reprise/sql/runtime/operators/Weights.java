@@ -1,8 +1,8 @@
 package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.Emitter;
-import org.jspecify.annotations.Nullable;
 import dev.reprise.sql.runtime.Weighted;
+import org.jspecify.annotations.Nullable;
 
 /** What the operators share in reading and writing changes. */
 final class Weights {

@@ -1,27 +1,28 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.function.BiFunction;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
-import java.util.function.Function;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
-import java.util.function.LongUnaryOperator;
-import java.util.Map;
-import dev.reprise.sql.runtime.functions.Micros;
-import java.util.Objects;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
-import java.util.function.ToLongFunction;
-import java.time.zone.ZoneRules;
+import dev.reprise.sql.runtime.functions.Micros;
 import dev.reprise.sql.runtime.functions.Zones;
+import java.time.zone.ZoneRules;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 
 /**
  * Aggregates that give one result for each window, when it closes. A window whose rows have all
  * been retracted gives none. A row that misses a window is counted as late.
  */
 public final class WindowAggregates {
-  private static final StateField<TimerState<Boolean>> CLOCK = StateField.clockTimers("clock", Boolean.class);
+  private static final StateField<TimerState<Boolean>> CLOCK =
+      StateField.clockTimers("clock", Boolean.class);
 
   private WindowAggregates() {}
 
@@ -39,20 +40,32 @@ public final class WindowAggregates {
    *
    * @param closesAt the watermark that closes a row's window
    */
-  public static <K, T, A, O> Flow<O> assigned(KeyedFlow<K, T> rows, String name, ToLongFunction<T> closesAt, Aggregator<T, A> aggregator, Class<O> resultType, BiFunction<K, A, O> result) {
-    return aggregator.keptBy(rows).process(name, aggregator.type(), resultType,
-        (row, state, out) -> {
-          if (wakesOnTime(state, closesAt.applyAsLong(row))) {
-            state.set(aggregator.add(state.orElse(aggregator.empty()), row, Weights.of(row), state));
-          }
-        },
-        (key, state, out) -> {
-          A totals = Objects.requireNonNull(state.remove());
-          aggregator.clearFields(state);
-          if (aggregator.rows(totals) > 0) {
-            out.emit(result.apply(key, totals));
-          }
-        });
+  public static <K, T, A, O> Flow<O> assigned(
+      KeyedFlow<K, T> rows,
+      String name,
+      ToLongFunction<T> closesAt,
+      Aggregator<T, A> aggregator,
+      Class<O> resultType,
+      BiFunction<K, A, O> result) {
+    return aggregator
+        .keptBy(rows)
+        .process(
+            name,
+            aggregator.type(),
+            resultType,
+            (row, state, out) -> {
+              if (wakesOnTime(state, closesAt.applyAsLong(row))) {
+                state.set(
+                    aggregator.add(state.orElse(aggregator.empty()), row, Weights.of(row), state));
+              }
+            },
+            (key, state, out) -> {
+              A totals = Objects.requireNonNull(state.remove());
+              aggregator.clearFields(state);
+              if (aggregator.rows(totals) > 0) {
+                out.emit(result.apply(key, totals));
+              }
+            });
   }
 
   /**
@@ -61,70 +74,95 @@ public final class WindowAggregates {
    *
    * @param closesAt gives the watermark that closes a window, from its end
    */
-  public static <K, T, A, O> Flow<O> cumulating(KeyedFlow<K, T> rows, String name, WindowCuts cuts, ToLongFunction<T> time, LongUnaryOperator closesAt, Aggregator<T, A> aggregator, Class<O> resultType, Result<K, A, O> result) {
-    StateField<SortedMapState<Long, A>> stepsField = StateField.sortedMap("steps", Long.class, aggregator.type());
+  public static <K, T, A, O> Flow<O> cumulating(
+      KeyedFlow<K, T> rows,
+      String name,
+      WindowCuts cuts,
+      ToLongFunction<T> time,
+      LongUnaryOperator closesAt,
+      Aggregator<T, A> aggregator,
+      Class<O> resultType,
+      Result<K, A, O> result) {
+    StateField<SortedMapState<Long, A>> stepsField =
+        StateField.sortedMap("steps", Long.class, aggregator.type());
     TimeQueue<T> waiting = new TimeQueue<>("waiting", aggregator.rowType());
-    return aggregator.keptBy(rows).keeping(stepsField, waiting.field()).process(name, aggregator.type(), resultType,
-        (row, state, out) -> {
-          long at = time.applyAsLong(row);
-          long lastEnd = cuts.cycleStart(at) + cuts.size();
-          long end = cuts.stepEnd(at);
-          if (closesAt.applyAsLong(end) <= state.watermark()) {
-            state.countLate();
-            if (closesAt.applyAsLong(lastEnd) <= state.watermark()) {
-              return;
-            }
-            while (closesAt.applyAsLong(end) <= state.watermark()) {
-              end += cuts.step();
-            }
-          }
-          SortedMapState<Long, A> steps = state.get(stepsField);
-          A before = steps.get(end);
-          A step = before == null ? aggregator.empty() : before;
-          if (aggregator instanceof Aggregator.Merging<T, A>) {
-            step = aggregator.add(step, row, Weights.of(row), null);
-          } else {
-            waiting.add(state, end, row);
-          }
-          steps.put(end, step);
-          if (before == null) {
-            state.wakeAt(closesAt.applyAsLong(Objects.requireNonNull(steps.firstEntry()).getKey()));
-          }
-        },
-        (key, state, out) -> {
-          SortedMapState<Long, A> steps = state.get(stepsField);
-          Map.Entry<Long, A> step = Objects.requireNonNull(steps.pollFirstEntry());
-          long end = step.getKey();
-          long start = cuts.cycleStart(end - 1);
-          A totals = state.orElse(aggregator.empty());
-          if (aggregator instanceof Aggregator.Merging<T, A> merging) {
-            totals = merging.merge(totals, step.getValue());
-          }
-          for (T row = waiting.poll(state, end); row != null; row = waiting.poll(state, end)) {
-            totals = aggregator.add(totals, row, Weights.of(row), state);
-          }
-          if (aggregator.rows(totals) > 0) {
-            out.emit(result.of(key, start, end, totals));
-          }
-          if (end == start + cuts.size()) {
-            state.remove();
-            aggregator.clearFields(state);
-            return;
-          }
-          state.set(totals);
-          if (steps.get(end + cuts.step()) == null) {
-            steps.put(end + cuts.step(), aggregator.empty());
-          }
-          state.wakeAt(closesAt.applyAsLong(end + cuts.step()));
-        });
+    return aggregator
+        .keptBy(rows)
+        .keeping(stepsField, waiting.field())
+        .process(
+            name,
+            aggregator.type(),
+            resultType,
+            (row, state, out) -> {
+              long at = time.applyAsLong(row);
+              long lastEnd = cuts.cycleStart(at) + cuts.size();
+              long end = cuts.stepEnd(at);
+              if (closesAt.applyAsLong(end) <= state.watermark()) {
+                state.countLate();
+                if (closesAt.applyAsLong(lastEnd) <= state.watermark()) {
+                  return;
+                }
+                while (closesAt.applyAsLong(end) <= state.watermark()) {
+                  end += cuts.step();
+                }
+              }
+              SortedMapState<Long, A> steps = state.get(stepsField);
+              A before = steps.get(end);
+              A step = before == null ? aggregator.empty() : before;
+              if (aggregator instanceof Aggregator.Merging<T, A>) {
+                step = aggregator.add(step, row, Weights.of(row), null);
+              } else {
+                waiting.add(state, end, row);
+              }
+              steps.put(end, step);
+              if (before == null) {
+                state.wakeAt(
+                    closesAt.applyAsLong(Objects.requireNonNull(steps.firstEntry()).getKey()));
+              }
+            },
+            (key, state, out) -> {
+              SortedMapState<Long, A> steps = state.get(stepsField);
+              Map.Entry<Long, A> step = Objects.requireNonNull(steps.pollFirstEntry());
+              long end = step.getKey();
+              long start = cuts.cycleStart(end - 1);
+              A totals = state.orElse(aggregator.empty());
+              if (aggregator instanceof Aggregator.Merging<T, A> merging) {
+                totals = merging.merge(totals, step.getValue());
+              }
+              for (T row = waiting.poll(state, end); row != null; row = waiting.poll(state, end)) {
+                totals = aggregator.add(totals, row, Weights.of(row), state);
+              }
+              if (aggregator.rows(totals) > 0) {
+                out.emit(result.of(key, start, end, totals));
+              }
+              if (end == start + cuts.size()) {
+                state.remove();
+                aggregator.clearFields(state);
+                return;
+              }
+              state.set(totals);
+              if (steps.get(end + cuts.step()) == null) {
+                steps.put(end + cuts.step(), aggregator.empty());
+              }
+              state.wakeAt(closesAt.applyAsLong(end + cuts.step()));
+            });
   }
 
   /**
    * Windows of processing time, by the clock of the task that has the key, so that no row is late.
    * An aggregator that has fields needs windows that don't overlap.
    */
-  public static <K, T, A, O> Flow<O> onTheClock(KeyedFlow<K, T> rows, String name, WindowCuts cuts, ZoneRules zone, Aggregator<T, A> aggregator, Class<O> resultType, Function<T, K> keyOf, Result<K, A, O> result) {
-    StateField<SortedMapState<OpenWindow, A>> field = StateField.sortedMap("windows", OpenWindow.class, aggregator.type());
+  public static <K, T, A, O> Flow<O> onTheClock(
+      KeyedFlow<K, T> rows,
+      String name,
+      WindowCuts cuts,
+      ZoneRules zone,
+      Aggregator<T, A> aggregator,
+      Class<O> resultType,
+      Function<T, K> keyOf,
+      Result<K, A, O> result) {
+    StateField<SortedMapState<OpenWindow, A>> field =
+        StateField.sortedMap("windows", OpenWindow.class, aggregator.type());
     class Closer {
       void closeUntil(long now, K key, KeyState<Boolean> state, Emitter<O> out) {
         for (Map.Entry<OpenWindow, A> entry : state.get(field)) {
@@ -148,24 +186,32 @@ public final class WindowAggregates {
       }
     }
     Closer closer = new Closer();
-    return aggregator.keptBy(rows).keeping(field, CLOCK).process(name, Boolean.class, resultType,
-        (row, state, out) -> {
-          long now = System.currentTimeMillis();
-          closer.closeUntil(now, keyOf.apply(row), state, out);
-          SortedMapState<OpenWindow, A> open = state.get(field);
-          cuts.forEach(Zones.toLocal(now * Micros.MILLI, zone), (start, end) -> {
-            OpenWindow window = new OpenWindow(end, start);
-            A totals = Objects.requireNonNullElse(open.get(window), aggregator.empty());
-            open.put(window, aggregator.add(totals, row, Weights.of(row), state));
-          });
-          closer.setTimer(state);
-        },
-        (key, state, out) -> {
-          // At the end of input the timer fires early, so the window decides and not the clock.
-          long end = Objects.requireNonNull(state.get(field).firstEntry()).getKey().end();
-          closer.closeUntil(Zones.lastMillisBefore(end, zone) + 1, key, state, out);
-          closer.setTimer(state);
-        });
+    return aggregator
+        .keptBy(rows)
+        .keeping(field, CLOCK)
+        .process(
+            name,
+            Boolean.class,
+            resultType,
+            (row, state, out) -> {
+              long now = System.currentTimeMillis();
+              closer.closeUntil(now, keyOf.apply(row), state, out);
+              SortedMapState<OpenWindow, A> open = state.get(field);
+              cuts.forEach(
+                  Zones.toLocal(now * Micros.MILLI, zone),
+                  (start, end) -> {
+                    OpenWindow window = new OpenWindow(end, start);
+                    A totals = Objects.requireNonNullElse(open.get(window), aggregator.empty());
+                    open.put(window, aggregator.add(totals, row, Weights.of(row), state));
+                  });
+              closer.setTimer(state);
+            },
+            (key, state, out) -> {
+              // At the end of input the timer fires early, so the window decides and not the clock.
+              long end = Objects.requireNonNull(state.get(field).firstEntry()).getKey().end();
+              closer.closeUntil(Zones.lastMillisBefore(end, zone) + 1, key, state, out);
+              closer.setTimer(state);
+            });
   }
 
   /** Sets the timer for a window's close. If that has passed, counts the row as late instead. */

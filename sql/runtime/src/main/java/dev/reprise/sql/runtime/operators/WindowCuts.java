@@ -1,7 +1,5 @@
 package dev.reprise.sql.runtime.operators;
 
-
-
 /** Cuts time into tumbling, hopping or cumulating windows. All of its times are microseconds. */
 public record WindowCuts(long size, long step, long offset, boolean cumulating) {
   /** Takes the bounds of a window, which includes its start and not its end. */
