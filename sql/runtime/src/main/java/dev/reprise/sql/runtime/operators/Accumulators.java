@@ -3,6 +3,7 @@ package dev.reprise.sql.runtime.operators;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.MapState;
+import dev.reprise.api.SortedMapState;
 import dev.reprise.sql.runtime.functions.StringFunctions;
 import java.util.ArrayList;
 import java.util.List;

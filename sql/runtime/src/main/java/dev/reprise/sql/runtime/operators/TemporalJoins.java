@@ -4,6 +4,7 @@ import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
+import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import java.util.List;
 import java.util.Map;

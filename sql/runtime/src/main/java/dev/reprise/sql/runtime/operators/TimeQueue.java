@@ -1,6 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.KeyState;
+import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import java.util.Map;
 import java.util.Objects;

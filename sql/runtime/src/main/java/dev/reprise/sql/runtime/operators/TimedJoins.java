@@ -7,6 +7,7 @@ import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.MapState;
+import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import java.util.Map;
 import java.util.Objects;

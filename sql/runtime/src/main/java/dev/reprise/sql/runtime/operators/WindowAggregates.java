@@ -4,6 +4,7 @@ import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
 import dev.reprise.sql.runtime.functions.Micros;
