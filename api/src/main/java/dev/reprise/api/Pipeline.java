@@ -18,6 +18,12 @@ public interface Pipeline {
   /** The value given with {@code --set key=value}, or {@code fallback}. */
   String parameter(String key, String fallback);
 
+  /**
+   * Reads and writes single values as a message would hold them, such as Kafka's keys. The format
+   * can't be one with a registry.
+   */
+  <T> Format.Custom<T> codec(Class<T> type, Format<? super T> format);
+
   /** Declares a lookup. Questions and answers may be of any type that a record may hold. */
   <Q, A> Lookup.Builder<Q, A> lookup(String name, Class<Q> questionType, Class<A> answerType);
 

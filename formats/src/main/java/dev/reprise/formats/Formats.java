@@ -85,6 +85,12 @@ public final class Formats {
           case Format.Text _ -> (value, out) -> out.write(((String) value).getBytes(UTF_8));
           case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.forOutput(type), rules);
           case Format.Custom<?> custom -> new CustomFormat<>(custom, type, rules);
+          case Format.Mended<?> it -> encoder((Format<T>) it.format(), type, rules, toFile);
+          case Format.Converted<?, ?> it -> {
+            var converted = (Format.Converted<T, Object>) it;
+            var values = encoder(converted.value(), converted.valueType(), rules, toFile);
+            yield (value, out) -> values.encode(converted.toValue().apply(value), out);
+          }
           case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
               throw new IllegalArgumentException(
                   "an output takes one Format.envelope, and no Format.messages");
@@ -218,6 +224,8 @@ public final class Formats {
       case Format.Custom<?> custom ->
           custom.isLines() ? new Encoding.Lines() : new Encoding.Delimited();
       case Format.Messages<?, ?> messages -> describe(messages.value(), messages.valueType(), name);
+      case Format.Mended<?> it -> describe(it.format(), type, name);
+      case Format.Converted<?, ?> it -> describe(it.value(), it.valueType(), name);
       case Format.Enveloped<?> enveloped -> describe(enveloped.value(), type, name);
     };
   }

@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import dev.reprise.api.internal.WrittenWithSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ public final class AvroClasses {
 
   /** The schema that a class was generated from, as JSON, or null for any other class. */
   public static @Nullable String schemaOf(Class<?> type) {
-    return isRecord(type) ? classSchema(type) : null;
+    WrittenWithSchema given = type.getAnnotation(WrittenWithSchema.class);
+    return given != null ? given.value() : isRecord(type) ? classSchema(type) : null;
   }
 
   /** The schemas of the generated records and enums that a type is or holds, at any depth. */

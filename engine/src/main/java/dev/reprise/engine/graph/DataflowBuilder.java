@@ -11,6 +11,7 @@ import dev.reprise.effects.Redirected;
 import dev.reprise.engine.graph.Logic.EventTime;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.SetAside;
+import dev.reprise.formats.SingleValues;
 import dev.reprise.store.manifest.Plan;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -100,6 +101,11 @@ final class DataflowBuilder implements Pipeline {
         return records;
       }
     };
+  }
+
+  @Override
+  public <T> Format.Custom<T> codec(Class<T> type, Format<? super T> format) {
+    return new SingleValues<>(type, format);
   }
 
   @Override

@@ -21,9 +21,7 @@ final class TypeChecks {
       ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
       Format<?> format =
           it.format() instanceof Format.Enveloped<?> outer ? outer.value() : it.format();
-      if (!(format instanceof Format.Custom)) {
-        NewTypeCheck.asEncoded(it.type());
-      }
+      checkEncoded(format, it.type());
     }
     if (stage.logic() instanceof Logic.Source<?> source) {
       ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
@@ -35,9 +33,18 @@ final class TypeChecks {
     }
   }
 
+  private static void checkEncoded(Format<?> format, Class<?> type) {
+    if (format instanceof Format.Converted<?, ?> it) {
+      checkEncoded(it.value(), it.valueType());
+    } else if (!(format instanceof Format.Custom)) {
+      NewTypeCheck.asEncoded(type);
+    }
+  }
+
   private static void checkDecoded(Format<?> format, Class<?> type) {
     switch (format) {
       case Format.Messages<?, ?> it -> checkDecoded(it.value(), it.valueType());
+      case Format.Mended<?> it -> checkDecoded(it.format(), type);
       case Format.Json _, Format.Csv _, Format.Avro _, Format.RegistryAvro _ ->
           NewTypeCheck.asDecoded(type);
       default -> {}

@@ -1,6 +1,7 @@
 package dev.reprise.formats.decoding;
 
 import dev.reprise.api.Format;
+import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.Rule;
 import java.util.function.Function;
@@ -27,6 +28,10 @@ public interface Decoders {
     return switch ((Format<?>) format) {
       case Format.Json _ -> new JsonDecoder<>((LineReader<T>) json.apply(type), rules());
       case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type, this, json);
+      case Format.Mended<?> mended -> {
+        var inner = (Format<T>) mended.format();
+        yield new MendingDecoder<>(withJson(inner, type, json), mended, withJson(inner, type, it -> JsonLines.reader(it, rules())));
+      }
       default -> (Decoder<T>) of(format, type);
     };
   }

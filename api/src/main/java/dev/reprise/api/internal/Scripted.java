@@ -1,0 +1,17 @@
+package dev.reprise.api.internal;
+
+import dev.reprise.api.PipelineDefinition;
+import java.util.List;
+/** A definition that was compiled from a script, and so can say what its state means. */
+public interface Scripted extends PipelineDefinition {
+  /**
+   * An operator with state, or an output that takes updates.
+   *
+   * @param description what it does, and where the script asks for that
+   * @param meaning equal in two versions just if the one can carry on with what the other has kept
+   * @param updatedBy the operators that may retract rows which they have sent it
+   */
+  record Part(String name, boolean output, String description, String meaning, List<String> updatedBy) {}
+
+  List<Part> parts();
+}

@@ -1,0 +1,47 @@
+package dev.reprise.formats;
+import dev.reprise.formats.decoding.Decoder;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+
+/** One of Reprise's formats, lent to a pipeline's own code. One task owns each instance. */
+public final class SingleValues<T> implements Format.Custom<T> {
+  private final Decoder<T> decoder;
+  private final Encoder<T> encoder;
+  private final Sink.Receiver finisher;
+  private final ByteWriter staged = new ByteWriter();
+  private byte @Nullable [] finished;
+
+  public SingleValues(Class<T> type, Format<? super T> format) {
+    if ((Format<?>) format instanceof Format.RegistryAvro || (Format<?>) format instanceof Format.RegistryProtobuf) {
+      throw new IllegalArgumentException("a codec can't use a registry, which a replay would not have");
+    }
+    decoder = Formats.decoder(format, type);
+    encoder = Formats.encoder(format, type);
+    try {
+      finisher = OutgoingValues.before((_, message) -> finished = message.value(), Formats.describe(format, type, ""));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public @Nullable T decode(byte[] bytes) {
+    return decoder.decode(Bytes.of(bytes));
+  }
+
+  @Override
+  public byte[] encode(T value) throws IOException {
+    staged.clear();
+    encoder.encode(value, staged);
+    finisher.accept("", Message.of(staged.toArray()));
+    return requireNonNull(finished);
+  }
+}
