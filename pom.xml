@@ -34,6 +34,8 @@
     <module>history</module>
     <module>sql/runtime</module>
     <module>junit</module>
+    <module>sql/plan</module>
+    <module>sql/compile</module>
     <module>s3</module>
     <module>kafka</module>
     <module>protocol</module>

@@ -80,22 +80,28 @@ public sealed interface Format<T> {
     return new Enveloped<>(value, address);
   }
 
-  /** For an output that writes another value in each record's place. An envelope around it still sees the record. */
-  static <T, V> Format<T> converted(Class<V> valueType, Function<T, V> toValue, Format<? super V> value) {
+  /**
+   * For an output that writes another value in each record's place. An envelope around it still
+   * sees the record.
+   */
+  static <T, V> Format<T> converted(
+      Class<V> valueType, Function<T, V> toValue, Format<? super V> value) {
     return new Converted<>(valueType, toValue, value);
   }
 
   /**
-   * For an input whose records may need mending. Each that {@code format} refuses is read again from
-   * what {@code mend} makes of its bytes, or is passed over if that is null.
+   * For an input whose records may need mending. Each that {@code format} refuses is read again
+   * from what {@code mend} makes of its bytes, or is passed over if that is null.
    */
   static <T> Format<T> mended(Format<T> format, Function<byte[], byte @Nullable []> mend) {
     return new Mended<>(format, mend);
   }
 
-  record Converted<T, V>(Class<V> valueType, Function<T, V> toValue, Format<? super V> value) implements Format<T> {}
+  record Converted<T, V>(Class<V> valueType, Function<T, V> toValue, Format<? super V> value)
+      implements Format<T> {}
 
-  record Mended<T>(Format<T> format, Function<byte[], byte @Nullable []> mend) implements Format<T> {
+  record Mended<T>(Format<T> format, Function<byte[], byte @Nullable []> mend)
+      implements Format<T> {
     public Mended {
       if (!((Format<?>) format instanceof Json || (Format<?>) format instanceof Csv)) {
         throw new IllegalArgumentException("only JSON and CSV can be mended");

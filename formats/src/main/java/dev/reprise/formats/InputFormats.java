@@ -31,8 +31,10 @@ record InputFormats(int rules, InputUse use) implements Decoders {
               exact ? new ProtobufScreen(type, use) : null,
               rules);
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type, rules);
-      case Format.Json _, Format.Messages<?, ?> _, Format.Mended<?> _ -> throw new AssertionError(format);
-      case Format.Converted<?, ?> _ -> throw new IllegalArgumentException("only an output takes Format.converted");
+      case Format.Json _, Format.Messages<?, ?> _, Format.Mended<?> _ ->
+          throw new AssertionError(format);
+      case Format.Converted<?, ?> _ ->
+          throw new IllegalArgumentException("only an output takes Format.converted");
       case Format.Enveloped<?> _ ->
           throw new IllegalArgumentException("an input takes Format.messages, not Format.envelope");
     };

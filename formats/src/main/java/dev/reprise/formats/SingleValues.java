@@ -1,15 +1,16 @@
 package dev.reprise.formats;
-import dev.reprise.formats.decoding.Decoder;
+
+import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.decoding.Decoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.bytes.Bytes;
 
 /** One of Reprise's formats, lent to a pipeline's own code. One task owns each instance. */
 public final class SingleValues<T> implements Format.Custom<T> {
@@ -20,13 +21,17 @@ public final class SingleValues<T> implements Format.Custom<T> {
   private byte @Nullable [] finished;
 
   public SingleValues(Class<T> type, Format<? super T> format) {
-    if ((Format<?>) format instanceof Format.RegistryAvro || (Format<?>) format instanceof Format.RegistryProtobuf) {
-      throw new IllegalArgumentException("a codec can't use a registry, which a replay would not have");
+    if ((Format<?>) format instanceof Format.RegistryAvro
+        || (Format<?>) format instanceof Format.RegistryProtobuf) {
+      throw new IllegalArgumentException(
+          "a codec can't use a registry, which a replay would not have");
     }
     decoder = Formats.decoder(format, type);
     encoder = Formats.encoder(format, type);
     try {
-      finisher = OutgoingValues.before((_, message) -> finished = message.value(), Formats.describe(format, type, ""));
+      finisher =
+          OutgoingValues.before(
+              (_, message) -> finished = message.value(), Formats.describe(format, type, ""));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,6 +2,7 @@ package dev.reprise.api.internal;
 
 import dev.reprise.api.PipelineDefinition;
 import java.util.List;
+
 /** A definition that was compiled from a script, and so can say what its state means. */
 public interface Scripted extends PipelineDefinition {
   /**
@@ -11,7 +12,8 @@ public interface Scripted extends PipelineDefinition {
    * @param meaning equal in two versions just if the one can carry on with what the other has kept
    * @param updatedBy the operators that may retract rows which they have sent it
    */
-  record Part(String name, boolean output, String description, String meaning, List<String> updatedBy) {}
+  record Part(
+      String name, boolean output, String description, String meaning, List<String> updatedBy) {}
 
   List<Part> parts();
 }

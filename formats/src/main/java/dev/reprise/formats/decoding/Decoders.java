@@ -30,7 +30,10 @@ public interface Decoders {
       case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type, this, json);
       case Format.Mended<?> mended -> {
         var inner = (Format<T>) mended.format();
-        yield new MendingDecoder<>(withJson(inner, type, json), mended, withJson(inner, type, it -> JsonLines.reader(it, rules())));
+        yield new MendingDecoder<>(
+            withJson(inner, type, json),
+            mended,
+            withJson(inner, type, it -> JsonLines.reader(it, rules())));
       }
       default -> (Decoder<T>) of(format, type);
     };

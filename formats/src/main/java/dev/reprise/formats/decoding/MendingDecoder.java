@@ -1,16 +1,17 @@
 package dev.reprise.formats.decoding;
 
 import dev.reprise.api.Format;
-import org.jspecify.annotations.Nullable;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.BadLine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the pipeline's code a record that can't be read, and reads what that makes of it.
  *
  * @param second is as {@code first}, but has no part in logging the lines
  */
-record MendingDecoder<T>(Decoder<T> first, Format.Mended<?> format, Decoder<T> second) implements Decoder<T> {
+record MendingDecoder<T>(Decoder<T> first, Format.Mended<?> format, Decoder<T> second)
+    implements Decoder<T> {
   @Override
   public void context(Bytes context) {
     first.context(context);

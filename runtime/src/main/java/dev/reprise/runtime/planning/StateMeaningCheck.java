@@ -1,6 +1,7 @@
 package dev.reprise.runtime.planning;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
@@ -78,6 +79,10 @@ public final class StateMeaningCheck {
   private final Set<String> staying;
   private final Set<String> atRisk;
   private final Dataflow changed;
+
+  /** Null unless both versions were compiled from scripts. */
+  private final @Nullable ScriptMeanings scripts;
+
   private boolean mendsTotals;
 
   /** Why each operator's keys, or its totals, could not be compared. */
@@ -105,6 +110,15 @@ public final class StateMeaningCheck {
             .map(TaskSnapshot::operator)
             .filter(name -> staying.contains(name) && !kept.contains(name))
             .collect(Collectors.toSet());
+    Set<String> carriedOn = new HashSet<>(atRisk);
+    snapshots.stream()
+        .map(TaskSnapshot::operator)
+        .filter(it -> was.plan.isSource(it) && !kept.contains(it))
+        .forEach(carriedOn::add);
+    this.scripts =
+        is.definition.get() instanceof Scripted now && was.definition.get() instanceof Scripted old
+            ? new ScriptMeanings(old, now, carriedOn)
+            : null;
   }
 
   /** Lets an aggregate give other totals, as a repair's fix may from the epoch that it names. */
@@ -115,6 +129,9 @@ public final class StateMeaningCheck {
 
   /** What the records show against the new version's taking over the snapshots, or null. */
   public @Nullable String refusal() throws IOException {
+    if (scripts != null) {
+      return scripts.refusal();
+    }
     for (Plan.Operator operator : was.plan.operators()) {
       String refusal = atRisk.contains(operator.name()) ? unfit(operator) : null;
       if (refusal == null && staying.contains(operator.name())) {
@@ -130,7 +147,7 @@ public final class StateMeaningCheck {
   /** As {@link #refusal}, but state that could not be tried is a reason too. */
   public @Nullable String refusalUnlessTried() throws IOException {
     String refusal = refusal();
-    if (refusal != null) {
+    if (refusal != null || scripts != null) {
       return refusal;
     }
     Map<String, String> untried = new TreeMap<>(untriedTotals);

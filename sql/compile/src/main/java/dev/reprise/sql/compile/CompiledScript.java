@@ -1,0 +1,15 @@
+package dev.reprise.sql.compile;
+
+import dev.reprise.sql.plan.catalog.ScriptSettings;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * A script's jar, and what the script says of how to run it. The jar holds no address and no
+ * credential.
+ *
+ * @param inputs each input's URL by its name, which is its table's
+ * @param outputs each output's, likewise
+ */
+public record CompiledScript(
+    Path jar, Map<String, String> inputs, Map<String, String> outputs, ScriptSettings settings) {}

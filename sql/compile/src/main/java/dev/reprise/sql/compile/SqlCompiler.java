@@ -1,0 +1,52 @@
+package dev.reprise.sql.compile;
+
+import dev.reprise.sql.plan.InsertPlan;
+import dev.reprise.sql.plan.SqlSession;
+import dev.reprise.sql.plan.functions.FunctionCatalog;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.ScriptParser;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.syntax.Statement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Compiles scripts. Each method throws {@link SqlRefused} for one that is wrong or not supported.
+ */
+public final class SqlCompiler {
+  private SqlCompiler() {}
+
+  /**
+   * Writes one pipeline that runs all of a script's INSERTs. A bare SELECT is printed, as the
+   * output {@code result}.
+   */
+  public static CompiledScript compile(String script, Path jar) throws IOException {
+    try (var functions = new FunctionCatalog()) {
+      var session = new SqlSession(functions);
+      List<InsertPlan> inserts = new ArrayList<>();
+      for (Statement statement : ScriptParser.parse(script)) {
+        List<InsertPlan> planned = session.take(statement);
+        inserts.addAll(statement instanceof Statement.Explain ? List.of() : planned);
+      }
+      if (inserts.isEmpty()) {
+        throw new SqlRefused(Place.UNKNOWN, "the script has no INSERT or SELECT to run");
+      }
+      return compile(inserts, functions, jar);
+    }
+  }
+
+  public static CompiledScript compile(
+      List<InsertPlan> inserts, FunctionCatalog functions, Path jar) throws IOException {
+    var translator = new Translator(inserts);
+    ScriptJar.write(translator, functions.jars(), jar);
+    return new CompiledScript(
+        jar, translator.outline.inputs, translator.outline.outputs, translator.settings());
+  }
+
+  /** Lists the inputs, operators and outputs that the INSERTs become. */
+  public static String explain(List<InsertPlan> inserts) {
+    return new Translator(inserts).outline.toString();
+  }
+}

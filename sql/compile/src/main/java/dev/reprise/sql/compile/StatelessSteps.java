@@ -1,0 +1,252 @@
+package dev.reprise.sql.compile;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.sql.compile.code.ExpressionCode;
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.NestedCode;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.TimeRole;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.functions.FlinkOperators;
+import dev.reprise.sql.plan.steps.Calcs;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.UniqueKey;
+import dev.reprise.sql.plan.steps.WindowSpec;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the steps that keep no state. */
+record StatelessSteps(Translation translation) {
+  /** {@code exact} is whether each retraction must equal the row that it retracts. */
+  RowFlow calc(Step.Calc calc, @Nullable Set<Integer> upsertKey, boolean exact) {
+    Set<Integer> inputKey =
+        upsertKey == null
+            ? null
+            : new TreeSet<>(
+                upsertKey.stream().map(it -> UniqueKey.source(calc.values().get(it))).toList());
+    // A filter on other columns may drop a key's new row, and its old one must then be retracted.
+    boolean passesUpserts =
+        inputKey != null
+            && !inputKey.contains(-1)
+            && inputKey.containsAll(Rex.used(List.of(calc.condition())));
+    RowFlow in =
+        inputKey != null && passesUpserts
+            ? translation.upserts(calc.input(), inputKey)
+            : translation.translate(calc.input());
+    if (exact) {
+      refuseVarying(
+          in,
+          in.upserts()
+              ? List.of(calc.condition())
+              : Step.concat(calc.values(), List.of(calc.condition())));
+    }
+    ExpressionCode expressions = translation.expressions(in.row().values("r"));
+    List<JavaValue> values = calc.values().stream().map(expressions::value).toList();
+    List<Field> fields = new ArrayList<>();
+    List<String> shown = new ArrayList<>();
+    Map<Integer, TimeRole> roles = new TreeMap<>();
+    for (int i = 0; i < values.size(); i++) {
+      RexNode value = calc.values().get(i);
+      String name = calc.names().get(i);
+      fields.add(new Field(name, SqlTypes.nullable(value.getType(), values.get(i).isNullable())));
+      shown.add(
+          name.matches("(\\$f|EXPR\\$)[0-9]+")
+              ? Rex.text(value, Calcs.names(calc.input())::get)
+              : name);
+      if (role(value, calc.input(), in) instanceof TimeRole role) {
+        roles.put(i, role);
+      }
+    }
+    RowClass row = RowClass.declare(translation.source(), fields, shown, in.updates(), "");
+    String kept =
+        calc.condition().isAlwaysTrue()
+            ? in.variable()
+            : "%s.filter(r -> %s)".formatted(in, expressions.isTrue(calc.condition()));
+    List<JavaValue> fitted =
+        IntStream.range(0, values.size())
+            .mapToObj(i -> inClassOf(values.get(i), fields.get(i)))
+            .toList();
+    boolean same = row.name().equals(in.row().name()) && values.equals(in.row().values("r"));
+    return translation
+        .flow(
+            row,
+            same
+                ? kept
+                : "%s.map(%s, r -> %s)"
+                    .formatted(kept, row.token(), row.create(fitted, in.row().weight("r"))))
+        .withRoles(roles, in.window())
+        .asUpserts(in.upserts());
+  }
+
+  /** Rows whose fields differ only in name have one type to Calcite, but are different records. */
+  private JavaValue inClassOf(JavaValue value, Field field) {
+    JavaSource source = translation.source();
+    return source.boxedType(value.type()).equals(source.boxedType(field.type()))
+        ? value
+        : translation.casts().cast(value, field.type());
+  }
+
+  private static @Nullable TimeRole role(RexNode value, Step input, RowFlow in) {
+    if (FlinkOperators.isProcessingTime(value)) {
+      return TimeRole.PROCESSING_TIME;
+    }
+    return isEventTime(value, input instanceof Step.Normalize it ? it.input() : input)
+        ? TimeRole.EVENT_TIME
+        : in.roles().get(Rex.column(value));
+  }
+
+  /**
+   * Whether the step is a scan, and the value is its table's event time, which may be a computed
+   * column.
+   */
+  static boolean isEventTime(RexNode value, Step step) {
+    return step instanceof Step.Scan scan
+        && scan.table().watermark() instanceof Table.Watermark watermark
+        && Rex.text(value, it -> "$" + scan.columns().get(it))
+            .equals(Rex.text(scan.table().columns().get(watermark.column()), it -> "$" + it));
+  }
+
+  private static void refuseVarying(RowFlow in, List<RexNode> expressions) {
+    Optional<RexCall> found =
+        expressions.stream().flatMap(it -> Rex.varying(it).stream()).findFirst();
+    if (in.updates() && found.isPresent()) {
+      throw new SqlRefused(
+          Place.of(found.get()),
+          found.get().getOperator().getName()
+              + " can't be applied to updating rows, since it would give a retraction another value"
+              + " than the row that it retracts");
+    }
+  }
+
+  RowFlow union(Step.Union union) {
+    List<RowFlow> inputs = union.inputs().stream().map(translation::translate).toList();
+    List<Integer> all = Rex.range(0, union.fields().size());
+    List<Field> fields =
+        all.stream()
+            .map(i ->
+                union
+                    .fields()
+                    .get(i)
+                    .nullable(inputs.stream().anyMatch(it -> it.row().get("r", i).isNullable())))
+            .toList();
+    RowClass row = translation.source().record(fields, inputs.stream().anyMatch(RowFlow::updates));
+    Map<Integer, TimeRole> roles = new TreeMap<>(inputs.getFirst().roles());
+    WindowSpec window = inputs.getFirst().window();
+    RowFlow merged = null;
+    for (RowFlow in : inputs) {
+      roles.entrySet().retainAll(in.roles().entrySet());
+      if (!Objects.equals(window, in.window())) {
+        roles.values().removeAll(List.of(TimeRole.WINDOW_START, TimeRole.WINDOW_END));
+      }
+      String mapped =
+          "%s.map(%s, r -> %s)"
+              .formatted(
+                  in,
+                  row.token(),
+                  row.create(
+                      all.stream()
+                          .map(i -> inClassOf(in.row().get("r", i), fields.get(i)))
+                          .toList(),
+                      in.row().weight("r")));
+      merged = translation.flow(row, merged == null ? mapped : merged + ".union(" + mapped + ")");
+    }
+    return requireNonNull(merged).withRoles(roles, window);
+  }
+
+  /** {@code input} is the code of a flow with one record. */
+  RowFlow values(Step.Values values, String input) {
+    ExpressionCode expressions = translation.expressions(List.of());
+    List<Integer> all = Rex.range(0, values.fields().size());
+    RowClass row =
+        translation
+            .source()
+            .record(values.fields().stream().map(it -> it.nullable(true)).toList(), false);
+    String body =
+        values.rows().stream()
+            .map(it ->
+                row.create(
+                    all.stream()
+                        .map(i ->
+                            translation
+                                .casts()
+                                .cast(expressions.value(it.get(i)), values.fields().get(i).type()))
+                        .toList()))
+            .map(it ->
+                "out.emit("
+                    + translation
+                        .source()
+                        .member("row", "private " + row.name() + " #() { return " + it + "; }")
+                    + "());")
+            .collect(joining(" "));
+    return translation.flow(
+        row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(input, row.token(), body));
+  }
+
+  RowFlow unnest(Step.Unnest unnest) {
+    RowFlow in = translation.translate(unnest.input());
+    refuseVarying(in, List.of(unnest.collection()));
+    JavaSource source = translation.source();
+    JavaValue collection = translation.expressions(in.row().values("r")).value(unnest.collection());
+    List<RelDataType> parts = SqlTypes.parts(collection.type());
+    List<JavaValue> added = new ArrayList<>();
+    if (parts.size() == 2) {
+      added.addAll(
+          List.of(
+              JavaValue.nullable("e.getKey()", parts.getFirst()),
+              JavaValue.nullable("e.getValue()", parts.getLast())));
+    } else if (parts.getFirst().isStruct()) {
+      Rex.range(0, parts.getFirst().getFieldCount())
+          .forEach(i ->
+              added.add(NestedCode.field(source, JavaValue.nullable("e", parts.getFirst()), i)));
+    } else {
+      added.add(JavaValue.nullable("e", parts.getFirst()));
+    }
+    if (unnest.ordinality()) {
+      added.add(JavaValue.notNull("n", SqlTypes.of(SqlTypeName.INTEGER)));
+    }
+    RowClass row = source.record(Step.concat(in.row().fields(), unnest.added()), in.updates());
+    Function<List<?>, String> emit =
+        values ->
+            "out.emit("
+                + row.create(Step.concat(in.row().values("r"), values), in.row().weight("r"))
+                + ");";
+    return translation
+        .flow(
+            row,
+            "%s.flatMap(%s, (r, out) -> { var all = %s; int n = 0; if (all != null) for (var e : all%s) { n++; %s } %s })"
+                .formatted(
+                    in,
+                    row.token(),
+                    collection,
+                    parts.size() == 2 ? ".entrySet()" : "",
+                    emit.apply(added),
+                    unnest.outer()
+                        ? "if (n == 0) " + emit.apply(Collections.nCopies(added.size(), "null"))
+                        : ""))
+        .withRoles(in.roles(), in.window());
+  }
+}

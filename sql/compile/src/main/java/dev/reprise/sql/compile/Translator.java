@@ -1,0 +1,350 @@
+package dev.reprise.sql.compile;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
+import dev.reprise.sql.compile.flow.TimeRole;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.compile.stateful.StatefulSteps;
+import dev.reprise.sql.compile.tables.TableReader;
+import dev.reprise.sql.compile.tables.TableWriter;
+import dev.reprise.sql.plan.InsertPlan;
+import dev.reprise.sql.plan.catalog.ScriptSettings;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.steps.Calcs;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.StepText;
+import dev.reprise.sql.plan.steps.UniqueKey;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the one class of a pipeline that runs some INSERTs. */
+final class Translator implements Translation {
+  static final String CLASS_NAME = "script.Script";
+
+  final PipelineOutline outline = new PipelineOutline();
+  private final JavaSource source = new JavaSource();
+  private final List<String> statements = new ArrayList<>();
+  private final OperatorNames operatorNames = new OperatorNames();
+  private final OperatorNames outputNames = new OperatorNames();
+  private final Meanings meanings = new Meanings();
+  private final List<Step.Scan> scans = new ArrayList<>();
+  private final Map<Table, NamedReader> readers = new HashMap<>();
+  private final Map<Table, String> outputs = new HashMap<>();
+  private final Map<String, RowFlow> translated = new HashMap<>();
+  private final Map<String, PipelineOutline.Feed> feeds = new HashMap<>();
+  private final Deque<Frame> underWay = new ArrayDeque<>();
+  private ScriptSettings settings;
+
+  private record NamedReader(String name, TableReader reader) {}
+
+  /**
+   * A step that is being translated, the inputs that it has asked for, and its operators with their
+   * state.
+   */
+  private record Frame(
+      Step step, List<Step> inputs, List<RowFlow> flows, Map<String, String> operators) {}
+
+  Translator(List<InsertPlan> inserts) {
+    settings = inserts.getFirst().settings();
+    inserts.forEach(it -> findScans(it.query()));
+    for (InsertPlan insert : inserts) {
+      settings = insert.settings();
+      insert.place().blame(() -> write(insert));
+    }
+  }
+
+  private void findScans(Step step) {
+    if (step instanceof Step.Scan scan) {
+      scans.add(scan);
+    }
+    step.inputs().forEach(this::findScans);
+  }
+
+  private RowFlow write(InsertPlan insert) {
+    Table table = insert.target();
+    Step query = insert.query();
+    String name = outputs.computeIfAbsent(table, _ -> outputNames.take(table.name(), ""));
+    var writer = new TableWriter(name, table, this);
+    List<Integer> key =
+        table.primaryKey().stream()
+            .map(it -> table.written().indexOf(table.stored().get(it)))
+            .toList();
+    boolean upserts = table.changes() == Table.Changes.UPSERTS;
+    RowFlow rows = translate(query, upserts ? new TreeSet<>(key) : null, !writer.forgets());
+    if (rows.updates() && table.changes() == Table.Changes.INSERTS && !writer.forgets()) {
+      throw new SqlRefused(
+          insert.place(),
+          "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
+              .formatted(table.name(), String.join(" and ", feed(rows).updatedBy())));
+    }
+    String meaning =
+        retractions(query, rows) + meanings.columns(query) + settings.zone().normalized();
+    if (upserts && rows.updates() && !rows.upserts()) {
+      String operator = operatorNames.take(table.name(), "-upsert");
+      outline.addOperator(
+          operator,
+          insert.place(),
+          "turn retractions into upserts",
+          "each key's live rows",
+          List.of(feed(rows)),
+          meaning + key);
+      rows =
+          flow(
+              rows.row(),
+              "Changelogs.upserts(%s, %s, %s)"
+                  .formatted(
+                      RowKey.keyBy(rows, key), JavaSource.quote(operator), rows.row().token()));
+      feeds.put(rows.variable(), new PipelineOutline.Feed(operator, List.of(operator)));
+    }
+    boolean mustMatch = rows.updates() && !writer.forgets();
+    outline.addOutput(
+        name,
+        insert.place(),
+        writer.write(rows),
+        upserts ? "upserts" : rows.updates() ? "inserts and retractions" : "inserts",
+        feed(rows),
+        !mustMatch
+            ? null
+            : upserts
+                ? meanings.rows(query) + key.stream().map(meanings.columns(query)::get).toList()
+                : meaning);
+    return rows;
+  }
+
+  /** What must stay the same if a flow's retractions are to find the rows that it sent before. */
+  private String retractions(Step step, RowFlow flow) {
+    return flow.updates() ? meanings.rows(step) + feed(flow).updatedBy() : "";
+  }
+
+  private PipelineOutline.Feed feed(RowFlow flow) {
+    return requireNonNull(feeds.get(flow.variable()));
+  }
+
+  @Override
+  public RowFlow upserts(Step step, Set<Integer> key) {
+    return translate(step, new TreeSet<>(key), true);
+  }
+
+  @Override
+  public RowFlow translate(Step step) {
+    return translate(step, null, true);
+  }
+
+  private RowFlow translate(Step step, @Nullable Set<Integer> wanted, boolean exact) {
+    Set<Integer> upsertKey = wanted != null && wanted.equals(UniqueKey.of(step)) ? wanted : null;
+    String identity =
+        structure(step) + upsertKey + (exact || !(step instanceof Step.Calc)) + settings.zone();
+    RowFlow flow = translated.get(identity);
+    if (flow == null) {
+      underWay.push(new Frame(step, new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>()));
+      flow = step.origin().place().blame(() -> dispatch(step, upsertKey, exact));
+      note(underWay.pop(), flow);
+      translated.put(identity, flow);
+    }
+    if (underWay.peek() instanceof Frame consumer) {
+      consumer.inputs.add(step);
+      consumer.flows.add(flow);
+    }
+    return flow;
+  }
+
+  /** Equal for steps that give the same rows, whatever their columns are called. */
+  private static String structure(Step step) {
+    return Meanings.digest(
+        new StepText(it -> "$" + it).of(step)
+            + (step instanceof Step.Scan scan ? scan.table().place() + "" + scan.paths() : "")
+            + step.fields().stream().map(it -> SqlTypes.text(it.type())).toList()
+            + step.inputs().stream().map(Translator::structure).toList());
+  }
+
+  private RowFlow dispatch(Step step, @Nullable Set<Integer> upsertKey, boolean exact) {
+    var stateless = new StatelessSteps(this);
+    return switch (step) {
+      case Step.Scan it -> scan(it, upsertKey != null);
+      case Step.Calc it -> stateless.calc(it, upsertKey, exact);
+      case Step.Union it -> stateless.union(it);
+      case Step.Unnest it -> stateless.unnest(it);
+      case Step.Values it -> {
+        String name = operatorNames.take(it.origin().owner(), "-values");
+        outline.addInput(name, it.origin().place(), "sequence://1", StepText.named(it));
+        RowFlow rows = stateless.values(it, TableReader.oneRecord(name));
+        feeds.put(rows.variable(), new PipelineOutline.Feed(name, List.of()));
+        yield rows;
+      }
+      case Step.Normalize it -> {
+        RowFlow upserts = translate(it.input(), new TreeSet<>(it.key()), true);
+        yield upsertKey != null
+            ? upserts
+            : flow(
+                    upserts.row(),
+                    "Changelogs.normalize(%s, %s, %s)"
+                        .formatted(
+                            RowKey.keyBy(upserts, it.key()),
+                            operator("latest", "each key's row"),
+                            upserts.row().token()))
+                .withRoles(upserts.roles(), null);
+      }
+      default -> StatefulSteps.translate(step, upsertKey, this);
+    };
+  }
+
+  private RowFlow scan(Step.Scan scan, boolean upserts) {
+    NamedReader input = readers.computeIfAbsent(scan.table(), this::read);
+    RowFlow rows = input.reader.scan(scan, upserts);
+    feeds.put(
+        rows.variable(),
+        new PipelineOutline.Feed(
+            input.name + " (" + String.join(", ", Calcs.names(scan)) + ")",
+            rows.updates() ? List.of(input.name) : List.of()));
+    return rows.withRoles(
+        Rex.columns(scan.fields()).stream()
+            .filter(it -> StatelessSteps.isEventTime(it, scan))
+            .collect(Collectors.toMap(Rex::column, _ -> TimeRole.EVENT_TIME)),
+        null);
+  }
+
+  private NamedReader read(Table table) {
+    String name = operatorNames.take(table.name(), "");
+    var reader =
+        new TableReader(name, scans.stream().filter(it -> it.table().equals(table)).toList(), this);
+    Table.Watermark watermark = table.watermark();
+    outline.addInput(
+        name,
+        table.place(),
+        reader.url(),
+        table
+                .changes()
+                .name()
+                .toLowerCase(Locale.ROOT)
+                .replace("retractions", "inserts and retractions")
+            + (watermark == null
+                ? ""
+                : ", with the watermark %s ms behind %s"
+                    .formatted(
+                        watermark.lag().toMillis(), table.columnNames().get(watermark.column()))));
+    return new NamedReader(name, reader);
+  }
+
+  /** Puts a step that has been translated in the outline. */
+  private void note(Frame frame, RowFlow result) {
+    Step step = frame.step;
+    List<PipelineOutline.Feed> inputs = frame.flows.stream().map(this::feed).toList();
+    var meaning =
+        new StringBuilder(
+            meanings.work(step) + meanings.inputColumns(step) + settings.zone().normalized());
+    for (int i = 0; i < frame.inputs.size(); i++) {
+      meaning.append(", ").append(retractions(frame.inputs.get(i), frame.flows.get(i)));
+    }
+    for (var operator : frame.operators.entrySet()) {
+      String name = operator.getKey();
+      outline.addOperator(
+          name,
+          step.origin().place(),
+          StepText.named(step),
+          operator.getValue(),
+          inputs,
+          meaning.toString());
+      inputs =
+          List.of(new PipelineOutline.Feed(name, result.updates() ? List.of(name) : List.of()));
+    }
+    String text = inputs.stream().map(PipelineOutline.Feed::text).collect(joining("\nand "));
+    feeds.putIfAbsent(
+        result.variable(),
+        new PipelineOutline.Feed(
+            frame.operators.isEmpty() ? text + "\n" + StepText.named(step) : text,
+            PipelineOutline.updaters(inputs)));
+  }
+
+  @Override
+  public String operator(String kind, String state) {
+    Frame frame = underWay.element();
+    String name = operatorNames.take(frame.step.origin().owner(), "-" + kind);
+    frame.operators.put(name, state);
+    return JavaSource.quote(name);
+  }
+
+  @Override
+  public JavaSource source() {
+    return source;
+  }
+
+  @Override
+  public ScriptSettings settings() {
+    return settings;
+  }
+
+  @Override
+  public String local(String code) {
+    String variable = "v" + statements.size();
+    statement("var " + variable + " = " + code);
+    return variable;
+  }
+
+  @Override
+  public void statement(String code) {
+    statements.add("    " + code + ";\n");
+  }
+
+  String java() {
+    String imports =
+        Stream.of(
+                "api",
+                "api.internal",
+                "sql.runtime",
+                "sql.runtime.functions",
+                "sql.runtime.operators",
+                "sql.runtime.tables",
+                "sql.runtime.values")
+            .map(it -> "import dev.reprise." + it + ".*;\n")
+            .collect(joining());
+    String parts =
+        outline.parts().stream()
+            .map(it ->
+                "\n        new Scripted.Part(%s, %s, %s, %s, List.of(%s))"
+                    .formatted(
+                        JavaSource.quote(it.name()),
+                        it.output(),
+                        JavaSource.quote(it.description()),
+                        JavaSource.quote(it.meaning()),
+                        JavaSource.list(it.updatedBy().stream().map(JavaSource::quote).toList())))
+            .collect(joining(","));
+    return """
+    package script;
+
+    %simport java.math.*;
+    import java.time.*;
+    import java.time.zone.ZoneRules;
+    import java.util.*;
+    import org.jspecify.annotations.Nullable;
+
+    public final class Script implements Scripted {
+      public void define(Pipeline pipeline) {
+    %s  }
+
+      public List<Scripted.Part> parts() {
+        return List.of(%s);
+      }
+
+    %s}
+    """
+        .formatted(imports, String.join("", statements), parts, source.members());
+  }
+}

@@ -1,0 +1,155 @@
+package dev.reprise.sql.compile.code;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.sql.plan.functions.FunctionCatalog;
+import dev.reprise.sql.plan.functions.Overload;
+import dev.reprise.sql.plan.functions.UserFunction;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.ImplicitCasts;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Method;
+import java.time.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Writes calls of the runtime's functions, and of a user's own. */
+record CallCode(JavaSource source, CastCode casts) {
+  /** A unit of time or a like keyword, as an argument. Its code is its name. */
+  static JavaValue symbol(String name) {
+    return JavaValue.notNull(name, SqlTypes.of(SqlTypeName.SYMBOL));
+  }
+
+  private static boolean isSymbol(JavaValue value) {
+    return value.type().getSqlTypeName() == SqlTypeName.SYMBOL;
+  }
+
+  /** Calls the runtime's function of this name, and gives its result the type. */
+  JavaValue builtIn(String name, List<JavaValue> arguments, RelDataType type) {
+    List<RelDataType> types = arguments.stream().map(JavaValue::type).toList();
+    Overload.Fit fit =
+        FunctionCatalog.builtIn(name, types)
+            .orElseThrow(() ->
+                SqlRefused.unsupported(
+                    Place.UNKNOWN,
+                    "the function %s(%s)"
+                        .formatted(
+                            name, types.stream().map(SqlTypes::text).collect(joining(", ")))));
+    JavaValue result = invoke(fit, arguments);
+    if (SqlTypeUtil.isDecimal(result.type()) && SqlTypeUtil.isDecimal(type)) {
+      return CastCode.fitted(result, type);
+    }
+    // Calcite's lengths of text are only estimates, so nothing is cut or padded to them.
+    return ImplicitCasts.changeNothing(result.type(), type)
+            || (SqlTypeUtil.isDatetime(type)
+                && result.type().getSqlTypeName() == type.getSqlTypeName())
+        ? new JavaValue(result.code(), SqlTypes.nullable(type, result.isNullable()))
+        : casts.cast(result, type);
+  }
+
+  JavaValue invoke(Overload.Fit fit, List<JavaValue> arguments) {
+    Method method = fit.method();
+    List<Integer> all = Rex.range(0, arguments.size());
+    List<Integer> computed =
+        all.stream().filter(i -> constant(arguments.get(i), parameter(method, i)) == null).toList();
+    return source.call(
+        computed.stream().map(i -> casts.cast(arguments.get(i), fit.arguments().get(i))).toList(),
+        i -> !isNullable(parameter(method, computed.get(i))),
+        values -> {
+          List<String> passed = new ArrayList<>();
+          for (int i : all) {
+            AnnotatedType parameter = parameter(method, i);
+            passed.add(
+                computed.contains(i)
+                    ? parsed(values.get(computed.indexOf(i)), parameter)
+                    : requireNonNull(constant(arguments.get(i), parameter)));
+          }
+          if (Stream.of(method.getParameterTypes()).anyMatch(ZoneRules.class::equals)) {
+            passed.add(casts.zoneRules());
+          }
+          return new JavaValue(
+              "%s.%s(%s)"
+                  .formatted(
+                      method.getDeclaringClass().getCanonicalName(),
+                      method.getName(),
+                      JavaSource.list(passed)),
+              SqlTypes.nullable(fit.result(), isNullable(method.getAnnotatedReturnType())));
+        });
+  }
+
+  /** As in Flink, the function is given each NULL that its parameter can hold. */
+  JavaValue user(UserFunction function, List<JavaValue> arguments) {
+    Overload.Fit fit = function.fit(arguments.stream().map(JavaValue::type).toList());
+    List<JavaValue> converted =
+        Rex.range(0, arguments.size()).stream()
+            .map(i ->
+                JavaTimes.convert(
+                    source,
+                    casts.cast(arguments.get(i), fit.arguments().get(i)),
+                    JavaTimes.typeFor(fit.arguments().get(i))))
+            .toList();
+    String statements =
+        "try { return %s.eval(%s); } catch (RuntimeException e) { throw e; } catch (Exception e) { throw new IllegalStateException(e); }"
+            .formatted(
+                source.instanceOf(function.type()),
+                JavaSource.list(
+                    Rex.range(0, arguments.size()).stream().map(i -> "a" + i).toList()));
+    JavaValue result =
+        source.call(
+            converted,
+            i ->
+                parameter(fit.method(), i).getType() instanceof Class<?> type && type.isPrimitive(),
+            values ->
+                source.method(
+                    values, SqlTypes.nullable(JavaTimes.typeFor(fit.result())), statements));
+    return SqlTypeUtil.isDecimal(fit.result())
+        ? CastCode.fitted(result, fit.result())
+        : JavaTimes.convert(source, result, fit.result());
+  }
+
+  private static AnnotatedType parameter(Method method, int index) {
+    int last = method.getParameterCount() - 1;
+    AnnotatedType type = method.getAnnotatedParameterTypes()[Math.min(index, last)];
+    return method.isVarArgs() && index >= last
+        ? ((java.lang.reflect.AnnotatedArrayType) type).getAnnotatedGenericComponentType()
+        : type;
+  }
+
+  private static boolean isNullable(AnnotatedType type) {
+    return type.isAnnotationPresent(Nullable.class);
+  }
+
+  /**
+   * The code for a keyword, or for a pattern that need be parsed only once. Null for any other
+   * argument.
+   */
+  private @Nullable String constant(JavaValue argument, AnnotatedType parameter) {
+    if (!(parameter.getType() instanceof Class<?> type)
+        || !type.getName().startsWith("dev.reprise.")) {
+      return null;
+    } else if (!isSymbol(argument)) {
+      return argument.code().matches("\"[^\"]*\"")
+          ? source.constant(type.getCanonicalName(), parsed(argument, parameter))
+          : null;
+    } else if (Stream.of(type.getEnumConstants())
+        .noneMatch(it -> it.toString().equals(argument.code()))) {
+      throw SqlRefused.unsupported(Place.UNKNOWN, argument.code());
+    }
+    return type.getCanonicalName() + "." + argument;
+  }
+
+  private static String parsed(JavaValue argument, AnnotatedType parameter) {
+    return parameter.getType() instanceof Class<?> type && type.getName().startsWith("dev.reprise.")
+        ? type.getCanonicalName() + ".of(" + argument + ")"
+        : argument.code();
+  }
+}

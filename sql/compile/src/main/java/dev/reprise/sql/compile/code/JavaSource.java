@@ -1,0 +1,232 @@
+package dev.reprise.sql.compile.code;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactoryImpl;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** The members of the one class that a script becomes. Equal members are written once. */
+public final class JavaSource {
+  private static final int LONGEST_LITERAL = 16_000;
+
+  /** Each member's name, by its text, in which # stands for that name. */
+  private final Map<String, String> members = new LinkedHashMap<>();
+
+  private final Set<Class<?>> userClasses = new LinkedHashSet<>();
+
+  /** A Java literal with exactly this text. */
+  public static String quote(String text) {
+    if (text.length() > LONGEST_LITERAL) {
+      return quote(text.substring(0, LONGEST_LITERAL))
+          + ".concat("
+          + quote(text.substring(LONGEST_LITERAL))
+          + ")";
+    }
+    var literal = new StringBuilder("\"");
+    text.chars()
+        .forEach(c ->
+            literal.append(
+                c > '~'
+                    ? "\\u%04x".formatted(c)
+                    : c < ' ' || c == '"' || c == '#' || c == '\\'
+                        ? "\\%03o".formatted(c)
+                        : Character.toString(c)));
+    return literal.append('"').toString();
+  }
+
+  /** The items with commas between them, as for a call. */
+  public static String list(List<?> items) {
+    return items.stream().map(Object::toString).collect(joining(", "));
+  }
+
+  /**
+   * Adds a member and returns its name, for which # stands in its text. {@link #quote} never writes
+   * one.
+   */
+  public String member(String prefix, String text) {
+    return members.computeIfAbsent(text, _ -> prefix + members.size());
+  }
+
+  /** Adds a static field, and returns its name. Tasks share it, so its value must never change. */
+  public String constant(String type, String value) {
+    return member("C", "private static final " + type + " # = " + value + ";");
+  }
+
+  /** The instance of a user's class that each task has to itself. */
+  String instanceOf(Class<?> type) {
+    userClasses.add(type);
+    return member("user", "private final %s # = new %1$s();".formatted(type.getCanonicalName()));
+  }
+
+  public Set<Class<?>> userClasses() {
+    return userClasses;
+  }
+
+  /** A record of these fields. One that is {@code weighted} is a row of an updating flow. */
+  public RowClass record(List<Field> fields, boolean weighted) {
+    return RowClass.declare(this, fields, fields.stream().map(Field::name).toList(), weighted, "");
+  }
+
+  /** The record for values of a ROW type. Each of its fields may be null. */
+  public RowClass record(RelDataType row) {
+    return record(Field.of(row).stream().map(it -> it.nullable(true)).toList(), false);
+  }
+
+  /** The Java type of a {@link JavaValue} of this SQL type. */
+  public String type(RelDataType type) {
+    String boxed = boxedType(type);
+    return type.isNullable() || !isPrimitive(type)
+        ? boxed
+        : boxed.equals("Integer") ? "int" : boxed.toLowerCase(Locale.ROOT);
+  }
+
+  public String boxedType(RelDataType type) {
+    if (type instanceof RelDataTypeFactoryImpl.JavaType foreign) {
+      return foreign.getJavaClass().getSimpleName();
+    }
+    List<RelDataType> parts = SqlTypes.parts(type);
+    return switch (type.getSqlTypeName()) {
+      case BOOLEAN -> "Boolean";
+      case TINYINT -> "Byte";
+      case SMALLINT -> "Short";
+      case INTEGER, DATE, TIME, INTERVAL_YEAR, INTERVAL_YEAR_MONTH, INTERVAL_MONTH -> "Integer";
+      case BIGINT, TIMESTAMP, TIMESTAMP_WITH_LOCAL_TIME_ZONE -> "Long";
+      case REAL -> "Float";
+      case FLOAT, DOUBLE -> "Double";
+      case DECIMAL -> "BigDecimal";
+      case CHAR, VARCHAR, NULL -> "String";
+      case BINARY, VARBINARY -> "byte[]";
+      case ROW -> record(type).name();
+      case ARRAY -> "List<" + nullableType(parts.getFirst()) + ">";
+      case MAP -> "Map<" + boxedType(parts.getFirst()) + ", " + nullableType(parts.getLast()) + ">";
+      default -> {
+        if (!SqlTypeUtil.isInterval(type)) {
+          throw SqlRefused.unsupported(Place.UNKNOWN, "the type " + SqlTypes.text(type));
+        }
+        yield "Long";
+      }
+    };
+  }
+
+  /** The type as a record's component declares it. */
+  public String declaredType(RelDataType type) {
+    return type.isNullable() ? nullableType(type) : type(type);
+  }
+
+  private String nullableType(RelDataType type) {
+    String boxed = boxedType(type);
+    return boxed.equals("byte[]") ? "byte @Nullable []" : "@Nullable " + boxed;
+  }
+
+  boolean isPrimitive(RelDataType type) {
+    return boxedType(type).matches("Boolean|Byte|Short|Integer|Long|Float|Double");
+  }
+
+  public JavaValue nullOf(RelDataType type) {
+    return JavaValue.nullable("((" + boxedType(type) + ") null)", type);
+  }
+
+  /** The same value, with a nullable type. */
+  public JavaValue boxed(JavaValue value) {
+    return value.isNullable()
+        ? value
+        : JavaValue.nullable("((" + boxedType(value.type()) + ") (" + value + "))", value.type());
+  }
+
+  /**
+   * Computes each argument once, and gives NULL if any is NULL. Otherwise it gives what {@code
+   * body} makes of them, which may use each any number of times, but no other variable.
+   */
+  public JavaValue strict(List<JavaValue> arguments, Function<List<JavaValue>, JavaValue> body) {
+    return call(arguments, _ -> true, body);
+  }
+
+  public JavaValue strict(JavaValue argument, UnaryOperator<JavaValue> body) {
+    return strict(List.of(argument), it -> body.apply(it.getFirst()));
+  }
+
+  /**
+   * As {@link #strict(List, Function)}, but the arguments whose indexes are not {@code required}
+   * are passed on even if NULL.
+   */
+  public JavaValue call(
+      List<JavaValue> arguments,
+      java.util.function.IntPredicate required,
+      Function<List<JavaValue>, JavaValue> body) {
+    List<JavaValue> inside = new ArrayList<>();
+    List<String> tests = new ArrayList<>();
+    for (JavaValue argument : arguments) {
+      String name = "a" + inside.size();
+      if (argument.isNullable() && required.test(inside.size())) {
+        RelDataType type = SqlTypes.nullable(argument.type(), false);
+        tests.add(name + " == null");
+        inside.add(
+            new JavaValue(isPrimitive(type) ? name + "." + type(type) + "Value()" : name, type));
+      } else {
+        inside.add(new JavaValue(name, argument.type()));
+      }
+    }
+    JavaValue result = body.apply(inside);
+    return tests.isEmpty()
+        ? method(arguments, result.type(), "return " + result + ";")
+        : method(
+            arguments,
+            SqlTypes.nullable(result.type()),
+            "if (%s) return null; return %s;".formatted(String.join(" || ", tests), result));
+  }
+
+  /** What {@code body} makes of the argument, or NULL if that throws. */
+  public JavaValue orNull(JavaValue argument, UnaryOperator<JavaValue> body) {
+    JavaValue result = body.apply(new JavaValue("a0", argument.type()));
+    return method(
+        List.of(argument),
+        SqlTypes.nullable(result.type()),
+        "try { return " + result + "; } catch (RuntimeException e) { return null; }");
+  }
+
+  /** Calls a new method, whose statements know the arguments as a0, a1 and so on. */
+  JavaValue method(List<JavaValue> arguments, RelDataType result, String statements) {
+    String parameters =
+        list(
+            IntStream.range(0, arguments.size())
+                .mapToObj(i -> type(arguments.get(i).type()) + " a" + i)
+                .toList());
+    return new JavaValue(
+        member("f", "private %s #(%s) { %s }".formatted(type(result), parameters, statements))
+            + "("
+            + list(arguments)
+            + ")",
+        result);
+  }
+
+  /** A Java function from a nullable value of this type to what {@code body} makes of it. */
+  public String function(RelDataType type, UnaryOperator<JavaValue> body) {
+    JavaValue result = boxed(body.apply(JavaValue.nullable("a0", type)));
+    return "this::"
+        + member(
+            "f",
+            "private %s #(%s a0) { return %s; }"
+                .formatted(type(result.type()), boxedType(type), result));
+  }
+
+  public String members() {
+    return members.entrySet().stream()
+        .map(it -> "  " + it.getKey().replace("#", it.getValue()) + "\n")
+        .collect(joining());
+  }
+}

@@ -1,0 +1,127 @@
+package dev.reprise.sql.compile.code;
+
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+
+/**
+ * A generated record. If it is {@code weighted}, its last component says whether a row is added or
+ * retracted.
+ */
+public record RowClass(
+    JavaSource source, String name, List<Field> fields, List<String> accessors, boolean weighted) {
+  /** The JVM allows a constructor 255 words of parameters, and Reprise's codecs need a few. */
+  private static final int MOST_WORDS = 240;
+
+  /**
+   * Writes the record. Stored rows are matched with it by its fields' names.
+   *
+   * @param shownNames what JSON, and so {@code trace}, calls each field
+   * @param annotations those of the record itself
+   */
+  public static RowClass declare(
+      JavaSource source,
+      List<Field> fields,
+      List<String> shownNames,
+      boolean weighted,
+      String annotations) {
+    if (fields.stream().mapToInt(it -> source.type(it.type()).matches("long|double") ? 2 : 1).sum()
+        > MOST_WORDS) {
+      throw new SqlRefused(
+          Place.UNKNOWN,
+          "a row of %d columns is too wide: the limit is %d, with each 64-bit one that is NOT NULL counted twice"
+              .formatted(fields.size(), MOST_WORDS));
+    }
+    List<String> accessors =
+        distinct(
+            fields.stream()
+                .map(it -> it.name().replaceAll("^(?![A-Za-z])|\\W", "x") + "_")
+                .toList());
+    List<String> shown = distinct(Step.concat(shownNames, List.of("_weight")));
+    List<String> components = new ArrayList<>();
+    for (int i = 0; i < fields.size(); i++) {
+      components.add(
+          "@JsonName(%s) %s %s"
+              .formatted(
+                  JavaSource.quote(shown.get(i)),
+                  source.declaredType(fields.get(i).type()),
+                  accessors.get(i)));
+    }
+    String methods = "";
+    if (weighted) {
+      components.add("@JsonName(%s) int weight".formatted(JavaSource.quote(shown.getLast())));
+      methods =
+          " public # withWeight(int w) { return w == weight ? this : new #(%s); }"
+              .formatted(JavaSource.list(Step.concat(accessors, List.of("w"))));
+    }
+    if (fields.stream().map(Field::type).anyMatch(RowClass::hasBytes)) {
+      methods +=
+          """
+           private List<Object> all() { return Arrays.<Object>asList(%s); }
+          public boolean equals(Object o) { return o instanceof # it && NestedValues.equal(all(), it.all()); }
+          public int hashCode() { return NestedValues.hash(all()); }\
+          """
+              .formatted(
+                  JavaSource.list(Step.concat(accessors, List.of(weighted ? "weight" : "1"))));
+    }
+    String text =
+        "%spublic record #(%s)%s {%s }"
+            .formatted(
+                annotations,
+                JavaSource.list(components),
+                weighted ? " implements Weighted<#>" : "",
+                methods);
+    return new RowClass(source, source.member("Row", text), fields, accessors, weighted);
+  }
+
+  /** Whether Java's own equality would compare an array within such a value by identity. */
+  private static boolean hasBytes(RelDataType type) {
+    return SqlTypeUtil.isBinary(type)
+        || (!type.isStruct() && SqlTypes.parts(type).stream().anyMatch(RowClass::hasBytes));
+  }
+
+  private static List<String> distinct(List<String> names) {
+    return SqlValidatorUtil.uniquify(names, true);
+  }
+
+  /** One field of the record in the variable {@code row}. */
+  public JavaValue get(String row, int field) {
+    return new JavaValue(row + "." + accessors.get(field) + "()", fields.get(field).type());
+  }
+
+  /** Each field of the record in the variable {@code row}. */
+  public List<JavaValue> values(String row) {
+    return IntStream.range(0, fields.size()).mapToObj(i -> get(row, i)).toList();
+  }
+
+  /** The weight of the record in the variable {@code row}, which is 1 if the class has none. */
+  public String weight(String row) {
+    return weighted ? row + ".weight()" : "1";
+  }
+
+  /** Makes a record of these values, or of this code for them, with the weight 1. */
+  public String create(List<?> values) {
+    return create(values, "1");
+  }
+
+  public String create(List<?> values, String weight) {
+    return "new "
+        + name
+        + "("
+        + JavaSource.list(weighted ? Step.concat(values, List.of(weight)) : values)
+        + ")";
+  }
+
+  /** The class's literal. */
+  public String token() {
+    return name + ".class";
+  }
+}

@@ -1,0 +1,2 @@
+/** Writes the Java source of a script's records and expressions. */
+package dev.reprise.sql.compile.code;

@@ -1,0 +1,62 @@
+package dev.reprise.sql.compile.flow;
+
+import dev.reprise.sql.compile.code.CastCode;
+import dev.reprise.sql.compile.code.ExpressionCode;
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.plan.catalog.ScriptSettings;
+import dev.reprise.sql.plan.steps.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the translation of one step can call on. The generated class imports java.util, java.math,
+ * java.time, and the packages of the API and of SQL's runtime.
+ */
+public interface Translation {
+  JavaSource source();
+
+  ScriptSettings settings();
+
+  /** Translates an input. Equal steps are translated once, and share their flow. */
+  RowFlow translate(Step step);
+
+  /**
+   * Translates an input for a consumer that keeps only the latest row for each value of {@code
+   * key}. A step whose rows have exactly that unique key may then leave out each retraction that is
+   * followed by its replacement, and says so with {@link RowFlow#upserts}.
+   */
+  RowFlow upserts(Step step, Set<Integer> key);
+
+  /**
+   * Names an operator of the step that is being translated, and returns the name as a literal.
+   *
+   * @param kind a word for its name, such as {@code group}
+   * @param state what it keeps, in words for EXPLAIN
+   */
+  String operator(String kind, String state);
+
+  /** Gives a variable to the flow that this code makes. None of its columns has a role yet. */
+  default RowFlow flow(RowClass row, String code) {
+    return new RowFlow(local(code), row, Map.of(), null, false);
+  }
+
+  /**
+   * Gives a value a variable in the pipeline's {@code define}, where {@code pipeline} is known, and
+   * returns its name.
+   */
+  String local(String code);
+
+  /** Adds a statement to {@code define}. */
+  void statement(String code);
+
+  default ExpressionCode expressions(List<JavaValue> columns) {
+    return new ExpressionCode(source(), settings().zone(), columns);
+  }
+
+  default CastCode casts() {
+    return expressions(List.of()).casts();
+  }
+}

@@ -1,0 +1,2 @@
+/** Compiles a planned script into an ordinary pipeline's jar. */
+package dev.reprise.sql.compile;

@@ -1,0 +1,2 @@
+/** Translates the steps that keep state: aggregates, windows, ranks and joins. */
+package dev.reprise.sql.compile.stateful;

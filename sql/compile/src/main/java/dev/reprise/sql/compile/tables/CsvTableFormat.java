@@ -1,0 +1,88 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The format {@code csv}. Each cell is text in the wire record. */
+final class CsvTableFormat implements TableFormat {
+  private final JavaSource source;
+  private final TextValues texts;
+  private final char separator;
+  private final @Nullable String nullLiteral;
+
+  CsvTableFormat(TableOptions options, String prefix, Translation translation) {
+    source = translation.source();
+    texts = new TextValues(translation, ' ', options.flag(prefix + "ignore-parse-errors"));
+    nullLiteral = options.get(prefix + "null-literal");
+    String delimiter = options.get(prefix + "field-delimiter", ",").replace("\\t", "\t");
+    if (delimiter.matches("\\\\u00[0-7]\\p{XDigit}")) {
+      delimiter = Character.toString(Integer.parseInt(delimiter.substring(2), 16));
+    }
+    if (!delimiter.matches("[\\x00-~&&[^\"\r\n]]")) {
+      throw options.refusal(prefix + "field-delimiter", "must be one ASCII character");
+    }
+    separator = delimiter.charAt(0);
+    options.oneOf(prefix + "quote-character", "\"");
+    options.oneOf(prefix + "disable-quote-character", "false");
+    options.oneOf(prefix + "allow-comments", "false");
+    options.ignore(
+        prefix + "write-bigdecimal-in-scientific-notation", prefix + "array-element-delimiter");
+  }
+
+  @Override
+  public void check(List<Field> columns) {
+    for (Field column : columns) {
+      if (!SqlTypes.parts(column.type()).isEmpty()) {
+        throw SqlRefused.unsupported(Place.UNKNOWN, "CSV with the nested column " + column.name());
+      }
+    }
+  }
+
+  @Override
+  public RelDataType wireType(RelDataType scalar) {
+    return TextValues.STRING;
+  }
+
+  /** Reprise reads an empty cell as null. To Flink it is an empty string, if the column is text. */
+  @Override
+  public JavaValue decode(JavaValue wire, RelDataType scalar) {
+    JavaValue cell =
+        SqlTypeUtil.isCharacter(scalar)
+            ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
+            : wire;
+    return texts.read(
+        nullLiteral == null ? cell : nullIf(cell, JavaSource.quote(nullLiteral)), scalar);
+  }
+
+  private JavaValue nullIf(JavaValue cell, String text) {
+    return source.strict(
+        cell,
+        it -> JavaValue.nullable("%s.equals(%s) ? null : %1$s".formatted(it, text), it.type()));
+  }
+
+  @Override
+  public JavaValue encode(JavaValue scalar) {
+    JavaValue cell = texts.write(scalar);
+    return nullLiteral == null || nullLiteral.isEmpty()
+        ? cell
+        : new JavaValue(
+            "Objects.requireNonNullElse(%s, %s)".formatted(cell, JavaSource.quote(nullLiteral)),
+            cell.type());
+  }
+
+  @Override
+  public String writer(RowClass wire) {
+    return "Format.csv().withoutHeader().separatedBy((char) " + (int) separator + ")";
+  }
+}

@@ -1,0 +1,98 @@
+package dev.reprise.sql.compile.tables;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.NestedCode;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.syntax.TypeParser;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/** The record in which Debezium's JSON holds a row's change. */
+final class DebeziumEnvelope {
+  private static final RelDataType SOURCE =
+      TypeParser.parse("ROW<ts_ms BIGINT, db STRING, schema STRING, table STRING>");
+
+  /** The fields that lead to each of Flink's metadata keys. */
+  private static final Map<String, String> METADATA =
+      Map.of(
+          "ingestion-timestamp",
+          "ts_ms",
+          "source.timestamp",
+          "source.ts_ms",
+          "source.database",
+          "source.db",
+          "source.schema",
+          "source.schema",
+          "source.table",
+          "source.table");
+
+  final RowClass row;
+  private final JavaSource source;
+  private final RelDataType type;
+  private final boolean inPayload;
+
+  DebeziumEnvelope(WireRecord rows, boolean withMetadata) {
+    source = rows.row.source();
+    inPayload = rows.format instanceof JsonTableFormat json && json.isInPayload();
+    RelDataType change =
+        WireRecord.rowOf(
+            Step.concat(
+                List.of(
+                    new Field("before", rows.type()),
+                    new Field("after", rows.type()),
+                    new Field("op", TextValues.STRING)),
+                withMetadata
+                    ? List.of(
+                        new Field("ts_ms", SqlTypes.of(SqlTypeName.BIGINT)),
+                        new Field("source", SOURCE))
+                    : List.of()));
+    type = inPayload ? WireRecord.rowOf(List.of(new Field("payload", change))) : change;
+    row = source.record(type);
+  }
+
+  static boolean hasMetadata(String key) {
+    return METADATA.containsKey(key.replaceFirst("^value\\.", ""));
+  }
+
+  /** {@code path} is the names of fields, with dots between them. */
+  JavaValue get(String record, String path) {
+    JavaValue value = JavaValue.notNull(record, type);
+    for (String name : ((inPayload ? "payload." : "") + path).split("\\.", -1)) {
+      value = NestedCode.field(source, value, value.type().getFieldNames().indexOf(name));
+    }
+    return value;
+  }
+
+  JavaValue metadata(String record, String key) {
+    JavaValue value = get(record, requireNonNull(METADATA.get(key.replaceFirst("^value\\.", ""))));
+    return key.endsWith("timestamp")
+        ? source.strict(
+            value,
+            it ->
+                JavaValue.notNull(
+                    it + " * 1000", SqlTypes.of(SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE, 3)))
+        : value;
+  }
+
+  /** As in Flink, an update is written as a deletion and a creation. */
+  String write(String wire, String weight) {
+    if (inPayload) {
+      throw SqlRefused.unsupported(Place.UNKNOWN, "writing with the option 'schema-include'");
+    }
+    return "%s > 0 ? %s : %s"
+        .formatted(
+            weight,
+            row.create(List.of("null", wire, "\"c\"")),
+            row.create(List.of(wire, "null", "\"d\"")));
+  }
+}

@@ -1,0 +1,183 @@
+package dev.reprise.sql.compile.tables;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.syntax.Statement;
+import dev.reprise.sql.plan.syntax.TypeParser;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.jspecify.annotations.Nullable;
+
+/** Reads files or Kafka's messages in a format. */
+final class FormattedSource implements RecordSource {
+  private static final RelDataType HEADERS = TypeParser.parse("MAP<STRING, BYTES>");
+
+  private final Table table;
+  private final Translation translation;
+  private final String url;
+  private final @Nullable String topic;
+  private final MessageLayout layout;
+  private final WireRecord rows;
+  private final @Nullable WireRecord keys;
+  private final @Nullable DebeziumEnvelope envelope;
+  private final Set<String> metadata = new HashSet<>();
+
+  /** Whether a record is a whole message, and not only its value. */
+  private final boolean whole;
+
+  FormattedSource(
+      List<Step.Scan> scans, TableOptions options, boolean kafka, Translation translation) {
+    this.table = scans.getFirst().table();
+    this.translation = translation;
+    url =
+        kafka
+            ? TableUrls.kafkaInput(
+                options, translation.settings(), table.changes() == Table.Changes.UPSERTS)
+            : TableUrls.folderInput(options, translation.settings());
+    topic = kafka ? options.required("topic") : null;
+    scans.stream()
+        .flatMap(it -> it.columns().stream())
+        .flatMap(it -> Stream.ofNullable(table.stored().get(it).metadataKey()))
+        .forEach(metadata::add);
+    layout = MessageLayout.of(table, options, kafka);
+    rows =
+        new WireRecord(
+            translation.source(),
+            TableFormats.ofValues(options, translation),
+            layout.value(),
+            NeededFields.by(scans));
+    keys = layout.keyRecord(options, translation);
+    envelope =
+        table.changes() == Table.Changes.RETRACTIONS
+            ? new DebeziumEnvelope(rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata))
+            : null;
+    whole = keys != null || (kafka && !metadata.isEmpty());
+  }
+
+  @Override
+  public String url() {
+    return url;
+  }
+
+  @Override
+  public String arguments() {
+    RowClass value = envelope == null ? rows.row : envelope.row;
+    String arguments = value.token() + ", " + rows.format.reader(value);
+    if (!whole) {
+      return arguments;
+    }
+    String message =
+        translation
+            .source()
+            .member(
+                "Message",
+                "public record #(@Nullable %s key, @Nullable %s value, long timestamp, @Nullable Map<String, byte @Nullable []> headers) {}"
+                    .formatted(keys == null ? "String" : keys.row.name(), value.name()));
+    String key =
+        keys == null
+            ? "null"
+            : "KafkaMessages.key(m, %s)"
+                .formatted(
+                    translation.local(
+                        "pipeline.codec(%s, %s)"
+                            .formatted(keys.row.token(), keys.format.reader(keys.row))));
+    return "%s.class, Format.messages(%s, (m, v) -> %snew %1$s(%s, v, m.timestamp(), %s))"
+        .formatted(
+            message,
+            arguments,
+            table.changes() == Table.Changes.UPSERTS ? "" : "v == null ? null : ",
+            key,
+            metadata.contains("headers") ? "KafkaMessages.headers(m)" : "null");
+  }
+
+  private String value() {
+    return whole ? "r.value()" : "r";
+  }
+
+  @Override
+  public List<Change> changes(Step.Scan scan, boolean upserts) {
+    if (envelope == null) {
+      return table.changes() == Table.Changes.INSERTS
+          ? List.of(new Change("true", values(scan, value()), false))
+          : List.of(
+              new Change(value() + " == null", values(scan, null), true),
+              new Change(value() + " != null", values(scan, value()), false));
+    }
+    String before = envelope.get(value(), "before").code();
+    String after = envelope.get(value(), "after").code();
+    JavaValue operation = envelope.get(value(), "op");
+    String adds = "!\"d\".equals(" + operation + ")";
+    String retracts = "TableChecks.retracts(%s, %s, %s)".formatted(operation, before, after);
+    List<JavaValue> old = values(scan, before);
+    List<JavaValue> now = values(scan, after);
+    if (upserts) {
+      retracts +=
+          table.primaryKey().stream()
+              .map(scan.columns()::indexOf)
+              .map(i -> " && Objects.deepEquals(%s, %s)".formatted(old.get(i), now.get(i)))
+              .collect(joining("", " && !(" + adds, ")"));
+    }
+    return List.of(new Change(retracts, old, true), new Change(adds, now, false));
+  }
+
+  /** {@code row} is the code of a wire record, or null for a tombstone. */
+  private List<JavaValue> values(Step.Scan scan, @Nullable String row) {
+    List<JavaValue> values = new ArrayList<>();
+    for (Field column : scan.fields()) {
+      Statement.Stored stored = table.stored().get(scan.columns().get(values.size()));
+      if (stored.metadataKey() instanceof String key) {
+        values.add(
+            stored
+                .name()
+                .place()
+                .blame(() -> translation.casts().cast(metadata(key), column.type())));
+      } else if (row != null && layout.value().contains(column)) {
+        values.add(rows.read(row, column, NeededFields.by(List.of(scan))));
+      } else if (keys != null && layout.key().contains(column)) {
+        values.add(
+            JavaValue.nullable(
+                "(r.key() == null ? null : %s)"
+                    .formatted(keys.read("r.key()", layout.inKey(column), NeededFields.ALL)),
+                column.type()));
+      } else {
+        values.add(translation.source().nullOf(column.type()));
+      }
+    }
+    return values;
+  }
+
+  private JavaValue metadata(String key) {
+    if (envelope != null && DebeziumEnvelope.hasMetadata(key)) {
+      return envelope.metadata(value(), key);
+    }
+    return switch (topic == null ? "" : key) {
+      case "timestamp" ->
+          JavaValue.notNull(
+              "(r.timestamp() * 1000)", SqlTypes.of(SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE, 3));
+      case "headers" -> JavaValue.nullable("r.headers()", HEADERS);
+      default -> {
+        if (topic == null || topic.contains(";") || !key.equals("topic")) {
+          throw SqlRefused.unsupported(
+              Place.UNKNOWN, "reading the metadata '" + key + "' of this table");
+        }
+        yield JavaValue.notNull(JavaSource.quote(topic), TextValues.STRING);
+      }
+    };
+  }
+}

@@ -1,0 +1,64 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.compile.code.CastCode;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** The format {@code json}, and the rows inside {@code debezium-json}. */
+final class JsonTableFormat implements TableFormat {
+  private final TextValues texts;
+  private final boolean inPayload;
+
+  JsonTableFormat(TableOptions options, String prefix, Translation translation) {
+    boolean sql =
+        options.oneOf(prefix + "timestamp-format.standard", "SQL", "ISO-8601").equals("SQL");
+    texts =
+        new TextValues(translation, sql ? ' ' : 'T', options.flag(prefix + "ignore-parse-errors"));
+    inPayload = prefix.contains("debezium") && options.flag(prefix + "schema-include");
+    options.oneOf(prefix + "fail-on-missing-field", "false");
+    options.oneOf(prefix + "encode.ignore-null-fields", "false");
+    options.oneOf(prefix + "map-null-key.mode", "FAIL");
+    options.ignore(prefix + "encode.decimal-as-plain-number", prefix + "decode.json-parser.");
+  }
+
+  /** Whether each record lies in Kafka Connect's wrapper. */
+  boolean isInPayload() {
+    return inPayload;
+  }
+
+  boolean ignoresErrors() {
+    return texts.ignoresErrors();
+  }
+
+  @Override
+  public RelDataType wireType(RelDataType scalar) {
+    return SqlTypeUtil.isDatetime(scalar) ? TextValues.STRING : scalar;
+  }
+
+  @Override
+  public JavaValue decode(JavaValue wire, RelDataType scalar) {
+    if (SqlTypeUtil.isDecimal(scalar)) {
+      return CastCode.fitted(wire, scalar);
+    }
+    return SqlTypeUtil.isDatetime(scalar) ? texts.read(wire, scalar) : wire;
+  }
+
+  @Override
+  public JavaValue encode(JavaValue scalar) {
+    return SqlTypeUtil.isDatetime(scalar.type()) ? texts.write(scalar) : scalar;
+  }
+
+  @Override
+  public String writer(RowClass wire) {
+    return "Format.json()";
+  }
+
+  @Override
+  public boolean skipsFields() {
+    return true;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a table's physical columns are in a message's key, and which in its value. A file has
+ * only values.
+ */
+record MessageLayout(List<Field> key, List<Field> value, String keyPrefix) {
+  static MessageLayout of(Table table, TableOptions options, boolean kafka) {
+    List<Field> all = Step.Scan.whole(table).fields();
+    List<Field> physical =
+        IntStream.range(0, all.size())
+            .filter(i -> table.stored().get(i).metadataKey() == null)
+            .mapToObj(all::get)
+            .toList();
+    if (!kafka) {
+      return new MessageLayout(List.of(), physical, "");
+    }
+    List<Field> key = new ArrayList<>();
+    if (table.changes() == Table.Changes.UPSERTS) {
+      table.primaryKey().forEach(it -> key.add(all.get(it)));
+    } else if (options.get("key.format") != null) {
+      for (String name : options.required("key.fields").split(";", -1)) {
+        key.add(
+            physical.stream()
+                .filter(it -> it.name().equals(name.strip()))
+                .findAny()
+                .orElseThrow(() ->
+                    options.refusal(
+                        "key.fields", "names " + name + ", which is no physical column")));
+      }
+    }
+    boolean repeatsKey = options.oneOf("value.fields-include", "ALL", "EXCEPT_KEY").equals("ALL");
+    return new MessageLayout(
+        key,
+        physical.stream().filter(it -> repeatsKey || !key.contains(it)).toList(),
+        options.get("key.fields-prefix", ""));
+  }
+
+  /** A column of the key, under the name that it has there. */
+  Field inKey(Field column) {
+    return new Field(
+        column.name().substring(column.name().startsWith(keyPrefix) ? keyPrefix.length() : 0),
+        column.type());
+  }
+
+  /** Null if messages have no key. */
+  @Nullable WireRecord keyRecord(TableOptions options, Translation translation) {
+    if (key.isEmpty()) {
+      return null;
+    }
+    options.oneOf("key.format", "json", "csv", "avro", "raw");
+    return new WireRecord(
+        translation.source(),
+        TableFormats.of("key.format", options, translation),
+        key.stream().map(this::inKey).toList(),
+        NeededFields.ALL);
+  }
+}

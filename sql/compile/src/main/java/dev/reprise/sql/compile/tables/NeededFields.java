@@ -1,0 +1,42 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Step;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The parts of a row that are read, each as the names of the fields that lead to it. */
+record NeededFields(List<List<String>> paths) {
+  static final NeededFields ALL = new NeededFields(List.of(List.of()));
+
+  static NeededFields by(List<Step.Scan> scans) {
+    List<List<String>> paths = new ArrayList<>();
+    for (Step.Scan scan : scans) {
+      for (List<Integer> path : scan.paths()) {
+        List<Field> fields = Step.Scan.whole(scan.table()).fields();
+        List<String> names = new ArrayList<>();
+        for (int index : path) {
+          Field field = fields.get(index);
+          names.add(field.name());
+          fields = field.type().isStruct() ? Field.of(field.type()) : List.of();
+        }
+        paths.add(names);
+      }
+    }
+    return new NeededFields(paths);
+  }
+
+  NeededFields within(String field) {
+    return paths.contains(List.of())
+        ? ALL
+        : new NeededFields(
+            paths.stream()
+                .filter(it -> it.getFirst().equals(field))
+                .map(it -> it.subList(1, it.size()))
+                .toList());
+  }
+
+  boolean has(String field) {
+    return !within(field).paths.isEmpty();
+  }
+}

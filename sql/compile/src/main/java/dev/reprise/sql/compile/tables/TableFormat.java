@@ -1,0 +1,40 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.plan.steps.Field;
+import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+
+/**
+ * One of Flink's formats. Reprise reads and writes a generated wire record in it, which is
+ * converted to and from a row.
+ */
+interface TableFormat {
+  /** The type that the wire record has for a value that is no row, array or map. */
+  RelDataType wireType(RelDataType scalar);
+
+  JavaValue decode(JavaValue wire, RelDataType scalar);
+
+  JavaValue encode(JavaValue scalar);
+
+  /** The code of the {@code Format} that writes such wire records. */
+  String writer(RowClass wire);
+
+  default String reader(RowClass wire) {
+    return writer(wire);
+  }
+
+  /** Whether a wire record may leave out the fields that no query reads. */
+  default boolean skipsFields() {
+    return false;
+  }
+
+  /** Refuses columns that the format can't hold. */
+  default void check(List<Field> columns) {}
+
+  /** The annotations of the wire record for these columns. */
+  default String annotations(List<Field> columns) {
+    return "";
+  }
+}

@@ -1,0 +1,140 @@
+package dev.reprise.sql.compile.tables;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import dev.reprise.sql.plan.steps.Calcs;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Pruner;
+import dev.reprise.sql.plan.steps.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+
+/** One table as an input, which all of its scans share. */
+public final class TableReader {
+  private final Table table;
+  private final Translation translation;
+  private final RecordSource records;
+  private final String variable;
+
+  /**
+   * Adds the input. {@code scans} are all those of the table, so that it reads only what they need.
+   */
+  public TableReader(String name, List<Step.Scan> scans, Translation translation) {
+    this.table = scans.getFirst().table();
+    this.translation = translation;
+    Step time =
+        table.watermark() == null
+            ? null
+            : Pruner.prune(
+                Calcs.project(
+                    scans.getFirst().origin(),
+                    Step.Scan.whole(table),
+                    List.of(table.columns().get(table.watermark().column())),
+                    List.of("")));
+    List<Step.Scan> all =
+        time == null ? scans : Step.concat(scans, List.of((Step.Scan) time.inputs().getFirst()));
+    TableOptions options = table.options();
+    String connector = TableUrls.connector(table, options);
+    records =
+        switch (connector) {
+          case "datagen" -> new GeneratedSource(table, options, translation);
+          case "print", "blackhole" ->
+              throw options.refusal(
+                  "connector", "is '" + connector + "', so " + table.name() + " can't be read");
+          default -> new FormattedSource(all, options, connector.endsWith("kafka"), translation);
+        };
+    String future = options.flag("scan.allow-future-times") ? ".allowFutureTimes()" : "";
+    options.refuseTheRest();
+    variable =
+        translation.local(
+            "pipeline.read(%s, %s)%s%s"
+                .formatted(
+                    JavaSource.quote(name),
+                    records.arguments(),
+                    future,
+                    time == null ? ".untimed()" : eventTime((Step.Calc) time)));
+  }
+
+  public String url() {
+    return records.url();
+  }
+
+  /** A record has the time of the row that it adds, or else of the one that it retracts. */
+  private String eventTime(Step.Calc time) {
+    Table.Watermark watermark = requireNonNull(table.watermark());
+    String complaint =
+        "%s.%s is NULL, but is the table's event time"
+            .formatted(table.name(), table.columnNames().get(watermark.column()));
+    String micros = null;
+    for (RecordSource.Change change : records.changes((Step.Scan) time.input(), false)) {
+      JavaValue value = translation.expressions(change.values()).value(time.values().getFirst());
+      // A tombstone has no time, unless that is in its key or its metadata.
+      String own =
+          isTombstone(change)
+              ? "Objects.requireNonNullElse(" + value + ", 0L)"
+              : notNull(value, complaint);
+      micros = micros == null ? own : change.condition() + " ? " + own + " : " + micros;
+    }
+    return ".eventTime(r -> Micros.toMillis(%s), Duration.ofMillis(%sL))"
+        .formatted(micros, watermark.lag().toMillis());
+  }
+
+  private boolean isTombstone(RecordSource.Change change) {
+    return change.retracts() && table.changes() == Table.Changes.UPSERTS;
+  }
+
+  static String notNull(JavaValue value, String complaint) {
+    return value.isNullable()
+        ? "TableChecks.notNull(%s, %s)".formatted(value, JavaSource.quote(complaint))
+        : value.code();
+  }
+
+  /** {@code upserts} is whether the consumer keeps only the latest row of each primary key. */
+  public RowFlow scan(Step.Scan scan, boolean upserts) {
+    boolean tombstones = table.changes() == Table.Changes.UPSERTS;
+    List<Field> declared = scan.fields();
+    List<Field> fields =
+        IntStream.range(0, declared.size())
+            .mapToObj(i ->
+                tombstones && !table.primaryKey().contains(scan.columns().get(i))
+                    ? declared.get(i).nullable(true)
+                    : declared.get(i))
+            .toList();
+    RowClass row = translation.source().record(fields, table.changes() != Table.Changes.INSERTS);
+    var body = new StringJoiner(" ");
+    for (RecordSource.Change change : records.changes(scan, upserts)) {
+      List<String> values = new ArrayList<>();
+      for (Field field : isTombstone(change) ? fields : declared) {
+        JavaValue value = change.values().get(values.size());
+        values.add(
+            field.type().isNullable()
+                ? value.code()
+                : notNull(
+                    value,
+                    "%s.%s is NULL, but is declared NOT NULL"
+                        .formatted(table.name(), field.name())));
+      }
+      body.add(
+          "if (%s) out.emit(%s);"
+              .formatted(change.condition(), row.create(values, change.retracts() ? "-1" : "1")));
+    }
+    return translation
+        .flow(row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(variable, row.token(), body))
+        .asUpserts(row.weighted() && (upserts || tombstones));
+  }
+
+  /** The code of an input with one record, whose URL is {@code sequence://1}. */
+  public static String oneRecord(String name) {
+    return "pipeline.read(%s, %s).untimed()"
+        .formatted(JavaSource.quote(name), GeneratedSource.NUMBERS);
+  }
+}

@@ -1,0 +1,180 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.syntax.Statement;
+import dev.reprise.sql.plan.syntax.TypeParser;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the rows of one INSERT to its table. */
+public final class TableWriter {
+  private final Table table;
+  private final String name;
+  private final Translation translation;
+  private final TableOptions options;
+  private final String connector;
+
+  public TableWriter(String name, Table table, Translation translation) {
+    this.table = table;
+    this.name = JavaSource.quote(name);
+    this.translation = translation;
+    this.options = table.options();
+    this.connector = TableUrls.connector(table, options);
+  }
+
+  /**
+   * Whether nothing keeps the rows, so that a retraction need not match the row that it retracts.
+   */
+  public boolean forgets() {
+    return connector.equals("print") || connector.equals("blackhole");
+  }
+
+  /**
+   * Returns the output's URL, or null if it needs no output. An upsert table must be given upserts.
+   */
+  public @Nullable String write(RowFlow given) {
+    RowFlow rows = withoutNulls(given);
+    String url =
+        switch (connector) {
+          case "blackhole" -> {
+            translation.statement(rows + ".filter(new Blackhole())");
+            yield null;
+          }
+          case "print" -> print(rows);
+          case "filesystem" -> {
+            formatted(rows, false);
+            yield TableUrls.folderOutput(options);
+          }
+          default -> {
+            formatted(rows, true);
+            yield TableUrls.kafkaOutput(options, rows.updates());
+          }
+        };
+    options.refuseTheRest();
+    return url;
+  }
+
+  private RowFlow withoutNulls(RowFlow rows) {
+    List<String> tests = new ArrayList<>();
+    for (int i = 0; i < table.written().size(); i++) {
+      Statement.Stored column = table.written().get(i);
+      JavaValue value = rows.row().get("r", i);
+      if (value.isNullable() && !column.type().isNullable()) {
+        String complaint =
+            "%s.%s is NOT NULL, but was given NULL; SET 'table.exec.sink.not-null-enforcer' = 'DROP' leaves such rows out"
+                .formatted(table.name(), column.name().text());
+        tests.add(
+            (translation.settings().dropsNulls()
+                    ? value.code()
+                    : TableReader.notNull(value, complaint))
+                + " != null");
+      }
+    }
+    return tests.isEmpty()
+        ? rows
+        : translation.flow(
+            rows.row(), "%s.filter(r -> %s)".formatted(rows, String.join(" && ", tests)));
+  }
+
+  private String print(RowFlow rows) {
+    String identifier = options.get("print-identifier");
+    String values =
+        JavaSource.list(
+            rows.row().values("r").stream()
+                .map(it -> translation.casts().text(it, "null"))
+                .toList());
+    translation.statement(
+        "%s.map(String.class, r -> %s + (%s > 0 ? \"+I\" : \"-D\") + List.of(%s)).writeTo(%s, Format.text())"
+            .formatted(
+                rows,
+                JavaSource.quote(identifier == null ? "" : identifier + "> "),
+                rows.row().weight("r"),
+                values,
+                name));
+    return "print://"
+        + (options.flag("standard-error") ? "err" : "out")
+        + "?delivery=at-least-once";
+  }
+
+  private List<JavaValue> values(RowFlow rows, List<Field> columns) {
+    List<String> names = table.written().stream().map(it -> it.name().text()).toList();
+    return columns.stream().map(it -> rows.row().get("r", names.indexOf(it.name()))).toList();
+  }
+
+  private void formatted(RowFlow rows, boolean kafka) {
+    MessageLayout layout = MessageLayout.of(table, options, kafka);
+    var wire =
+        new WireRecord(
+            translation.source(),
+            TableFormats.ofValues(options, translation),
+            layout.value(),
+            NeededFields.ALL);
+    RowClass type = wire.row;
+    String value = wire.write(values(rows, layout.value()));
+    if (table.changes() == Table.Changes.RETRACTIONS) {
+      var envelope = new DebeziumEnvelope(wire, false);
+      type = envelope.row;
+      value = envelope.write(value, rows.row().weight("r"));
+    }
+    List<String> addressing = addressing(rows, layout, kafka);
+    translation.statement(
+        addressing.isEmpty()
+            ? "%s.map(%s, r -> %s).writeTo(%s, %s)"
+                .formatted(rows, type.token(), value, name, wire.format.writer(type))
+            : "%s.writeTo(%s, Format.<%s>envelope(Format.converted(%s, (%3$s r) -> %s, %s), (r, e) -> { %s }))"
+                .formatted(
+                    rows,
+                    name,
+                    rows.row().name(),
+                    type.token(),
+                    value,
+                    wire.format.writer(type),
+                    String.join(" ", addressing)));
+  }
+
+  /** The statements that put a row's key and metadata on its envelope, {@code e}. */
+  private List<String> addressing(RowFlow rows, MessageLayout layout, boolean kafka) {
+    List<String> statements = new ArrayList<>();
+    if (layout.keyRecord(options, translation) instanceof WireRecord key) {
+      String codec =
+          translation.local(
+              "pipeline.codec(%s, %s)".formatted(key.row.token(), key.format.writer(key.row)));
+      statements.add(
+          "KafkaMessages.setKey(e, %s, %s);"
+              .formatted(key.write(values(rows, layout.key())), codec));
+    }
+    for (int i = 0; i < table.written().size(); i++) {
+      Statement.Stored column = table.written().get(i);
+      JavaValue value = rows.row().get("r", i);
+      if (column.metadataKey() instanceof String key) {
+        statements.add(
+            switch (kafka ? key : "") {
+              case "timestamp" ->
+                  "KafkaMessages.setTimestamp(e, %s);"
+                      .formatted(
+                          translation.casts().cast(value, TypeParser.parse("TIMESTAMP_LTZ(3)")));
+              case "headers" ->
+                  "KafkaMessages.setHeaders(e, %s);"
+                      .formatted(
+                          translation.casts().cast(value, TypeParser.parse("MAP<STRING, BYTES>")));
+              default ->
+                  throw SqlRefused.unsupported(
+                      column.name().place(), "writing the metadata '" + key + "' of this table");
+            });
+      }
+    }
+    if (table.changes() == Table.Changes.UPSERTS && rows.updates()) {
+      statements.add("if (r.weight() < 0) e.tombstone();");
+    }
+    return statements;
+  }
+}

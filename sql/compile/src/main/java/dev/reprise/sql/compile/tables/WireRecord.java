@@ -1,0 +1,121 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.NestedCode;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** The generated record in which a format holds some columns. */
+final class WireRecord {
+  final TableFormat format;
+  final RowClass row;
+  private final JavaSource source;
+
+  WireRecord(JavaSource source, TableFormat format, List<Field> columns, NeededFields needed) {
+    this.source = source;
+    this.format = format;
+    format.check(columns);
+    List<Field> fields = wireFields(columns, format.skipsFields() ? needed : NeededFields.ALL);
+    row =
+        RowClass.declare(
+            source,
+            fields,
+            fields.stream().map(Field::name).toList(),
+            false,
+            format.annotations(columns));
+  }
+
+  /** The type whose record is this one, unless the format gives it annotations. */
+  RelDataType type() {
+    return rowOf(row.fields());
+  }
+
+  static RelDataType rowOf(List<Field> fields) {
+    return SqlTypes.nullable(
+        SqlTypes.FACTORY.createStructType(
+            fields.stream().map(Field::type).toList(), fields.stream().map(Field::name).toList()));
+  }
+
+  private List<Field> wireFields(List<Field> fields, NeededFields needed) {
+    return fields.stream()
+        .filter(it -> needed.has(it.name()))
+        .map(it -> new Field(it.name(), wireType(it.type(), needed.within(it.name()))))
+        .toList();
+  }
+
+  private RelDataType wireType(RelDataType type, NeededFields needed) {
+    List<RelDataType> parts = SqlTypes.parts(type);
+    return SqlTypes.nullable(
+        switch (type.getSqlTypeName()) {
+          case ROW -> rowOf(wireFields(Field.of(type), needed));
+          case ARRAY -> SqlTypes.FACTORY.createArrayType(wireType(parts.getFirst(), needed), -1);
+          case MAP -> {
+            if (!SqlTypeUtil.isCharacter(parts.getFirst())) {
+              throw new SqlRefused(
+                  Place.UNKNOWN,
+                  "a format can't hold " + SqlTypes.text(type) + ", whose keys are not text");
+            }
+            yield SqlTypes.FACTORY.createMapType(
+                parts.getFirst(), wireType(parts.getLast(), needed));
+          }
+          default -> format.wireType(type);
+        });
+  }
+
+  /**
+   * One column of the record that this code gives. Fields within it that are not needed are NULL.
+   */
+  JavaValue read(String record, Field column, NeededFields needed) {
+    return decode(field(row, record, column.name()), column.type(), needed.within(column.name()));
+  }
+
+  private static JavaValue field(RowClass row, String record, String name) {
+    return row.get(record, row.fields().stream().map(Field::name).toList().indexOf(name));
+  }
+
+  private JavaValue decode(JavaValue wire, RelDataType type, NeededFields needed) {
+    if (SqlTypes.parts(type).isEmpty()) {
+      return JavaValue.nullable(source.boxed(format.decode(wire, type)).code(), type);
+    } else if (!type.isStruct()) {
+      return NestedCode.convert(
+          source, wire, type, (part, partType) -> decode(part, partType, needed));
+    }
+    return source.strict(
+        wire,
+        record -> {
+          List<JavaValue> values =
+              Field.of(type).stream()
+                  .map(it ->
+                      needed.has(it.name())
+                          ? decode(
+                              field(source.record(record.type()), record.code(), it.name()),
+                              it.type(),
+                              needed.within(it.name()))
+                          : source.nullOf(it.type()))
+                  .toList();
+          return JavaValue.notNull(source.record(type).create(values), type);
+        });
+  }
+
+  /** Makes the record of a value for each column. */
+  String write(List<JavaValue> values) {
+    return row.create(
+        IntStream.range(0, values.size())
+            .mapToObj(i -> encode(values.get(i), row.fields().get(i).type()))
+            .toList());
+  }
+
+  private JavaValue encode(JavaValue value, RelDataType wire) {
+    return SqlTypes.parts(wire).isEmpty()
+        ? format.encode(value)
+        : NestedCode.convert(source, value, wire, this::encode);
+  }
+}

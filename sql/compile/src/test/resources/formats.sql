@@ -1,0 +1,58 @@
+CREATE TABLE o WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json') AS SELECT id, total, tags, attrs, ship, items, ts FROM orders;
+--> {"id":1,"total":21.00,"tags":["a",null],"attrs":{"x":1},"ship":{"city":"Oslo","eta":"2027-01-02 00:00:00"},"items":[{"sku":"s","n":1},{"sku":"t","n":2}],"ts":"2027-01-01 00:00:01"}
+--> {"id":2,"total":9.99,"tags":[],"attrs":null,"ship":{"city":null,"eta":null},"items":null,"ts":"2027-01-01 00:00:04.25"}
+--> {"id":3,"total":null,"tags":["b"],"attrs":null,"ship":null,"items":null,"ts":"2027-01-01 00:00:12"}
+--> {"id":4,"total":null,"tags":null,"attrs":null,"ship":null,"items":null,"ts":"2027-01-01 00:00:31"}
+
+CREATE TABLE o (cur STRING, rate DOUBLE) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'debezium-json');
+INSERT INTO o SELECT cur, rate FROM rates;
+--> {"before":null,"after":{"cur":"EUR","rate":1.0},"op":"c"}
+--> {"before":null,"after":{"cur":"USD","rate":0.9},"op":"c"}
+--> {"before":{"cur":"EUR","rate":1.0},"after":null,"op":"d"}
+--> {"before":null,"after":{"cur":"EUR","rate":1.5},"op":"c"}
+
+CREATE TABLE o (a INT, b STRING, c DOUBLE) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'csv');
+EXECUTE STATEMENT SET BEGIN
+  INSERT INTO o (b, a) SELECT buyer || ',', qty FROM orders WHERE id = 1;
+  INSERT INTO o (c) SELECT price FROM orders WHERE id = 2;
+END;
+--> 2,"ann,",
+--> ,,3.33
+
+CREATE TABLE t (a INT, b STRING, c BOOLEAN, d DATE, e TIME, f TIMESTAMP_LTZ(3), g BYTES)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.field-delimiter' = ';', 'csv.null-literal' = 'n/a');
+CREATE TABLE o WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json', 'json.timestamp-format.standard' = 'ISO-8601')
+  LIKE t (EXCLUDING OPTIONS);
+INSERT INTO o SELECT * FROM t;
+-- in: 1;"x;y";true;2027-01-02;03:04:05;2027-01-02 03:04:05.5Z;AQI=
+-- in: n/a;;n/a;n/a;n/a;n/a;n/a
+--> {"a":1,"b":"x;y","c":true,"d":"2027-01-02","e":"03:04:05","f":"2027-01-02T03:04:05.5Z","g":"AQI="}
+--> {"a":null,"b":"","c":null,"d":null,"e":null,"f":null,"g":null}
+
+CREATE TABLE t (line STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'raw');
+SELECT SPLIT_INDEX(line, ' ', 1) FROM t;
+-- in: GET /é 200
+--> [/é]
+
+CREATE TABLE g (n INT, s STRING, d DECIMAL(4, 1), r ROW<a TINYINT>, l ARRAY<BOOLEAN>, m MAP<INT, INT>, ts TIMESTAMP(3)) WITH ('connector' = 'datagen',
+  'fields.n.kind' = 'sequence', 'fields.n.start' = '5', 'fields.n.end' = '6', 'fields.s.length' = '4', 'fields.r.a.min' = '1', 'fields.r.a.max' = '3');
+CREATE TABLE t LIKE g;
+SELECT * FROM t;
+-- in: {"row":1}
+--> [6, b8c3, 130.4, (2), [TRUE, FALSE, FALSE], {-420467303=1554272872, -238519941=30207799, 835663357=1774353466}, 2000-01-01 00:00:00.000]
+
+CREATE TABLE t (a INT NOT NULL) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT * FROM t;
+-- in: {}
+--> fails: t.a is NULL, but is declared NOT NULL
+
+CREATE TABLE o (qty INT NOT NULL) WITH ('connector' = 'print');
+INSERT INTO o SELECT qty FROM orders;
+--> fails: o.qty is NOT NULL, but was given NULL; SET 'table.exec.sink.not-null-enforcer' = 'DROP' leaves such rows out
+
+SET 'table.exec.sink.not-null-enforcer' = 'drop';
+CREATE TABLE o (qty INT NOT NULL) WITH ('connector' = 'print', 'print-identifier' = 'q');
+INSERT INTO o SELECT qty FROM orders;
+--> q> +I[2]
+--> q> +I[3]
+--> q> +I[0]

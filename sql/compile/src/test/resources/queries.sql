@@ -1,0 +1,105 @@
+SELECT id, buyer, total, tags, attrs, ship, items, ts FROM orders;
+--> [1, ann, 21.00, [a, NULL], {x=1}, (Oslo, 2027-01-02 00:00:00.000), [(s, 1), (t, 2)], 2027-01-01 00:00:01.000]
+--> [2, bob, 9.99, [], null, (NULL, NULL), null, 2027-01-01 00:00:04.250]
+--> [3, ann, null, [b], null, null, null, 2027-01-01 00:00:12.000]
+--> [4, null, null, null, null, null, null, 2027-01-01 00:00:31.000]
+
+SELECT * FROM rates;
+--> [EUR, 1.5, 2027-01-01 00:00:10.000]
+--> [USD, 0.9, 2027-01-01 00:00:00.000]
+
+SELECT ship.city, ship.eta, tags[1], attrs['x'], items[2].sku, CARDINALITY(tags) FROM orders;
+--> [Oslo, 2027-01-02 00:00:00.000, a, 1, t, 2]
+--> [null, null, b, null, null, 1]
+--> [null, null, null, null, null, 0]
+--> [null, null, null, null, null, null]
+
+SELECT id, qty > 1 AND price > 5, qty > 2 OR price > 5, NOT qty > 2, buyer IN ('ann', 'x'), qty NOT IN (2, CAST(NULL AS INT)),
+  qty BETWEEN 1 AND 2, buyer IS DISTINCT FROM 'ann', (qty > 2) IS NOT TRUE FROM orders;
+--> [1, TRUE, TRUE, TRUE, TRUE, FALSE, TRUE, FALSE, TRUE]
+--> [2, FALSE, TRUE, FALSE, FALSE, null, FALSE, TRUE, FALSE]
+--> [3, FALSE, null, TRUE, TRUE, null, FALSE, FALSE, TRUE]
+--> [4, null, TRUE, null, null, null, null, TRUE, TRUE]
+
+SELECT id FROM orders WHERE qty <> 0 AND 6 / qty = 2 OR buyer IS NULL;
+--> [2]
+--> [4]
+
+SELECT price + qty, price / 3, price % 2, -price, qty / 2, qty % 2, price * 1.5e0, 0.908 * id, ROUND(price, 1) FROM orders;
+--> [12.50, 3.5000000000000, 0.50, -10.50, 1, 0, 15.75, 0.908, 10.5]
+--> [6.33, 1.1100000000000, 1.33, -3.33, 1, 1, 4.995, 1.816, 3.3]
+--> [null, 2.3333333333333, 1.00, -7.00, null, null, 10.5, 3.632, 7.0]
+--> [null, null, null, null, 0, 0, null, 2.724, null]
+
+SELECT CASE WHEN qty > 2 THEN 'many' WHEN qty > 0 THEN 'few' END, COALESCE(buyer, cur, '-'), NULLIF(qty, 0), IFNULL(price, 0),
+  IF(qty > 2, 1, 2.5), GREATEST(qty, id) FROM orders;
+--> [few, ann, 2, 10.50, 2.5, 2]
+--> [many, bob, 3, 3.33, 1.0, 3]
+--> [null, -, null, 7.00, 2.5, null]
+--> [null, ann, null, 0.00, 2.5, 3]
+
+SELECT CAST(price AS INT), CAST(qty AS STRING), TRY_CAST(buyer AS INT), CAST(ts AS DATE), CAST(ts AS TIMESTAMP(0)), CAST(2.7 AS INT),
+  CAST(buyer AS CHAR(2)), CAST(ARRAY[qty] AS ARRAY<DOUBLE>), CAST(ROW(id, buyer) AS ROW<a INT, b STRING>) FROM orders;
+--> [10, 2, null, 2027-01-01, 2027-01-01 00:00:01, 2, an, [2.0], (1, ann)]
+--> [3, 3, null, 2027-01-01, 2027-01-01 00:00:04, 2, bo, [3.0], (2, bob)]
+--> [7, null, null, 2027-01-01, 2027-01-01 00:00:31, 2, null, [NULL], (4, NULL)]
+--> [null, 0, null, 2027-01-01, 2027-01-01 00:00:12, 2, an, [0.0], (3, ann)]
+
+SELECT ts + INTERVAL '100' DAY, ts - INTERVAL '1' MONTH, TIMESTAMPADD(HOUR, qty, ts), TIMESTAMPDIFF(SECOND, ts, ship.eta),
+  EXTRACT(SECOND FROM ts), YEAR(ts), FLOOR(ts TO MINUTE), DATE_FORMAT(ts, 'HH:mm:ss'), ts > '2027-01-01 00:00:05',
+  ts < TIMESTAMP '2027-01-01 00:00:04.3' FROM orders;
+--> [2027-04-11 00:00:01.000, 2026-12-01 00:00:01.000, 2027-01-01 02:00:01.000, 86399, 1, 2027, 2027-01-01 00:00:00.000, 00:00:01, FALSE, TRUE]
+--> [2027-04-11 00:00:04.250, 2026-12-01 00:00:04.250, 2027-01-01 03:00:04.250, null, 4, 2027, 2027-01-01 00:00:00.000, 00:00:04, FALSE, TRUE]
+--> [2027-04-11 00:00:12.000, 2026-12-01 00:00:12.000, 2027-01-01 00:00:12.000, null, 12, 2027, 2027-01-01 00:00:00.000, 00:00:12, TRUE, FALSE]
+--> [2027-04-11 00:00:31.000, 2026-12-01 00:00:31.000, null, null, 31, 2027, 2027-01-01 00:00:00.000, 00:00:31, TRUE, FALSE]
+
+SELECT UPPER(buyer) || '#"\', SUBSTRING(buyer FROM 2), TRIM(LEADING 'a' FROM buyer), buyer LIKE 'a%', CONCAT_WS('-', buyer, cur),
+  REGEXP_EXTRACT(buyer, '(.)n', 1), CHAR_LENGTH('é😀'), POSITION('n' IN buyer), PI(), SQRT(qty) FROM orders;
+--> [ANN#"\, nn, nn, TRUE, ann-EUR, a, 2, 2, 3.141592653589793, 0.0]
+--> [ANN#"\, nn, nn, TRUE, ann-EUR, a, 2, 2, 3.141592653589793, 1.4142135623730951]
+--> [BOB#"\, ob, bob, FALSE, bob-USD, null, 2, 0, 3.141592653589793, 1.7320508075688772]
+--> [null, null, null, null, , null, 2, null, 3.141592653589793, null]
+
+SET 'table.local-time-zone' = 'Europe/Paris';
+SELECT TO_TIMESTAMP_LTZ(1814400000000, 3), TO_TIMESTAMP_LTZ(0, 3), CAST(TO_TIMESTAMP_LTZ(4118083200, 0) AS TIMESTAMP(0));
+--> [2027-07-01 02:00:00.000, 1970-01-01 01:00:00.000, 2100-07-01 02:00:00]
+
+SELECT CURRENT_TIMESTAMP, NOW(), LOCALTIMESTAMP, CURRENT_DATE, UNIX_TIMESTAMP(), CHAR_LENGTH(UUID()), RAND() < 1;
+--> [2000-01-01 00:00:00.000, 2000-01-01 00:00:00.000, 2000-01-01 00:00:00.000, 2000-01-01, 946684800, 36, TRUE]
+
+SELECT r = r FROM (SELECT RAND() AS r FROM orders);
+--> [TRUE]
+--> [TRUE]
+--> [TRUE]
+--> [TRUE]
+
+SELECT * FROM (VALUES (1, 'a'), (2 + 1, 'bcd'), (3.5, NULL)) AS v (n, s);
+--> [1.0, a]
+--> [3.0, bcd]
+--> [3.5, null]
+
+SELECT id, tag FROM orders CROSS JOIN UNNEST(tags) AS u (tag);
+--> [1, a]
+--> [1, null]
+--> [3, b]
+
+SELECT id, sku, n FROM orders LEFT JOIN UNNEST(items) AS u (sku, n) ON TRUE;
+--> [1, s, 1]
+--> [1, t, 2]
+--> [2, null, null]
+--> [3, null, null]
+--> [4, null, null]
+
+SELECT id, k, v, tag, place FROM orders, UNNEST(attrs) AS a (k, v), UNNEST(tags) WITH ORDINALITY AS u (tag, place) WHERE v > 0;
+--> [1, x, 1, a, 1]
+--> [1, x, 1, null, 2]
+
+SELECT id, buyer FROM orders WHERE id < 3 UNION ALL SELECT rate, cur FROM rates;
+--> [0.9, USD]
+--> [1.0, ann]
+--> [1.5, EUR]
+--> [2.0, bob]
+
+CREATE TEMPORARY VIEW big (who, amount) AS SELECT buyer, total FROM orders WHERE total > 10;
+WITH named AS (SELECT * FROM big) SELECT who, amount FROM named;
+--> [ann, 21.00]

@@ -1,0 +1,131 @@
+SELECT nope FROM orders;
+--> line 2, column 8: Column 'nope' not found in any table
+
+SELECT id FROM nowhere;
+--> line 2, column 16: Object 'nowhere' not found
+
+SELECT id, FROM orders;
+--> line 2, column 12: did not expect FROM here; if it is a name, put it in backticks
+
+SELECT o.value FROM orders o;
+--> line 2, column 10: did not expect value here; if it is a name, put it in backticks
+
+SELECT 'open FROM orders;
+--> line 2, column 8: did not expect ' here
+
+SELECT id /* open
+--> line 2, column 10: the text from here on can't be read; a comment may not be closed
+
+SELECT NO_SUCH(id) FROM orders;
+--> line 2, column 8: No match found for function signature NO_SUCH(<NUMERIC>)
+
+SELECT SPLIT_INDEX(id, 1) FROM orders;
+--> line 2, column 8: SPLIT_INDEX does not take (BIGINT, INT); there is SPLIT_INDEX(STRING, STRING, INT)
+
+SELECT CAST(id AS MULTISET<INT>) FROM orders;
+--> line 2, column 19: the type MULTISET is not supported
+
+SELECT CAST(ts AS TIMESTAMP(9)) FROM orders;
+--> line 2, column 19: TIMESTAMP(9), which is finer than a microsecond, is not supported
+
+SELECT CAST(ts AS BIGINT) FROM orders;
+--> line 2, column 8: a cast from TIMESTAMP(3) to BIGINT is not supported
+
+SELECT * FROM orders MATCH_RECOGNIZE (PATTERN (A) DEFINE A AS TRUE);
+--> line 2, column 22: MATCH_RECOGNIZE is not supported
+
+SELECT id FROM orders ORDER BY id;
+--> line 2, column 1: ORDER BY without a positive LIMIT is not supported
+
+SELECT buyer, COUNT(*) FROM orders GROUP BY ROLLUP (buyer);
+--> line 2, column 1: grouping by GROUPING SETS, ROLLUP or CUBE is not supported
+
+SELECT cur FROM orders EXCEPT SELECT cur FROM rates;
+--> line 2, column 1: EXCEPT is not supported
+
+SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM rates r WHERE r.cur = o.cur);
+--> line 2, column 1: a subquery in ON, or one that refers to the query around it, is not supported; write it as a join
+
+SELECT /*+ STATE_TTL('orders' = '1d') */ id FROM orders;
+--> line 2, column 8: the hint STATE_TTL is not supported
+
+SELECT id FROM orders /*+ OPTIONS('path' = 'x') */;
+--> line 2, column 23: the hint OPTIONS is not supported
+
+SELECT id FROM orders TABLESAMPLE BERNOULLI(10);
+--> line 2, column 1: SAMPLE is not supported
+
+SELECT * FROM TABLE(HOP(TABLE orders, DESCRIPTOR(ts), INTERVAL '3' SECOND, INTERVAL '10' SECOND));
+--> line 2, column 21: the SIZE of HOP must be a multiple of its SLIDE
+
+SELECT * FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(id), INTERVAL '3' SECOND));
+--> line 2, column 53: a window needs a time column, not one of type BIGINT
+
+SELECT * FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(ts), INTERVAL '1' MONTH));
+--> line 2, column 58: a window needs a constant interval of days or less, such as INTERVAL '5' MINUTE
+
+SET 'table.exec.state.ttl' = '1 h';
+--> line 2, column 5: the option 'table.exec.state.ttl' is not supported: state is kept for as long as an answer may need it
+
+SET 'table.exec.legacy-cast-behaviour' = 'ENABLED';
+--> line 2, column 5: the option 'table.exec.legacy-cast-behaviour' is not supported
+
+SET 'execution.runtime-mode' = 'batch';
+--> line 2, column 5: the option 'execution.runtime-mode' can't be 'batch'; it supports streaming
+
+SET 'table.local-time-zone' = 'Mars';
+--> line 2, column 5: the option 'table.local-time-zone' must name a zone such as 'Europe/Paris', not 'Mars'
+
+CREATE CATALOG c WITH ('type' = 'hive');
+--> line 2, column 8: CREATE CATALOG is not supported
+
+DELETE FROM orders;
+--> line 2, column 1: a statement that starts with DELETE is not supported
+
+CREATE TABLE orders (a INT);
+--> line 2, column 1: there already is a table or view called orders
+
+CREATE TABLE t (a INT, a INT);
+--> line 2, column 24: two columns are called a
+
+CREATE TABLE t (a INT, b AS c + 1);
+--> line 2, column 29: Column 'c' not found in any table
+
+CREATE TABLE t (a BIGINT, WATERMARK FOR a AS a);
+--> line 2, column 41: a WATERMARK needs a column of type TIMESTAMP(3) or TIMESTAMP_LTZ(3), and a is BIGINT
+
+CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), WATERMARK FOR a AS b);
+--> line 2, column 68: a WATERMARK other than a less a constant INTERVAL is not supported
+
+CREATE TABLE t (a INT) WITH ('connector' = 'jdbc');
+SELECT * FROM t;
+--> line 2, column 30: the option 'connector' can't be 'jdbc'; it supports filesystem, kafka, upsert-kafka, datagen, print, blackhole
+
+CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'parquet');
+SELECT * FROM t;
+--> line 2, column 72: the option 'format' can't be 'parquet'; it supports json, debezium-json, csv, avro, avro-confluent, raw
+
+CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json',
+  'json.ignore-parse-error' = 'true');
+SELECT * FROM t;
+--> line 3, column 3: the option 'json.ignore-parse-error' is not supported
+
+CREATE TABLE t (a INT, n BIGINT METADATA FROM 'offset') WITH ('connector' = 'kafka', 'topic' = 't', 'format' = 'json',
+  'properties.bootstrap.servers' = 'localhost:1', 'scan.startup.mode' = 'earliest-offset');
+SELECT * FROM t;
+--> line 2, column 24: reading the metadata 'offset' of this table is not supported
+
+CREATE TABLE o (cur STRING) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json');
+INSERT INTO o SELECT cur FROM rates;
+--> line 3, column 1: o takes only inserts, but the query updates its rows (in rates); use the format debezium-json or the connector upsert-kafka
+
+CREATE TABLE o (id INT) WITH ('connector' = 'print');
+INSERT INTO o SELECT id FROM orders;
+--> line 3, column 1: o.id has the type INT, but the query gives BIGINT; add a CAST
+
+CREATE TABLE o (id STRING) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'debezium-json');
+INSERT INTO o SELECT UUID() FROM rates;
+--> line 3, column 22: UUID can't be applied to updating rows, since it would give a retraction another value than the row that it retracts
+
+CREATE FUNCTION f AS 'com.example.Missing';
+--> line 2, column 1: can't find the class com.example.Missing; name its jar with USING JAR or ADD JAR

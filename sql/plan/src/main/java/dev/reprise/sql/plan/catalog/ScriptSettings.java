@@ -1,0 +1,76 @@
+package dev.reprise.sql.plan.catalog;
+
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.Statement;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.List;
+
+/**
+ * What a script has chosen with SET.
+ *
+ * @param idleTimeout zero if a quiet partition is to hold the watermark back for good
+ * @param parallelism zero unless it was set
+ * @param epoch zero unless a checkpoint interval was set
+ */
+public record ScriptSettings(
+    ZoneId zone,
+    Duration idleTimeout,
+    boolean repeatsChanges,
+    boolean dropsNulls,
+    int parallelism,
+    Duration epoch) {
+  private static final String ZONE = "table.local-time-zone";
+
+  public static ScriptSettings of(List<Statement.Setting> settings) {
+    var options = new TableOptions(Place.UNKNOWN, settings);
+    options.oneOf("execution.runtime-mode", "streaming");
+    options.oneOf("table.sql-dialect", "default");
+    if (!options.duration("table.exec.state.ttl").isZero()) {
+      throw options.refusal(
+          "table.exec.state.ttl",
+          "is not supported: state is kept for as long as an answer may need it");
+    }
+    options.ignore(
+        "execution.checkpointing.",
+        "jobmanager.",
+        "pipeline.auto-watermark-interval",
+        "pipeline.max-parallelism",
+        "pipeline.name",
+        "pipeline.object-reuse",
+        "pipeline.operator-chaining",
+        "restart-strategy",
+        "sql-client.",
+        "state.backend",
+        "state.checkpoint",
+        "state.savepoints.",
+        "table.dml-sync",
+        "table.dynamic-table-options.",
+        "table.exec.mini-batch.",
+        "table.exec.resource.",
+        "table.exec.sink.upsert-materialize",
+        "table.optimizer.",
+        "taskmanager.");
+    var chosen =
+        new ScriptSettings(
+            zone(options),
+            options.duration("table.exec.source.idle-timeout"),
+            options.flag("table.exec.source.cdc-events-duplicate"),
+            options.oneOf("table.exec.sink.not-null-enforcer", "ERROR", "DROP").equals("DROP"),
+            Math.clamp(options.number("parallelism.default", 0), 0, Integer.MAX_VALUE),
+            options.duration("execution.checkpointing.interval"));
+    options.refuseTheRest();
+    return chosen;
+  }
+
+  /** UTC unless it is set, so that a script means the same on every machine. */
+  private static ZoneId zone(TableOptions options) {
+    String name = options.get(ZONE, "UTC");
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException _) {
+      throw options.refusal(ZONE, "must name a zone such as 'Europe/Paris', not '" + name + "'");
+    }
+  }
+}

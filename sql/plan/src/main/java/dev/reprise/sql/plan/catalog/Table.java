@@ -1,0 +1,67 @@
+package dev.reprise.sql.plan.catalog;
+
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.Statement;
+import java.time.Duration;
+import java.util.List;
+import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table whose definition has been checked.
+ *
+ * @param stored its physical and metadata columns, which are what a connector reads
+ * @param columns each column that a query sees, as an expression of the stored ones
+ * @param primaryKey indexes in {@code stored}
+ */
+public record Table(
+    Statement.CreateTable definition,
+    List<Statement.Stored> stored,
+    List<RexNode> columns,
+    List<Integer> primaryKey,
+    @Nullable Watermark watermark) {
+
+  /** {@code column} is an index in the table's {@code columns}. */
+  public record Watermark(int column, Duration lag) {}
+
+  /** What a table's records say. */
+  public enum Changes {
+    INSERTS,
+    /** An update or a deletion has the whole of the old row. */
+    RETRACTIONS,
+    /** A record replaces or deletes whatever row has its key. */
+    UPSERTS
+  }
+
+  public String name() {
+    return definition.name();
+  }
+
+  public Place place() {
+    return definition.place();
+  }
+
+  public List<String> columnNames() {
+    return definition.columns().stream().map(it -> it.name().text()).toList();
+  }
+
+  /** The columns that an INSERT fills. */
+  public List<Statement.Stored> written() {
+    return stored.stream().filter(it -> !it.virtual()).toList();
+  }
+
+  /** A new copy, of which nothing has been asked yet. */
+  public TableOptions options() {
+    return new TableOptions(place(), definition.options());
+  }
+
+  public Changes changes() {
+    TableOptions options = options();
+    if (options.get("connector", "").equalsIgnoreCase("upsert-kafka")) {
+      return Changes.UPSERTS;
+    }
+    return options.get("format", options.get("value.format", "")).equalsIgnoreCase("debezium-json")
+        ? Changes.RETRACTIONS
+        : Changes.INSERTS;
+  }
+}

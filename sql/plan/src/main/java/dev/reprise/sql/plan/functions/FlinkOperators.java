@@ -1,0 +1,197 @@
+package dev.reprise.sql.plan.functions;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlBasicFunction;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorBinding;
+import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.SqlSyntax;
+import org.apache.calcite.sql.fun.SqlBasicAggFunction;
+import org.apache.calcite.sql.fun.SqlLibraryOperators;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlOperandTypeChecker;
+import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql.validate.SqlNameMatcher;
+import org.apache.calcite.sql2rel.SqlRexConvertletTable;
+import org.apache.calcite.sql2rel.StandardConvertletTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a function for Calcite by its name. A script's own come first, then those that Flink types
+ * in its own way, then standard SQL's, and then the rest of the runtime's.
+ */
+public final class FlinkOperators implements SqlOperatorTable {
+  private static final RelDataType INSTANT =
+      SqlTypes.of(SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE, 3);
+  private static final RelDataType STRING = SqlTypes.of(SqlTypeName.VARCHAR);
+
+  private static final List<SqlOperator> OWN =
+      List.of(
+          new ClockFunction("PROCTIME", INSTANT, SqlSyntax.FUNCTION),
+          new ClockFunction("NOW", INSTANT, SqlSyntax.FUNCTION),
+          new ClockFunction("CURRENT_ROW_TIMESTAMP", INSTANT, SqlSyntax.FUNCTION),
+          new ClockFunction("CURRENT_TIMESTAMP", INSTANT, SqlSyntax.FUNCTION_ID),
+          new ClockFunction(
+              "LOCALTIMESTAMP", SqlTypes.of(SqlTypeName.TIMESTAMP, 3), SqlSyntax.FUNCTION_ID),
+          SqlBasicFunction.create(
+                  "UUID", ReturnTypes.explicit(SqlTypeName.CHAR, 36), OperandTypes.NILADIC)
+              .withDeterministic(false),
+          SqlBasicFunction.create("RAND", ReturnTypes.DOUBLE, OperandTypes.NILADIC)
+              .withDeterministic(false),
+          SqlBasicFunction.create(
+                  "RAND_INTEGER", ReturnTypes.INTEGER_NULLABLE, OperandTypes.INTEGER)
+              .withDeterministic(false),
+          SqlBasicFunction.create(
+              "ROUND", FlinkOperators::rounded, OperandTypes.NUMERIC_OPTIONAL_INTEGER),
+          SqlBasicFunction.create(
+              "TRUNCATE", FlinkOperators::rounded, OperandTypes.NUMERIC_OPTIONAL_INTEGER),
+          aggregate("FIRST_VALUE", ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY),
+          aggregate("LAST_VALUE", ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY),
+          aggregate(
+              "LISTAGG",
+              ReturnTypes.explicit(SqlTypes.nullable(STRING)),
+              OperandTypes.STRING.or(OperandTypes.STRING_STRING)),
+          SqlLibraryOperators.ARRAY_AGG,
+          SqlLibraryOperators.GREATEST,
+          SqlLibraryOperators.IF,
+          SqlLibraryOperators.IFNULL,
+          SqlLibraryOperators.LEAST,
+          SqlLibraryOperators.NVL,
+          SqlLibraryOperators.TRY_CAST);
+
+  private static final SqlOperator UNIX_NOW =
+      new ClockFunction("UNIX_TIMESTAMP", SqlTypes.of(SqlTypeName.BIGINT), SqlSyntax.FUNCTION);
+
+  /** Calcite's own, except that these calls are not restated in terms of others. */
+  public static final SqlRexConvertletTable CONVERTLETS =
+      call ->
+          call.getOperator().isAggregator()
+                  || call.isA(
+                      Set.of(
+                          SqlKind.TIMESTAMP_DIFF,
+                          SqlKind.IS_NOT_DISTINCT_FROM,
+                          SqlKind.IS_DISTINCT_FROM))
+              ? (context, it) ->
+                  context
+                      .getRexBuilder()
+                      .makeCall(
+                          it.getParserPosition(),
+                          context.getValidator().getValidatedNodeType(it),
+                          it.getOperator(),
+                          it.getOperandList().stream().map(context::convertExpression).toList())
+              : StandardConvertletTable.INSTANCE.get(call);
+
+  private final FunctionCatalog functions;
+
+  public FlinkOperators(FunctionCatalog functions) {
+    this.functions = functions;
+  }
+
+  public static boolean isProcessingTime(RexNode node) {
+    return node instanceof RexCall call && call.getOperator().getName().equals("PROCTIME");
+  }
+
+  @Override
+  public void lookupOperatorOverloads(
+      SqlIdentifier identifier,
+      @Nullable SqlFunctionCategory category,
+      SqlSyntax syntax,
+      List<SqlOperator> found,
+      SqlNameMatcher matcher) {
+    String name =
+        identifier.isSimple() && syntax.family == SqlSyntax.FUNCTION
+            ? identifier.getSimple().toUpperCase(Locale.ROOT)
+            : "";
+    List<SqlOperator> own = new ArrayList<>();
+    Stream.concat(
+            Stream.ofNullable(functions.created(name)),
+            OWN.stream().filter(it -> it.getName().equals(name)))
+        .limit(1)
+        .forEach(own::add);
+    if (own.isEmpty()) {
+      SqlStdOperatorTable.instance()
+          .lookupOperatorOverloads(identifier, category, syntax, own, matcher);
+    }
+    if (own.isEmpty()) {
+      Stream.ofNullable(FunctionCatalog.builtInOperator(name)).forEach(own::add);
+    }
+    if (name.equals(UNIX_NOW.getName())) {
+      own.addFirst(UNIX_NOW);
+    }
+    found.addAll(own);
+  }
+
+  @Override
+  public List<SqlOperator> getOperatorList() {
+    return OWN;
+  }
+
+  private static SqlOperator aggregate(
+      String name, SqlReturnTypeInference result, SqlOperandTypeChecker operands) {
+    return SqlBasicAggFunction.create(name, SqlKind.OTHER_FUNCTION, result, operands);
+  }
+
+  /** A decimal loses the places that are rounded off, and gains a digit for the carry. */
+  private static RelDataType rounded(SqlOperatorBinding call) {
+    RelDataType type = call.getOperandType(0);
+    boolean constant =
+        call.getOperandCount() == 1
+            || (call.isOperandLiteral(1, false) && !call.isOperandNull(1, false));
+    if (SqlTypeUtil.isDecimal(type) && constant) {
+      int places =
+          call.getOperandCount() == 1
+              ? 0
+              : requireNonNull(call.getOperandLiteralValue(1, Integer.class));
+      int scale = Math.max(0, places);
+      type =
+          places >= type.getScale()
+              ? type
+              : SqlTypes.decimal(
+                  Math.min(38, 1 + type.getPrecision() - type.getScale() + scale), scale);
+    }
+    return SqlTypes.nullable(type);
+  }
+
+  private static final class ClockFunction extends SqlFunction {
+    private final SqlSyntax syntax;
+
+    ClockFunction(String name, RelDataType type, SqlSyntax syntax) {
+      super(
+          name,
+          SqlKind.OTHER_FUNCTION,
+          ReturnTypes.explicit(type),
+          null,
+          OperandTypes.NILADIC,
+          SqlFunctionCategory.TIMEDATE);
+      this.syntax = syntax;
+    }
+
+    @Override
+    public SqlSyntax getSyntax() {
+      return syntax;
+    }
+
+    @Override
+    public boolean isDynamicFunction() {
+      return true;
+    }
+  }
+}

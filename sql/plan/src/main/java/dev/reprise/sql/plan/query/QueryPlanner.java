@@ -1,0 +1,270 @@
+package dev.reprise.sql.plan.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.sql.plan.functions.FlinkOperators;
+import dev.reprise.sql.plan.functions.FunctionCatalog;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.QueryParser;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.syntax.Statement;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.calcite.config.CalciteConnectionConfig;
+import org.apache.calcite.jdbc.CalciteSchema;
+import org.apache.calcite.plan.Contexts;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.RelOptTable;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.metadata.DefaultRelMetadataProvider;
+import org.apache.calcite.rel.metadata.ProxyingMetadataHandlerProvider;
+import org.apache.calcite.rel.metadata.RelMetadataQuery;
+import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rel.rules.FilterProjectTransposeRule;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.schema.TemporalTable;
+import org.apache.calcite.schema.TranslatableTable;
+import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.jspecify.annotations.Nullable;
+
+/** Plans queries over the tables and views that it has been given. */
+public final class QueryPlanner {
+  /** A fixed list of rules and no costs, so that one script always gives one plan. */
+  private static final HepProgram REWRITES =
+      HepProgram.builder()
+          .addRuleCollection(
+              List.of(
+                  CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
+                  CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE))
+          .addRuleCollection(
+              List.of(
+                  CoreRules.FILTER_INTO_JOIN,
+                  CoreRules.JOIN_CONDITION_PUSH,
+                  CoreRules.FILTER_MERGE,
+                  FilterProjectTransposeRule.Config.DEFAULT
+                      .withOperandFor(
+                          LogicalFilter.class,
+                          it -> !RexUtil.containsCorrelation(it.getCondition()),
+                          LogicalProject.class,
+                          it ->
+                              it.getProjects().stream()
+                                  .allMatch(value -> Rex.varying(value).isEmpty()))
+                      .toRule()))
+          .addRuleInstance(CoreRules.JOIN_PUSH_EXPRESSIONS)
+          .build();
+
+  private final CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
+  private final Map<String, RelNode> relations = new HashMap<>();
+  private final RelOptCluster cluster = RelOptCluster.create(rewriter(), SqlTypes.REX);
+  private final SqlOperatorTable operators;
+  private final CalciteCatalogReader catalog =
+      new CalciteCatalogReader(
+          schema, List.of(), SqlTypes.FACTORY, CalciteConnectionConfig.DEFAULT) {
+        @Override
+        public @Nullable RelDataType getNamedType(SqlIdentifier name) {
+          return name.isSimple() ? QueryParser.typeNamed(name.getSimple()) : null;
+        }
+      };
+
+  public QueryPlanner(FunctionCatalog functions) {
+    operators =
+        SqlOperatorTables.chain(
+            new FlinkOperators(functions), SqlOperatorTables.of(WindowRewriter.MARKERS));
+    // By default Calcite compiles its handlers of metadata, which takes longer than all the
+    // planning.
+    var handlers = new ProxyingMetadataHandlerProvider(DefaultRelMetadataProvider.INSTANCE);
+    cluster.setMetadataQuerySupplier(() -> new RelMetadataQuery(handlers));
+  }
+
+  private static HepPlanner rewriter() {
+    return new HepPlanner(REWRITES, Contexts.of(QueryConverter.AS_WRITTEN));
+  }
+
+  /** Makes rows known by a name. They are asked for anew whenever a query reads them. */
+  public void addTable(String name, Supplier<Step> rows) {
+    add(name, new StepRel(cluster, rows));
+  }
+
+  /** {@code columns} is empty, or gives each column another name. */
+  public void addView(String name, List<Statement.Name> columns, SqlNode query) {
+    RelNode view = convert(query, name);
+    if (!columns.isEmpty() && columns.size() != view.getRowType().getFieldCount()) {
+      throw new SqlRefused(
+          columns.getFirst().place(),
+          "the view %s names %d columns, but its query has %d"
+              .formatted(name, columns.size(), view.getRowType().getFieldCount()));
+    }
+    add(
+        name,
+        columns.isEmpty()
+            ? view
+            : LogicalProject.create(
+                view,
+                List.of(),
+                SqlTypes.REX.identityProjects(view.getRowType()),
+                columns.stream().map(Statement.Name::text).toList(),
+                Set.of()));
+  }
+
+  private void add(String name, RelNode relation) {
+    relations.put(name, relation);
+    schema.add(name, new Relation(relation));
+  }
+
+  public void remove(String name) {
+    relations.remove(name);
+    schema.removeTable(name);
+  }
+
+  public List<Field> fieldsOf(String name) {
+    return Field.of(requireNonNull(relations.get(name)).getRowType());
+  }
+
+  /** {@code owner} is what the query fills, which its operators are named for. */
+  public Step plan(SqlNode query, String owner) {
+    var origin = new Origin(Place.of(query), owner);
+    RelNode converted = convert(query, owner);
+    return refusing(
+        origin.place(),
+        () -> {
+          HepPlanner rewriter = rewriter();
+          rewriter.setRoot(converted);
+          return Lowering.of(rewriter.findBestExp(), origin);
+        });
+  }
+
+  /** Plans one expression over these columns. */
+  public RexNode expression(SqlNode expression, List<Field> columns) {
+    SqlParserPos at = expression.getParserPosition();
+    var origin = new Origin(Place.of(at), "");
+    var rows = new Step.Values(origin, columns, List.of());
+    String name = "the table's stored columns";
+    addTable(name, () -> rows);
+    try {
+      var select =
+          new SqlSelect(
+              at,
+              null,
+              SqlNodeList.of(expression),
+              new SqlIdentifier(name, at),
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null);
+      return switch (plan(select, "")) {
+        case Step.Calc calc when calc.input().equals(rows) -> calc.values().getFirst();
+        case Step.Values _ -> Rex.columns(columns).getFirst();
+        default ->
+            throw new SqlRefused(
+                origin.place(), "this must be an expression of the table's own columns");
+      };
+    } finally {
+      remove(name);
+    }
+  }
+
+  private RelNode convert(SqlNode query, String owner) {
+    return refusing(
+        Place.of(query),
+        () -> {
+          var hints = new HintReader();
+          var windows = new WindowRewriter();
+          SqlNode plain = requireNonNull(requireNonNull(query.accept(hints)).accept(windows));
+          var validator = new QueryValidator(operators, catalog);
+          return new QueryConverter(
+                  validator, catalog, cluster, windows, it -> hints.nameOf(it, owner))
+              .convertQuery(plain, true, true)
+              .project(true);
+        });
+  }
+
+  /** Calcite throws all sorts of things at queries that it can't plan. */
+  private static <T> T refusing(Place place, Supplier<T> work) {
+    return place.blame(() -> {
+      try {
+        return work.get();
+      } catch (RuntimeException | AssertionError e) {
+        List<Throwable> causes =
+            Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause).toList();
+        for (Throwable cause : causes) {
+          if (cause instanceof SqlRefused refusal) {
+            throw refusal;
+          } else if (cause instanceof CalciteContextException placed) {
+            throw QueryParser.refusal(placed);
+          }
+        }
+        throw new SqlRefused(place, "this query can't be planned: " + causes.getLast(), e);
+      }
+    });
+  }
+
+  /**
+   * Any may be joined FOR SYSTEM_TIME AS OF. Its versions come from its key and its watermark, and
+   * not from columns of a period.
+   */
+  private static final class Relation extends AbstractTable
+      implements TranslatableTable, TemporalTable {
+    private final RelNode plan;
+
+    Relation(RelNode plan) {
+      this.plan = plan;
+    }
+
+    @Override
+    public RelDataType getRowType(RelDataTypeFactory types) {
+      return plan.getRowType();
+    }
+
+    @Override
+    public RelNode toRel(RelOptTable.ToRelContext context, RelOptTable table) {
+      return copyOf(plan);
+    }
+
+    @Override
+    public String getSysStartFieldName() {
+      return "";
+    }
+
+    @Override
+    public String getSysEndFieldName() {
+      return "";
+    }
+
+    /** Calcite tells the tables of a FROM apart by identity. */
+    private static RelNode copyOf(RelNode node) {
+      return node.copy(
+          node.getTraitSet(), node.getInputs().stream().map(Relation::copyOf).toList());
+    }
+  }
+}

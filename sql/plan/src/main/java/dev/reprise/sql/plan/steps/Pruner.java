@@ -1,0 +1,261 @@
+package dev.reprise.sql.plan.steps;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexFieldAccess;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+
+/** Leaves out the columns that nothing needs, so that they are neither read, sent nor stored. */
+public final class Pruner {
+  private Pruner() {}
+
+  /**
+   * A step that has only some of the columns of another: those whose old indexes are {@code kept}.
+   */
+  private record Pruned(Step step, List<Integer> kept) {
+    int at(int old) {
+      return kept.indexOf(old);
+    }
+
+    List<Integer> at(List<Integer> old) {
+      return old.stream().map(this::at).toList();
+    }
+
+    RexNode in(RexNode old) {
+      return Rex.renumber(old, this::at);
+    }
+
+    List<Step.Order> order(List<Step.Order> old) {
+      return old.stream()
+          .map(it -> new Step.Order(at(it.column()), it.descending(), it.nullsLast()))
+          .toList();
+    }
+
+    List<Step.Call> calls(List<Step.Call> old) {
+      return old.stream()
+          .map(it ->
+              new Step.Call(
+                  it.place(),
+                  it.function(),
+                  it.arguments().stream().map(this::in).toList(),
+                  it.distinct(),
+                  it.ignoreNulls(),
+                  at(it.filter()),
+                  it.result()))
+          .toList();
+    }
+  }
+
+  public static Step prune(Step root) {
+    return exactly(root, Rex.range(0, root.fields().size())).step;
+  }
+
+  static List<Integer> usedBy(Step.Call call) {
+    return Step.concat(
+        List.copyOf(Rex.used(call.arguments())),
+        call.filter() < 0 ? List.of() : List.of(call.filter()));
+  }
+
+  private static List<Integer> usedBy(List<Step.Call> calls) {
+    return calls.stream().flatMap(it -> usedBy(it).stream()).toList();
+  }
+
+  private static List<Integer> sortedBy(List<Step.Order> order) {
+    return order.stream().map(Step.Order::column).toList();
+  }
+
+  /** Keeps just the step's columns that are in any of the lists. Higher indexes are passed over. */
+  @SafeVarargs
+  private static Pruned exactly(Step step, Collection<Integer>... lists) {
+    SortedSet<Integer> all = new TreeSet<>();
+    for (Collection<Integer> list : lists) {
+      all.addAll(list);
+    }
+    List<Integer> needed = List.copyOf(all.subSet(0, step.fields().size()));
+    Pruned pruned = atLeast(step, needed);
+    return new Pruned(Calcs.select(pruned.step, pruned.at(needed)), needed);
+  }
+
+  private static Pruned atLeast(Step step, List<Integer> needed) {
+    int width = step.fields().size();
+    Origin origin = step.origin();
+    return switch (step) {
+      case Step.Scan it -> scan(it, needed.stream().map(Rex.columns(it.fields())::get).toList());
+      case Step.Values _ -> new Pruned(step, Rex.range(0, width));
+      case Step.Calc it -> {
+        List<RexNode> values = needed.stream().map(it.values()::get).toList();
+        List<RexNode> all = Step.concat(values, List.of(it.condition()));
+        Pruned in =
+            it.input() instanceof Step.Scan scan
+                ? scan(scan, all)
+                : exactly(it.input(), Rex.used(all));
+        yield new Pruned(
+            Calcs.of(
+                origin,
+                in.step,
+                in.in(it.condition()),
+                values.stream().map(in::in).toList(),
+                needed.stream().map(it.names()::get).toList()),
+            needed);
+      }
+      case Step.Union it ->
+          new Pruned(
+              new Step.Union(
+                  origin,
+                  it.inputs().stream().map(in -> exactly(in, needed).step).toList(),
+                  needed.stream().map(it.fields()::get).toList()),
+              needed);
+      case Step.Normalize it -> {
+        Pruned in = exactly(it.input(), needed, it.key());
+        yield new Pruned(new Step.Normalize(origin, in.step, in.at(it.key())), in.kept);
+      }
+      case Step.Unnest it -> {
+        Pruned in = exactly(it.input(), needed, Rex.used(List.of(it.collection())));
+        yield extending(
+            it,
+            in,
+            new Step.Unnest(
+                origin, in.step, in.in(it.collection()), it.ordinality(), it.outer(), it.added()));
+      }
+      case Step.Window it -> {
+        Pruned in = exactly(it.input(), needed, it.partition(), List.of(it.time()));
+        yield extending(
+            it,
+            in,
+            new Step.Window(origin, in.step, it.window(), in.at(it.time()), in.at(it.partition())));
+      }
+      case Step.Aggregate it -> {
+        Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()));
+        yield new Pruned(
+            new Step.Aggregate(origin, in.step, in.at(it.keys()), in.calls(it.calls())),
+            Rex.range(0, width));
+      }
+      case Step.WindowAggregate it -> {
+        Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()), List.of(it.time()));
+        yield new Pruned(
+            new Step.WindowAggregate(
+                origin,
+                in.step,
+                it.window(),
+                in.at(it.time()),
+                in.at(it.keys()),
+                in.calls(it.calls())),
+            Rex.range(0, width));
+      }
+      case Step.Rank it -> {
+        Pruned in = exactly(it.input(), needed, it.partition(), sortedBy(it.order()));
+        String rankName = needed.contains(it.input().fields().size()) ? it.rankName() : null;
+        yield extending(
+            it,
+            in,
+            new Step.Rank(
+                origin,
+                in.step,
+                in.at(it.partition()),
+                in.order(it.order()),
+                it.first(),
+                it.last(),
+                rankName));
+      }
+      case Step.Over it -> {
+        Pruned in =
+            exactly(it.input(), needed, it.partition(), sortedBy(it.order()), usedBy(it.calls()));
+        yield extending(
+            it,
+            in,
+            new Step.Over(
+                origin,
+                in.step,
+                in.at(it.partition()),
+                in.order(it.order()),
+                it.rows(),
+                it.preceding(),
+                in.calls(it.calls())));
+      }
+      case Step.Join it -> {
+        Sides sides =
+            Sides.of(it, Step.concat(needed, List.copyOf(Rex.used(List.of(it.condition())))));
+        yield new Pruned(
+            new Step.Join(
+                origin,
+                sides.left,
+                sides.right,
+                it.type(),
+                Rex.renumber(it.condition(), sides.kept::indexOf)),
+            sides.kept);
+      }
+      case Step.TemporalJoin it -> {
+        // The right side keeps its key and its time, which no expression need mention.
+        List<Integer> used = new ArrayList<>(Rex.range(it.left().fields().size(), width));
+        used.addAll(needed);
+        used.addAll(Rex.used(List.of(it.condition())));
+        used.add(it.time());
+        Sides sides = Sides.of(it, used);
+        yield new Pruned(
+            new Step.TemporalJoin(
+                origin,
+                sides.left,
+                sides.right,
+                it.type(),
+                Rex.renumber(it.condition(), sides.kept::indexOf),
+                sides.kept.indexOf(it.time())),
+            sides.kept);
+      }
+    };
+  }
+
+  private record Sides(Step left, Step right, List<Integer> kept) {
+    static Sides of(Step join, List<Integer> used) {
+      int split = join.inputs().getFirst().fields().size();
+      Pruned left = exactly(join.inputs().getFirst(), used);
+      Pruned right = exactly(join.inputs().getLast(), used.stream().map(it -> it - split).toList());
+      return new Sides(
+          left.step,
+          right.step,
+          Step.concat(left.kept, right.kept.stream().map(it -> it + split).toList()));
+    }
+  }
+
+  /** For a step whose rows are its input's columns and then some of its own. */
+  private static Pruned extending(Step.Unary old, Pruned in, Step now) {
+    int from = old.input().fields().size();
+    return new Pruned(
+        now, Step.concat(in.kept, Rex.range(from, from + now.fields().size() - in.kept.size())));
+  }
+
+  private static Pruned scan(Step.Scan scan, List<RexNode> uses) {
+    List<Integer> needed = List.copyOf(Rex.used(uses));
+    Set<List<Integer>> paths = new LinkedHashSet<>();
+    uses.forEach(it -> addPaths(it, List.of(), scan, paths));
+    return new Pruned(
+        new Step.Scan(
+            scan.origin(),
+            scan.table(),
+            needed.stream().map(scan.columns()::get).toList(),
+            List.copyOf(paths)),
+        needed);
+  }
+
+  private static void addPaths(
+      RexNode node, List<Integer> within, Step.Scan scan, Set<List<Integer>> paths) {
+    switch (node) {
+      case RexInputRef ref ->
+          paths.add(Step.concat(List.of(scan.columns().get(ref.getIndex())), within));
+      case RexFieldAccess access ->
+          addPaths(
+              access.getReferenceExpr(),
+              Step.concat(List.of(access.getField().getIndex()), within),
+              scan,
+              paths);
+      case RexCall call -> call.getOperands().forEach(it -> addPaths(it, List.of(), scan, paths));
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package dev.reprise.sql.plan.steps;
+
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.jspecify.annotations.Nullable;
+
+/** A node of a query's plan. Columns are given by their indexes in the step's input. */
+public sealed interface Step {
+  List<Field> fields();
+
+  default List<Step> inputs() {
+    return List.of();
+  }
+
+  Origin origin();
+
+  /** A step with one input. */
+  sealed interface Unary extends Step {
+    Step input();
+
+    @Override
+    default List<Step> inputs() {
+      return List.of(input());
+    }
+  }
+
+  /** NULL sorts first unless {@code nullsLast}, whatever the direction. */
+  record Order(int column, boolean descending, boolean nullsLast) {}
+
+  /**
+   * One aggregate.
+   *
+   * @param function its name in upper case, such as COUNT
+   * @param arguments each is a column of the input, or a literal
+   * @param filter a BOOLEAN column, or -1
+   */
+  record Call(
+      Place place,
+      String function,
+      List<RexNode> arguments,
+      boolean distinct,
+      boolean ignoreNulls,
+      int filter,
+      Field result) {}
+
+  /**
+   * Reads some of a table's stored columns.
+   *
+   * @param paths the values that are needed, each as a stored column and then fields of rows within
+   *     it. Other fields of those rows are left NULL
+   */
+  record Scan(Origin origin, Table table, List<Integer> columns, List<List<Integer>> paths)
+      implements Step {
+    public static Scan whole(Table table) {
+      List<Integer> all = Rex.range(0, table.stored().size());
+      return new Scan(
+          new Origin(table.place(), table.name()), table, all, all.stream().map(List::of).toList());
+    }
+
+    @Override
+    public List<Field> fields() {
+      return columns.stream()
+          .map(table.stored()::get)
+          .map(it -> new Field(it.name().text(), it.type()))
+          .toList();
+    }
+  }
+
+  record Values(Origin origin, List<Field> fields, List<List<RexNode>> rows) implements Step {}
+
+  /** Turns upserts and deletions by key into retractions of whole rows. */
+  record Normalize(Origin origin, Step input, List<Integer> key) implements Unary {
+    @Override
+    public List<Field> fields() {
+      return input.fields();
+    }
+  }
+
+  /** Keeps the rows for which {@code condition} is true, and computes other columns from them. */
+  record Calc(
+      Origin origin, Step input, RexNode condition, List<RexNode> values, List<String> names)
+      implements Unary {
+    @Override
+    public List<Field> fields() {
+      return IntStream.range(0, values.size())
+          .mapToObj(i -> new Field(names.get(i), values.get(i).getType()))
+          .toList();
+    }
+  }
+
+  /** UNION ALL. Its inputs have the same types, but for NOT NULL. */
+  record Union(Origin origin, List<Step> inputs, List<Field> fields) implements Step {}
+
+  /**
+   * Gives a row for each element of an array or a map: the input's columns, and then those added.
+   *
+   * @param outer whether a row with no elements is kept, with NULLs
+   */
+  record Unnest(
+      Origin origin,
+      Step input,
+      RexNode collection,
+      boolean ordinality,
+      boolean outer,
+      List<Field> added)
+      implements Unary {
+    @Override
+    public List<Field> fields() {
+      return concat(input.fields(), added);
+    }
+  }
+
+  /**
+   * A window function on its own: the input's columns, and then the start, end and time of each
+   * window.
+   */
+  record Window(Origin origin, Step input, WindowSpec window, int time, List<Integer> partition)
+      implements Unary {
+    @Override
+    public List<Field> fields() {
+      List<Field> own = input.fields();
+      return concat(own, WindowSpec.fields(own.get(time).type()));
+    }
+  }
+
+  /** GROUP BY: the keys, and then the calls. */
+  record Aggregate(Origin origin, Step input, List<Integer> keys, List<Call> calls)
+      implements Unary {
+    @Override
+    public List<Field> fields() {
+      return concat(keys.stream().map(input.fields()::get).toList(), results(calls));
+    }
+  }
+
+  /** GROUP BY a window: the keys, the window's start, end and time, and then the calls. */
+  record WindowAggregate(
+      Origin origin, Step input, WindowSpec window, int time, List<Integer> keys, List<Call> calls)
+      implements Unary {
+    @Override
+    public List<Field> fields() {
+      List<Field> own = input.fields();
+      return concat(
+          concat(keys.stream().map(own::get).toList(), WindowSpec.fields(own.get(time).type())),
+          results(calls));
+    }
+  }
+
+  /**
+   * Keeps each partition's rows whose ROW_NUMBER is from {@code first} to {@code last}.
+   *
+   * @param rankName the name of a last column with that number, or null if nothing needs one
+   */
+  record Rank(
+      Origin origin,
+      Step input,
+      List<Integer> partition,
+      List<Order> order,
+      long first,
+      long last,
+      @Nullable String rankName)
+      implements Unary {
+    @Override
+    public List<Field> fields() {
+      return rankName == null
+          ? input.fields()
+          : concat(input.fields(), List.of(new Field(rankName, SqlTypes.of(SqlTypeName.BIGINT))));
+    }
+  }
+
+  /**
+   * The input's columns, and then calls over a frame that ends at the current row.
+   *
+   * @param preceding how many rows or milliseconds the frame reaches back, or null for all
+   */
+  record Over(
+      Origin origin,
+      Step input,
+      List<Integer> partition,
+      List<Order> order,
+      boolean rows,
+      @Nullable Long preceding,
+      List<Call> calls)
+      implements Unary {
+    @Override
+    public List<Field> fields() {
+      return concat(input.fields(), results(calls));
+    }
+  }
+
+  /**
+   * The left columns, and then the right. Each equality between the sides in {@code condition}
+   * compares two plain columns. The type is INNER, LEFT, RIGHT or FULL.
+   */
+  record Join(Origin origin, Step left, Step right, JoinRelType type, RexNode condition)
+      implements Step {
+    @Override
+    public List<Field> fields() {
+      return joined(left, right, type);
+    }
+
+    @Override
+    public List<Step> inputs() {
+      return List.of(left, right);
+    }
+  }
+
+  /**
+   * A join FOR SYSTEM_TIME AS OF the left column {@code time}. Its equalities may compare
+   * expressions.
+   */
+  record TemporalJoin(
+      Origin origin, Step left, Step right, JoinRelType type, RexNode condition, int time)
+      implements Step {
+    @Override
+    public List<Field> fields() {
+      return joined(left, right, type);
+    }
+
+    @Override
+    public List<Step> inputs() {
+      return List.of(left, right);
+    }
+  }
+
+  private static List<Field> joined(Step left, Step right, JoinRelType type) {
+    return concat(
+        left.fields().stream()
+            .map(it -> type.generatesNullsOnLeft() ? it.nullable(true) : it)
+            .toList(),
+        right.fields().stream()
+            .map(it -> type.generatesNullsOnRight() ? it.nullable(true) : it)
+            .toList());
+  }
+
+  private static List<Field> results(List<Call> calls) {
+    return calls.stream().map(Call::result).toList();
+  }
+
+  static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,125 @@
+package dev.reprise.sql.plan.steps;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import org.apache.calcite.rex.RexNode;
+
+/**
+ * Says what one step does, with its input's columns called whatever the caller likes. Upgrades
+ * compare this text with what earlier releases gave, so its form is fixed.
+ */
+public record StepText(IntFunction<String> column) {
+  /** Calls the columns by their names. */
+  public static String named(Step step) {
+    List<String> names = step.inputs().stream().flatMap(it -> Calcs.names(it).stream()).toList();
+    return new StepText(names::get).of(step);
+  }
+
+  public String of(Step step) {
+    return switch (step) {
+      case Step.Scan it ->
+          "read " + it.table().name() + " (" + String.join(", ", Calcs.names(it)) + ")";
+      case Step.Values it ->
+          it.rows().stream().map(this::values).collect(joining("), (", "values (", ")"));
+      case Step.Normalize it -> "latest row" + clause("of each", it.key());
+      case Step.Calc it ->
+          "select "
+              + values(it.values())
+              + (it.condition().isAlwaysTrue() ? "" : " where " + text(it.condition()));
+      case Step.Union _ -> "union all";
+      case Step.Unnest it ->
+          (it.outer() ? "outer unnest " : "unnest ")
+              + text(it.collection())
+              + (it.ordinality() ? " with ordinality" : "");
+      case Step.Window it ->
+          window(it.window(), it.time()) + clause("partition by", it.partition());
+      case Step.Aggregate it -> "aggregate" + calls(it.calls()) + clause("group by", it.keys());
+      case Step.WindowAggregate it ->
+          "aggregate"
+              + calls(it.calls())
+              + clause("group by", it.keys())
+              + " in "
+              + window(it.window(), it.time());
+      case Step.Rank it ->
+          (it.rankName() == null ? "rows " : "numbered rows ")
+              + it.first()
+              + " to "
+              + it.last()
+              + clause("partition by", it.partition())
+              + order(it.order());
+      case Step.Over it ->
+          "aggregate"
+              + calls(it.calls())
+              + " over"
+              + clause("partition by", it.partition())
+              + order(it.order())
+              + (it.rows() ? " rows " : " range ")
+              + (it.preceding() == null ? "unbounded" : it.preceding() + (it.rows() ? "" : " ms"))
+              + " preceding";
+      case Step.Join it -> it.type().lowerName + " join on " + text(it.condition());
+      case Step.TemporalJoin it ->
+          it.type().lowerName
+              + " join as of "
+              + column.apply(it.time())
+              + " on "
+              + text(it.condition());
+    };
+  }
+
+  public String call(Step.Call call) {
+    return call.function()
+        + "("
+        + (call.distinct() ? "DISTINCT " : "")
+        + (call.arguments().isEmpty() ? "*" : values(call.arguments()))
+        + ")"
+        + (call.ignoreNulls() ? " IGNORE NULLS" : "")
+        + (call.filter() < 0 ? "" : " FILTER " + column.apply(call.filter()));
+  }
+
+  private String calls(List<Step.Call> calls) {
+    return calls.stream().map(it -> " " + call(it)).collect(joining(","));
+  }
+
+  private String window(WindowSpec window, int time) {
+    return window.kind()
+        + "("
+        + column.apply(time)
+        + ", "
+        + window.sizeMillis()
+        + " ms"
+        + (window.slideMillis() == window.sizeMillis()
+            ? ""
+            : ", every " + window.slideMillis() + " ms")
+        + (window.offsetMillis() == 0 ? "" : ", offset " + window.offsetMillis() + " ms")
+        + (window.legacy() ? ", as a group)" : ")");
+  }
+
+  private String order(List<Step.Order> order) {
+    return order.isEmpty()
+        ? ""
+        : order.stream()
+            .map(it ->
+                column.apply(it.column())
+                    + (it.descending() ? " DESC" : "")
+                    + (it.nullsLast() == it.descending()
+                        ? ""
+                        : it.nullsLast() ? " NULLS LAST" : " NULLS FIRST"))
+            .collect(joining(", ", " order by ", ""));
+  }
+
+  private String clause(String words, List<Integer> columns) {
+    return columns.isEmpty()
+        ? ""
+        : columns.stream().map(column::apply).collect(joining(", ", " " + words + " ", ""));
+  }
+
+  private String values(List<RexNode> values) {
+    return values.stream().map(this::text).collect(joining(", "));
+  }
+
+  private String text(RexNode node) {
+    return Rex.text(node, column);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.reprise.sql.plan.steps;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Finds columns that no two of a step's rows have the same values in. */
+public final class UniqueKey {
+  private UniqueKey() {}
+
+  /** Null if none are known. An empty set means that there is one row at most. */
+  public static @Nullable Set<Integer> of(Step step) {
+    return switch (step) {
+      case Step.Scan it ->
+          it.table().primaryKey().isEmpty() ? null : within(it.table().primaryKey(), it.columns());
+      case Step.Normalize it -> new TreeSet<>(it.key());
+      case Step.Calc it ->
+          of(it.input()) instanceof Set<Integer> key
+              ? within(key, it.values().stream().map(UniqueKey::source).toList())
+              : null;
+      case Step.Aggregate it -> new TreeSet<>(Rex.range(0, it.keys().size()));
+      case Step.Rank it when it.first() == it.last() -> new TreeSet<>(it.partition());
+      case Step.Rank it when it.rankName() != null ->
+          new TreeSet<>(Step.concat(it.partition(), List.of(it.input().fields().size())));
+      default -> null;
+    };
+  }
+
+  /**
+   * The column that a value is, perhaps after a cast that keeps different values different, or -1.
+   */
+  public static int source(RexNode value) {
+    return value instanceof RexCall cast && RexUtil.isLosslessCast(cast)
+        ? source(cast.getOperands().getFirst())
+        : Rex.column(value);
+  }
+
+  private static @Nullable Set<Integer> within(Collection<Integer> key, List<Integer> columns) {
+    return columns.containsAll(key)
+        ? new TreeSet<>(key.stream().map(columns::indexOf).toList())
+        : null;
+  }
+}

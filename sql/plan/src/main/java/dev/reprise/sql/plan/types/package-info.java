@@ -1,0 +1,2 @@
+/** Flink's types and its rules for deriving them, in Calcite's terms. */
+package dev.reprise.sql.plan.types;

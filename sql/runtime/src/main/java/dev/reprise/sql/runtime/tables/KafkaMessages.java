@@ -1,0 +1,52 @@
+package dev.reprise.sql.runtime.tables;
+
+import dev.reprise.api.Envelope;
+import dev.reprise.api.Format;
+import dev.reprise.api.Message;
+import dev.reprise.sql.runtime.functions.Micros;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes what a message has beside its value. */
+public final class KafkaMessages {
+  private KafkaMessages() {}
+
+  public static <K> @Nullable K key(Message message, Format.Custom<K> codec) {
+    byte[] bytes = message.key();
+    try {
+      return bytes == null ? null : codec.decode(bytes);
+    } catch (Exception e) {
+      throw new IllegalArgumentException("the message's key can't be read: " + e.getMessage(), e);
+    }
+  }
+
+  public static <K> void setKey(Envelope envelope, K key, Format.Custom<K> codec) {
+    try {
+      envelope.key(codec.encode(key));
+    } catch (Exception e) {
+      throw new IllegalArgumentException(
+          "the message's key can't be written: " + e.getMessage(), e);
+    }
+  }
+
+  /** Of headers with one name, the last counts. */
+  public static Map<String, byte @Nullable []> headers(Message message) {
+    Map<String, byte @Nullable []> headers = new LinkedHashMap<>();
+    for (Message.Header header : message.headers()) {
+      headers.put(header.name(), header.value());
+    }
+    return headers;
+  }
+
+  public static void setHeaders(
+      Envelope envelope, @Nullable Map<String, byte @Nullable []> headers) {
+    if (headers != null) {
+      headers.forEach(envelope::header);
+    }
+  }
+
+  public static void setTimestamp(Envelope envelope, @Nullable Long micros) {
+    envelope.timestamp(micros == null ? Message.NO_TIMESTAMP : Micros.toMillis(micros));
+  }
+}
