@@ -70,7 +70,8 @@ class TerminalTest {
             null,
             Setbacks.NONE,
             FORGERY,
-            crash);
+            crash,
+            null);
     assertHarmless(new FormatOption().of(status));
     assertHarmless(logOf(() -> Terminal.note(WaitCommand.problem(status))));
   }

@@ -166,17 +166,18 @@ public final class ClusterClient implements AutoCloseable {
       @Nullable String id,
       @Nullable String family) {
     return new Submission(
-        job.name(),
-        code,
-        job.parameters(),
-        job.inputs(),
-        job.outputs(),
-        job.epoch().toMillis(),
-        captured,
-        job.retention(),
-        redirected.isEmpty() ? null : redirected,
-        id,
-        family);
+            job.name(),
+            code,
+            job.parameters(),
+            job.inputs(),
+            job.outputs(),
+            job.epoch().toMillis(),
+            captured,
+            job.retention(),
+            redirected.isEmpty() ? null : redirected,
+            id,
+            family)
+        .withFreshness(job.epoch().equals(Job.EPOCH_BY_WORK) ? job.freshness().toMillis() : 0);
   }
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */

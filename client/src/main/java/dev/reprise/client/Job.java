@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs each output's URL, likewise
  * @param parallelism the tasks of each operator, or 0 to suit the cluster
  * @param capture the operators to record, or {@link #EVERY_OPERATOR}. Null is the same
+ * @param freshness how old output may be when it is published. It counts only if epochs end by work
  */
 public record Job(
     String name,
@@ -25,13 +26,17 @@ public record Job(
     int parallelism,
     Duration epoch,
     @Nullable List<String> capture,
-    Retention retention) {
+    Retention retention,
+    Duration freshness) {
 
   public static final List<String> EVERY_OPERATOR = List.of("*");
 
-  /** Leaves it to the leader, which ends a busy epoch after seconds and a quiet one after 30. */
+  /** Leaves it to the leader, which goes by the freshness and by the work that an epoch holds. */
   public static final Duration EPOCH_BY_WORK = Duration.ofMillis(Submission.BY_WORK);
 
+  public static final Duration DEFAULT_FRESHNESS = Duration.ofSeconds(10);
+
+  private static final Duration LEAST_FRESHNESS = Duration.ofMillis(50);
   private static final Duration SHORTEST_EPOCH = Duration.ofMillis(10);
   private static final Duration LONGEST_EPOCH = Duration.ofDays(1);
 
@@ -44,11 +49,38 @@ public record Job(
         && (epoch.compareTo(SHORTEST_EPOCH) < 0 || epoch.compareTo(LONGEST_EPOCH) > 0)) {
       throw new IllegalArgumentException("an epoch must last between 10 ms and 24 h");
     }
+    if (freshness.compareTo(LEAST_FRESHNESS) < 0 || freshness.compareTo(LONGEST_EPOCH) > 0) {
+      throw new IllegalArgumentException("the freshness must be between 50 ms and 24 h");
+    }
     inputs = Urls.forNodes("input", inputs);
     outputs = Urls.forNodes("output", outputs);
   }
 
-  /** A job with the default retention. */
+  /** A job with the default freshness. */
+  public Job(
+      String name,
+      Path jar,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      int parallelism,
+      Duration epoch,
+      @Nullable List<String> capture,
+      Retention retention) {
+    this(
+        name,
+        jar,
+        parameters,
+        inputs,
+        outputs,
+        parallelism,
+        epoch,
+        capture,
+        retention,
+        DEFAULT_FRESHNESS);
+  }
+
+  /** The same, with the default retention. */
   public Job(
       String name,
       Path jar,

@@ -30,7 +30,38 @@ public record Upgrade(
     long fromEpoch,
     boolean republish,
     List<String> redirected,
-    List<String> kept) {
+    List<String> kept,
+    @Nullable Duration freshness) {
+
+  /** One that keeps the freshness. */
+  public Upgrade(
+      @Nullable Path jar,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      int parallelism,
+      @Nullable Duration epoch,
+      UnaryOperator<@Nullable List<String>> capture,
+      List<String> dropped,
+      long fromEpoch,
+      boolean republish,
+      List<String> redirected,
+      List<String> kept) {
+    this(
+        jar,
+        parameters,
+        inputs,
+        outputs,
+        parallelism,
+        epoch,
+        capture,
+        dropped,
+        fromEpoch,
+        republish,
+        redirected,
+        kept,
+        null);
+  }
 
   /** Changes only these, and carries on from the last committed epoch. */
   public static Upgrade of(
@@ -70,6 +101,7 @@ public record Upgrade(
         fromEpoch,
         republish,
         names,
-        kept);
+        kept,
+        freshness);
   }
 }

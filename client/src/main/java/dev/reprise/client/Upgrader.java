@@ -315,7 +315,14 @@ final class Upgrader {
         change.parallelism() != 0 ? change.parallelism() : current.width(),
         Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
         change.capture().apply(captured),
-        was.retention());
+        was.retention(),
+        Objects.requireNonNullElse(change.freshness(), freshnessOf(was)));
+  }
+
+  private static Duration freshnessOf(Submission submission) {
+    return submission.epochMillis() == Submission.BY_WORK
+        ? Duration.ofMillis(submission.longestEpochMillis())
+        : Job.DEFAULT_FRESHNESS;
   }
 
   private Set<String> redirectedThoughNotIn(Set<String> written) {

@@ -82,6 +82,26 @@ final class Metrics {
         "Samples of captures that this leader has replayed.",
         of,
         status.samples().stream().mapToLong(Sampling.Result::samples).sum());
+    PipelineStatus.OutputFreshness fresh = status.freshness();
+    if (fresh != null) {
+      gauge(
+          "output_age_seconds",
+          "How long input has waited whose output is not published.",
+          of,
+          fresh.ageMillis() / 1e3);
+      if (fresh.targetMillis() != null) {
+        gauge(
+            "freshness_target_seconds",
+            "The age that output should not pass.",
+            of,
+            fresh.targetMillis() / 1e3);
+        gauge(
+            "freshness_missed",
+            "Whether that target is not being met.",
+            of,
+            fresh.missed() == null ? 0 : 1);
+      }
+    }
     PipelineStatus.Pace pace = status.pace();
     if (pace != null) {
       gauge(

@@ -85,7 +85,8 @@ class PagesTest {
             null,
             Setbacks.NONE,
             problem,
-            crash);
+            crash,
+            null);
     var html = new ByteArrayOutputStream();
     PipelinePage page = PipelinePage.of(store, status, Long.MAX_VALUE);
     Pages.send(_ -> html, 200, "pipeline", new Pages.Frame("p", "p", true), page);

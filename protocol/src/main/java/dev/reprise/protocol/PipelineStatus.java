@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param setbacks the last few
  * @param problem what is holding the pipeline up
  * @param crash the last failure of a task
+ * @param freshness null once it has stopped or ended
  */
 public record PipelineStatus(
     String name,
@@ -59,7 +60,8 @@ public record PipelineStatus(
     @Nullable Behind behind,
     Setbacks setbacks,
     @Nullable String problem,
-    @Nullable Crash crash) {
+    @Nullable Crash crash,
+    @Nullable OutputFreshness freshness) {
 
   public static PipelineStatus broken(String name, String leader, String why) {
     return new PipelineStatus(
@@ -88,8 +90,20 @@ public record PipelineStatus(
         null,
         Setbacks.NONE,
         why,
+        null,
         null);
   }
+
+  /**
+   * How fresh the output is.
+   *
+   * @param ageMillis how long the oldest input has waited whose output is not all published, or 0
+   *     if there is none
+   * @param targetMillis null if its epochs have a fixed length
+   * @param missed why the target is not being met, or null if it is
+   */
+  public record OutputFreshness(
+      long ageMillis, @Nullable Long targetMillis, @Nullable String missed) {}
 
   /**
    * A lasting backlog of live input.
@@ -103,13 +117,13 @@ public record PipelineStatus(
   /**
    * The last committed epoch.
    *
-   * @param intervalMillis how long it was meant to last
+   * @param intervalMillis how long the one after it may last
    * @param durationMillis from its start to its commit
    * @param logBytes of the last one whose capture is settled
    */
   public record Pace(
       long intervalMillis, long durationMillis, long commitMillis, long stateBytes, long logBytes) {
-    public static @Nullable Pace of(History history) {
+    public static @Nullable Pace of(History history, long intervalMillis) {
       if (history.epochs().isEmpty()) {
         return null;
       }
@@ -120,7 +134,7 @@ public record PipelineStatus(
               .findFirst()
               .orElse(last);
       return new Pace(
-          history.version().submission().longestEpochMillis(),
+          intervalMillis,
           last.commitMillis() - last.startMillis(),
           last.commitMillis(),
           last.sizes().stateBytes(),

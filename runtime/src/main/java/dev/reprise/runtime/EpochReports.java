@@ -3,6 +3,7 @@ package dev.reprise.runtime;
 import dev.reprise.capture.recorder.Recording;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class EpochReports {
   private final Map<Long, Open> open = new HashMap<>();
   private final Unlanded unlanded;
   private int drained;
+  private long lastActiveEpoch;
 
   private record Open(Recording recording, boolean recorded, List<TaskSnapshot> snapshots) {}
 
@@ -79,6 +81,15 @@ final class EpochReports {
       unlanded.add(epoch, recording, captured);
     }
     return new Open(recording, logs > 0, new ArrayList<>());
+  }
+
+  /** Says that a task has something for the epoch to commit. */
+  synchronized void active(long epoch) {
+    if (epoch > lastActiveEpoch
+        && owner.assignment.submission().epochMillis() == Submission.BY_WORK) {
+      lastActiveEpoch = epoch;
+      owner.report(new Report.Active(epoch));
+    }
   }
 
   /** Takes a snapshot whose runs and staged output are durable. */

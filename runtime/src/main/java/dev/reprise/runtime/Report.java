@@ -22,6 +22,12 @@ public sealed interface Report {
       long epoch, List<TaskLog> logs, List<StoredObject> objects, Map<String, String> abandoned)
       implements Report {}
 
+  /**
+   * A task here is the first to have something for the epoch to commit. It is sent only if epochs
+   * end by work.
+   */
+  record Active(long epoch) implements Report {}
+
   /** Every task here has reached the end of its input and fired its timers. */
   record Drained() implements Report {}
 

@@ -91,6 +91,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private long eventsBefore;
   private boolean drained;
 
+  /** Whether it has read or handled anything in this epoch. */
+  private boolean active;
+
   /** Whether the last barrier keeps the task out of its new epoch until the old one commits. */
   private boolean held;
 
@@ -287,6 +290,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       marker.logged(cause);
     }
     events = eventsBefore + outbox.events();
+    if (!active && (events > eventsBefore || cause instanceof LogEntry.Lines)) {
+      active = true;
+      owner.epochs.active(epoch);
+    }
   }
 
   final void record(LogEntry entry) {
@@ -317,6 +324,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       }
     }
     eventsBefore = events;
+    active = false;
     task.outbox().beginEpoch(log != null);
     if (log != null) {
       // Only a key or a sink's line is ever looked up in a log.

@@ -1,5 +1,7 @@
 package dev.reprise.cli.operate;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Pairs;
@@ -74,11 +76,17 @@ public final class SubmitCommand implements Callable<Integer> {
   int parallelism;
 
   @Option(
+      names = "--freshness",
+      paramLabel = "TIME",
+      description = "How soon after its input output is to be published. Default: 10s.")
+  @Nullable Duration freshness;
+
+  @Option(
       names = "--epoch",
       paramLabel = "TIME",
       converter = EpochTime.class,
-      description = "Time between commits. Default: auto, from 2s when busy to 30s when quiet.")
-  Duration epoch = Job.EPOCH_BY_WORK;
+      description = "A fixed time between commits. Default: auto, which goes by --freshness.")
+  @Nullable Duration epoch;
 
   @Option(
       names = "--capture",
@@ -130,9 +138,10 @@ public final class SubmitCommand implements Callable<Integer> {
             Pairs.of("--in", inputs),
             Pairs.of("--out", outputs),
             parallelism,
-            epoch,
+            requireNonNullElse(EpochTime.beside(freshness, epoch), Job.EPOCH_BY_WORK),
             capture == null ? null : operators(capture),
-            new Retention(retention.toMillis(), budget.bytes()));
+            new Retention(retention.toMillis(), budget.bytes()),
+            requireNonNullElse(freshness, Job.DEFAULT_FRESHNESS));
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       PipelineStatus submitted = waits ? client.submitPatiently(job) : client.submit(job);

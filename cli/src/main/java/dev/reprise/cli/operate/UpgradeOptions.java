@@ -32,6 +32,12 @@ final class UpgradeOptions {
   int parallelism;
 
   @Option(
+      names = "--freshness",
+      paramLabel = "TIME",
+      description = "How soon after its input output is to be published.")
+  @Nullable Duration freshness;
+
+  @Option(
       names = "--epoch",
       paramLabel = "TIME",
       converter = EpochTime.class,
@@ -92,12 +98,13 @@ final class UpgradeOptions {
         Pairs.of("--in", inputs),
         Pairs.of("--out", outputs),
         parallelism,
-        epoch,
+        EpochTime.beside(freshness, epoch),
         was -> capture == null ? was : SubmitCommand.operators(capture),
         dropped,
         fromEpoch == null ? 0 : fromEpoch,
         republish,
         List.of(),
-        kept);
+        kept,
+        freshness);
   }
 }

@@ -9,6 +9,7 @@ import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Setbacks;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,17 @@ final class StatusText {
           "captures  %d listed (%s), gaps: %d"
                   .formatted(status.listed(), Plurals.ofBytes(status.captureBytes()), status.gaps())
               + (status.pending() > 0 ? ", waiting for their logs: " + status.pending() : ""));
+    }
+    PipelineStatus.OutputFreshness fresh = status.freshness();
+    if (fresh != null && status.epoch() > 0) {
+      lines.add(
+          "output    "
+              + seconds(fresh.ageMillis())
+              + " old"
+              + (fresh.targetMillis() == null
+                  ? ""
+                  : ", for a freshness of " + seconds(fresh.targetMillis()))
+              + (fresh.missed() == null ? "" : ", which is not being met: " + fresh.missed()));
     }
     status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
     for (OperatorGauge gauge : status.operators()) {
@@ -122,6 +134,10 @@ final class StatusText {
       advice.steps().forEach(it -> lines.add("          " + it.purpose() + ": " + it.command()));
     }
     return String.join("\n  ", lines.stream().map(Harmless::entry).toList());
+  }
+
+  private static String seconds(long millis) {
+    return BigDecimal.valueOf(millis / 10, 2).stripTrailingZeros().toPlainString() + " s";
   }
 
   private static List<String> samples(PipelineStatus status) {

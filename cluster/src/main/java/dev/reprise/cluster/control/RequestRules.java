@@ -30,6 +30,9 @@ final class RequestRules {
       return badName;
     } else if (submission.epochMillis() < 0 || submission.epochMillis() > LONGEST_EPOCH_MILLIS) {
       return "an epoch lasts from a millisecond to a day";
+    } else if (submission.freshnessMillis() < 0
+        || submission.freshnessMillis() > LONGEST_EPOCH_MILLIS) {
+      return "the freshness is from a millisecond to a day";
     } else if (submission.retention().millis() < 1 || submission.retention().budgetBytes() < 1) {
       return "the retention and the capture budget must be above zero";
     }

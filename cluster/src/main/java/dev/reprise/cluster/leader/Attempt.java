@@ -23,6 +23,7 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.util.Comparator;
@@ -92,7 +93,8 @@ final class Attempt {
   private final PendingCaptures captures;
   private final Shedding shedding;
   private WantedLogs wanted;
-  private final EpochLength length = new EpochLength();
+  private final OutputAge age;
+  private final EpochLength length;
   private Phase phase = Phase.DEPLOYING;
   private @Nullable Outcome outcome;
 
@@ -116,7 +118,15 @@ final class Attempt {
   private long lastCommit;
   private long openedAtWall;
   private long closedStartWall;
+
+  /**
+   * The latest time for the next barrier, the time that is planned for it, and when a timer will
+   * ask for it.
+   */
   private long barrierDue;
+
+  private long barrierPlanned;
+  private long wakeAt = Long.MIN_VALUE;
 
   /** Whether the tasks are to wait at the next barrier until its epoch has committed. */
   boolean barrierHolds;
@@ -132,7 +142,10 @@ final class Attempt {
       Seating seating,
       PendingCaptures captures,
       Shedding shedding,
+      OutputAge age,
       Runnable wake) {
+    this.age = age;
+    length = new EpochLength(history, age);
     this.captures = captures;
     this.shedding = shedding;
     this.context = context;
@@ -260,7 +273,8 @@ final class Attempt {
     return phase == Phase.RUNNING
             && barrier != null
             && !late.isEmpty()
-            && context.env.monotonicMillis() > barrierDue + 2_000
+            && context.env.monotonicMillis()
+                > Math.min(barrierDue, openedAt + version.submission().longestEpochMillis()) + 2_000
         ? "epoch " + barrier.epoch() + " is waiting for " + late
         : heldInput();
   }
@@ -301,8 +315,28 @@ final class Attempt {
         .flatMap(node -> Objects.requireNonNull(node.checkpoint).stream());
   }
 
-  /** Moves on as far as {@code history} allows. A barrier waits unless {@code mayEndEpoch}. */
-  void step(History history, boolean mayEndEpoch) {
+  /** How long the open epoch is meant to last. */
+  long epochMillis() {
+    return Math.max(version.submission().longestEpochMillis(), barrierPlanned - openedAt);
+  }
+
+  /** Whether the last epoch has committed, and the open one is not yet due to end. */
+  boolean isBetweenBarriers() {
+    return phase == Phase.RUNNING && context.env.monotonicMillis() < barrierPlanned;
+  }
+
+  /** Whether a barrier is on its way, or is planned within that time. */
+  boolean commitsWithin(long millis) {
+    return phase == Phase.RUNNING
+        && retiring == null
+        && barrierPlanned - context.env.monotonicMillis() < millis;
+  }
+
+  /**
+   * Moves on as far as {@code history} allows. A barrier waits unless {@code mayEndEpoch}, and an
+   * ordinary one also while {@code outputsBusy}.
+   */
+  void step(History history, boolean mayEndEpoch, boolean outputsBusy) {
     long committedBefore = wanted.lastEpoch();
     long openBefore = openEpoch;
     wanted = captures.wanted();
@@ -330,7 +364,7 @@ final class Attempt {
     } else if (phase == Phase.RUNNING && committed && retiring != null) {
       close(Outcome.ended(retiring));
     } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
-      considerBarrier(history);
+      considerBarrier(history, outputsBusy);
     }
     // Logs that give way to a slow checkpoint go on once they hear of its commit, as do held tasks.
     if (phase == Phase.RUNNING
@@ -352,7 +386,10 @@ final class Attempt {
     for (var node : nodes.entrySet()) {
       load = Math.max(load, EpochLength.load(node.getKey(), node.getValue().gauges));
     }
-    length.worked(phase == Phase.RUNNING ? load * (now - weighedAt) : 0, gauges());
+    length.worked(
+        phase == Phase.RUNNING ? load * (now - weighedAt) : 0,
+        gauges(),
+        context.env.monotonicMillis());
     weighedAt = now;
     if (phase != Phase.OVER && now - steeredAt >= BEAT_MILLIS) {
       steer();
@@ -401,11 +438,10 @@ final class Attempt {
     return why == null ? new TreeSet<>(version.submission().capture()) : Set.of();
   }
 
-  private void considerBarrier(History history) {
+  private void considerBarrier(History history, boolean outputsBusy) {
     boolean drained = nodes.values().stream().allMatch(node -> node.drained);
     boolean rescaled = history.version().firstAttempt() > number;
-    long now = context.env.monotonicMillis();
-    boolean due = now >= barrierDue || length.enough(history, now - openedAt);
+    boolean due = isBarrierDue(history) && !outputsBusy;
     if (!drained && !rescaled && !hurried && !due) {
       return;
     }
@@ -421,7 +457,7 @@ final class Attempt {
             last ? Set.of() : toRecord(openEpoch + 1),
             barrierHolds,
             Standing.of(history.snapshots()));
-    openEpoch++;
+    age.barrierSent(openEpoch++);
     closedStartWall = openedAtWall;
     openedAtWall = context.env.wallMillis();
     nodes.values().forEach(node -> node.checkpoint = null);
@@ -429,22 +465,37 @@ final class Attempt {
     steer();
   }
 
+  private boolean isBarrierDue(History history) {
+    long now = context.env.monotonicMillis();
+    boolean byWork = version.submission().epochMillis() == Submission.BY_WORK;
+    barrierPlanned =
+        Math.min(barrierDue, byWork ? length.endAt(history, openedAt, now) : Long.MAX_VALUE);
+    // Ticks come in time to set this timer, and a far one would pin an ended attempt.
+    boolean near = now < barrierPlanned && barrierPlanned - now <= 4 * Context.TICK_MILLIS;
+    if (near && (wakeAt <= now || barrierPlanned < wakeAt)) {
+      wakeAt = barrierPlanned;
+      context.env.schedule(wakeAt - now, wake);
+    }
+    return now >= barrierPlanned;
+  }
+
   private void planBarrier() {
-    length.epochEnded();
     openedAt = context.env.monotonicMillis();
+    length.epochOpened(openedAt);
+    barrierPlanned = openedAt;
     weighedAt = context.now();
-    long millis = version.submission().longestEpochMillis();
+    long millis = version.submission().epochMillis();
+    if (millis == Submission.BY_WORK) {
+      barrierDue = Long.MAX_VALUE;
+      return;
+    }
     if (context.placement.crowded()) {
       // Each pipeline has its own moment in the epoch, which it reaches by two shorter epochs.
       long moment = new SplittableRandom(pipeline.hashCode()).nextLong(millis);
       long wait = Math.floorMod(moment - context.env.wallMillis(), millis);
       millis = wait <= millis / 50 ? millis : wait < millis / 2 ? (wait + millis) / 2 : wait;
     }
-    barrierDue = context.env.monotonicMillis() + millis;
-    // Ticks serve a long epoch well enough, and a far timer would pin an ended attempt.
-    if (millis <= 60_000) {
-      context.env.schedule(millis, wake);
-    }
+    barrierDue = openedAt + millis;
   }
 
   private void steer() {
@@ -488,6 +539,7 @@ final class Attempt {
           shedding.logLost();
         }
       }
+      case Report.Active(long epoch) -> age.inputCame(epoch);
       case Report.Drained _ -> node.drained = true;
       case Report.Failed failed -> close(outcome(failed));
     }

@@ -10,6 +10,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -134,7 +135,7 @@ final class Housekeeper {
 
   void step(History history, @Nullable Attempt attempt) {
     reserveRefused = reserver.failure() instanceof StoreFull && !history.epochs().isEmpty();
-    watchCommits(history);
+    watchCommits(history, attempt);
     sweeper.step(history, full(), () -> forfeit(history, attempt));
     reserved &= !context.storeFull(); // Any node may then spend it.
     boolean hasSinks =
@@ -159,9 +160,14 @@ final class Housekeeper {
     }
   }
 
-  private void watchCommits(History history) {
-    long epochMillis = history.version().submission().longestEpochMillis();
-    if (history.lastEpoch() != lastEpoch || history.ended() || history.stopped()) {
+  private void watchCommits(History history, @Nullable Attempt attempt) {
+    Submission submission = history.version().submission();
+    long epochMillis = submission.longestEpochMillis();
+    boolean notDue =
+        submission.epochMillis() == Submission.BY_WORK
+            && attempt != null
+            && attempt.isBetweenBarriers();
+    if (history.lastEpoch() != lastEpoch || history.ended() || history.stopped() || notDue) {
       lastEpoch = history.lastEpoch();
       committedAt = context.now();
     } else if (full()

@@ -47,6 +47,9 @@ public final class Leader {
    */
   private static final long PUBLISHED_LINGER_MILLIS = 1_000;
 
+  /** A capture's verdict waits up to this long, if a commit is about to be written anyway. */
+  private static final long VERDICT_LINGER_MILLIS = 1_000;
+
   private static final int SETBACKS_IN_STATUS = 3;
 
   private record Loaded(History history, RestoreGuard.Evidence evidence) {}
@@ -64,6 +67,7 @@ public final class Leader {
   private final PendingCaptures captures;
   private final Shedding shedding = new Shedding();
   private final Backlog backlog;
+  private final OutputAge age;
   private final RestartPolicy restarts;
   private final OverfullEpoch overfull;
   private final RestoreGuard guard;
@@ -98,6 +102,7 @@ public final class Leader {
     clients = new WaitingRequests(context, publisher, cursors, housekeeper, guard, () -> attempt);
     movePolicy = new MovePolicy(context, pipeline);
     backlog = new Backlog(context);
+    age = new OutputAge(context, pipeline);
     overfull = new OverfullEpoch(context, pipeline, this::step);
     restarts = new RestartPolicy(context, pipeline, this::step);
   }
@@ -238,6 +243,9 @@ public final class Leader {
       guard.step(now);
     }
     publisher.step(now);
+    if (now.state() != History.State.ABSENT) {
+      age.observe(now, publisher);
+    }
     if (attempt != null) {
       stepAttempt(attempt, now);
     }
@@ -360,7 +368,7 @@ public final class Leader {
     if (context.shuttingDown() && current.commit(now) == null) {
       current.close(Outcome.ended("every node was stopped"));
     }
-    current.step(now, !publisher.backlogFull(now));
+    current.step(now, !publisher.backlogFull(now), publisher.isSaturated(now));
     restarts.observe(current);
   }
 
@@ -408,14 +416,21 @@ public final class Leader {
                 pipeline,
                 toDeploy.nodes());
             attempt =
-                new Attempt(context, appended.history(), toDeploy, captures, shedding, this::step);
+                new Attempt(
+                    context, appended.history(), toDeploy, captures, shedding, age, this::step);
           }
         });
   }
 
   private void proposeEpochs(ChangeDraft draft) {
     Attempt current = attempt;
-    boolean open = !pending.isEmpty();
+    boolean lingers =
+        current != null
+            && draft.entries().isEmpty()
+            && !context.storeFull()
+            && context.now() - wroteAt < VERDICT_LINGER_MILLIS
+            && current.commitsWithin(wroteAt + VERDICT_LINGER_MILLIS - context.now());
+    boolean open = !pending.isEmpty() && !lingers;
     Entry commit = current == null ? null : current.commit(draft.history());
     if (commit != null) {
       draft.add(commit);
@@ -546,12 +561,19 @@ public final class Leader {
         pending.size(),
         shedding.active() && tasksRun() ? now.version().submission().capture() : List.of(),
         Expiry.captureBytes(now),
-        PipelineStatus.Pace.of(now),
+        PipelineStatus.Pace.of(
+            now,
+            attempt == null || !tasksRun()
+                ? now.version().submission().longestEpochMillis()
+                : attempt.epochMillis()),
         now.holds(),
         context.env.sampling().results(pipeline),
         backlog.status(now),
         now.setbacks().latest(SETBACKS_IN_STATUS),
         problem,
-        now.crashes().isEmpty() ? null : now.crashes().getLast());
+        now.crashes().isEmpty() ? null : now.crashes().getLast(),
+        (now.ended() || now.stopped()) && !closing
+            ? null
+            : age.status(now, publisher, backlog.status(now)));
   }
 }

@@ -31,6 +31,9 @@ final class Publisher {
   /** With this many epochs unpublished, no further one ends. */
   static final int BACKLOG_EPOCHS = 8;
 
+  /** One is published while the next waits its turn. */
+  private static final int EPOCHS_IN_FLIGHT = 2;
+
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
 
@@ -88,6 +91,25 @@ final class Publisher {
 
   boolean backlogFull(History history) {
     return history.lastEpoch() - published() >= BACKLOG_EPOCHS;
+  }
+
+  /** Whether another epoch would only queue behind those that a healthy output has yet to take. */
+  boolean isSaturated(History history) {
+    return history.lastEpoch() - published() >= EPOCHS_IN_FLIGHT && isHealthy();
+  }
+
+  /** Whether epochs wait for every output, and none is taking them. */
+  boolean allAreAway(History history) {
+    return history.lastEpoch() - published() > EPOCHS_IN_FLIGHT && !isHealthy();
+  }
+
+  /** The last epoch that is out in all outputs that keep up. */
+  long publishedPromptly(History history) {
+    return published();
+  }
+
+  private boolean isHealthy() {
+    return problem() == null && delay() == null;
   }
 
   /** Whether no attempt may start until more is published. */

@@ -27,7 +27,7 @@ class EpochLengthTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 0.01, false, 30000",
+    "0, 0.01, false, 26800",
     "0, 0.2, false, 10000",
     "0, 0.6, false, 3400",
     "0, 1, false, 2000",

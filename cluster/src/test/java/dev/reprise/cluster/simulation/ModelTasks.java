@@ -25,6 +25,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.nio.ByteBuffer;
@@ -80,6 +81,7 @@ final class ModelTasks implements Deployment {
   private long readAt;
   private int names;
   private boolean failed;
+  private boolean owedResults;
   private boolean closed;
 
   ModelTasks(
@@ -109,6 +111,7 @@ final class ModelTasks implements Deployment {
     ledger.started(node.member, assignment);
     long unread = positions.values().stream().mapToLong(read -> lines - read).max().orElse(0);
     later(unread, () -> reports.accept(new Report.Drained()));
+    reportInput(epoch);
     if (time.chance(node.world.crashChance)) {
       later(time.between(0, node.world.crashWithinMillis), this::crash);
     }
@@ -133,6 +136,7 @@ final class ModelTasks implements Deployment {
     // Each keyed task's snapshot names its epoch as the time after which it owes results.
     Violation.check(
         epoch == assignment.firstEpoch()
+            || !owedResults
             || barrier.standings().values().stream()
                 .anyMatch(it -> it.state() == Standing.State.IDLE && it.owedAfter() == epoch - 1),
         "a barrier says how the epoch before its own ended",
@@ -224,15 +228,28 @@ final class ModelTasks implements Deployment {
 
   private void endEpoch(Barrier barrier) {
     var checkpoint = new Group();
+    owedResults = !node.world.inputPaused;
     List<TaskSnapshot> snapshots = tasks.stream().map(task -> snapshot(task, checkpoint)).toList();
     checkpoint.whenDone(() -> reports.accept(new Report.Checkpointed(barrier.epoch(), snapshots)));
     record(barrier.epoch());
     readAt = time.now();
     capture = barrier.captureNext();
     epoch++;
+    reportInput(epoch);
     runs.values().stream()
         .filter(list -> list.size() > 2 && time.chance(0.3))
         .forEach(this::compact);
+  }
+
+  private void reportInput(long open) {
+    if (assignment.submission().epochMillis() != Submission.BY_WORK || open != epoch) {
+      return;
+    }
+    if (node.world.inputPaused) {
+      later(10, () -> reportInput(open));
+    } else {
+      reports.accept(new Report.Active(open));
+    }
   }
 
   private TaskSnapshot snapshot(Plan.Task task, Group checkpoint) {
@@ -242,7 +259,7 @@ final class ModelTasks implements Deployment {
     if (task.operator().kind() == Plan.Kind.SOURCE) {
       for (int p = task.index(); p < PARTITIONS; p += task.operator().parallelism()) {
         long from = positions.get(p);
-        long to = Math.min(lines, from + time.now() - readAt);
+        long to = node.world.inputPaused ? from : Math.min(lines, from + time.now() - readAt);
         positions.put(p, to);
         read.add(new Position(p, "p" + p, to, null, to, 0, false));
         if (to > from) {
@@ -273,7 +290,7 @@ final class ModelTasks implements Deployment {
         null,
         0,
         null,
-        isSource(task) ? null : epoch,
+        isSource(task) || !owedResults ? null : epoch,
         null);
   }
 

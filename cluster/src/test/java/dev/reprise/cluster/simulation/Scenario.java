@@ -134,7 +134,7 @@ final class Scenario {
             capture,
             new Retention(time.between(1_000, 20_000), budget));
     ask(
-        submit,
+        time.chance(0.3) ? World.withFreshness(submit, time.between(200, 5_000)) : submit,
         reply -> {
           check(reply instanceof Reply.Done, "a repeated submission is not refused", reply);
           ask(new Request.Await(name), _ -> world.ledger(name).closed());

@@ -82,6 +82,7 @@ final class World {
   boolean behind;
 
   boolean live;
+  boolean inputPaused;
   LongSupplier watermark = () -> 0;
 
   long captureDelayMillis = 30;
@@ -142,6 +143,25 @@ final class World {
     for (int i = 0; i < size; i++) {
       addNode();
     }
+  }
+
+  /** The same pipeline, with epochs that end by work. */
+  static Request.Submit withFreshness(Request.Submit submit, long millis) {
+    Submission was = submit.submission();
+    var paced =
+        new Submission(
+            was.name(),
+            was.code(),
+            was.parameters(),
+            was.inputs(),
+            was.outputs(),
+            Submission.BY_WORK,
+            was.capture(),
+            was.retention(),
+            was.redirected(),
+            was.id(),
+            was.family());
+    return new Request.Submit(submit.id(), paced.withFreshness(millis), submit.plan());
   }
 
   /** A pipeline whose input lasts for {@code millis}. */

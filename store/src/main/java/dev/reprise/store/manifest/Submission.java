@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs each source's URL
  * @param outputs each output's URL
  * @param epochMillis the time between barriers, or {@link #BY_WORK}
+ * @param freshnessMillis how old output may be, if epochs end by work. Release 0.4.0 stored none
  * @param capture the operators to record
  * @param redirected for some outputs, the last attempt whose version's sink is given up. What those
  *     versions left unpublished goes where this one publishes
@@ -38,16 +39,38 @@ public record Submission(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ancestry ancestry,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String family) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String family,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshnessMillis) {
 
-  /** An epoch ends once it holds enough work, or else after 30 s. */
+  /** An epoch ends once it holds enough work, or in time for its output to be fresh. */
   public static final long BY_WORK = 0;
 
-  private static final long QUIET_EPOCH_MILLIS = 30_000;
+  private static final long UNSTATED_FRESHNESS_MILLIS = 30_000;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
+  /** For how long an epoch usually takes input, at most. */
   public long longestEpochMillis() {
-    return epochMillis == BY_WORK ? QUIET_EPOCH_MILLIS : epochMillis;
+    if (epochMillis != BY_WORK) {
+      return epochMillis;
+    }
+    return freshnessMillis == 0 ? UNSTATED_FRESHNESS_MILLIS : freshnessMillis;
+  }
+
+  public Submission withFreshness(long millis) {
+    return new Submission(
+        name,
+        code,
+        parameters,
+        inputs,
+        outputs,
+        epochMillis,
+        capture,
+        retention,
+        redirected,
+        id,
+        ancestry,
+        family,
+        millis);
   }
 
   /** Tells the pipeline from every other, in any store, even one that has or had its name. */
@@ -68,7 +91,8 @@ public record Submission(
         redirected,
         id,
         descent,
-        family);
+        family,
+        freshnessMillis);
   }
 
   /** Why a pipeline can't have this name, or null if it can. */
@@ -104,7 +128,8 @@ public record Submission(
         redirected,
         id,
         null,
-        family);
+        family,
+        0);
   }
 
   /** A submission that redirects no output. */
@@ -118,18 +143,7 @@ public record Submission(
       List<String> capture,
       Retention retention) {
     this(
-        name,
-        code,
-        parameters,
-        inputs,
-        outputs,
-        epochMillis,
-        capture,
-        retention,
-        null,
-        null,
-        null,
-        null);
+        name, code, parameters, inputs, outputs, epochMillis, capture, retention, null, null, null);
   }
 
   /** The same, with the default retention. */
