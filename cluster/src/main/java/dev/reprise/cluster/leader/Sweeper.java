@@ -57,6 +57,7 @@ final class Sweeper {
   private long trimTo;
   private long trimToAt;
   private long trimmed;
+  private boolean sweptSpent;
 
   Sweeper(Context context, Manifest manifest, Runnable wake) {
     this.context = context;
@@ -85,6 +86,7 @@ final class Sweeper {
         && summaries.idle()
         && sweptChange == history.change()
         && trimmed == history.change()
+        && sweptSpent == isSpent(history)
         && sweptAt - newsSweptAt >= RestPolicy.AFTER_MILLIS;
   }
 
@@ -124,6 +126,10 @@ final class Sweeper {
     // A write that timed out may land long after its attempt or its leader has gone.
     if ((sweptChange == 0 || history.ended() || history.stopped())
         && since >= Context.recheckMillis(sweptAt - newsSweptAt)) {
+      return true;
+    }
+    long restsAt = newsSweptAt + RestPolicy.AFTER_MILLIS;
+    if (history.ended() && sweptAt < restsAt && context.now() >= restsAt) {
       return true;
     }
     // The manifest's old changes hold the text of crashes that have been purged.
@@ -168,17 +174,21 @@ final class Sweeper {
     return trimTo > trimmed && context.now() - trimToAt >= TRIM_LAG_MILLIS;
   }
 
+  /** Whether nothing of the pipeline need be kept but its manifest. */
+  private boolean isSpent(History history) {
+    return history.ended()
+        && history.epochs().isEmpty()
+        && history.crashes().isEmpty()
+        && context.env.wallMillis() - history.endMillis()
+            >= history.version().submission().retention().millis();
+  }
+
   private void sweep(History history, Set<Long> forfeited) {
     Store store = context.env.store();
     var collector =
         new Collector(store, manifest, context.env.threads(), history, context.env.wallMillis());
     long boundary = trimDue() ? trimTo : history.ended() ? trimmed : 0;
-    boolean spent =
-        history.ended()
-            && history.epochs().isEmpty()
-            && history.crashes().isEmpty()
-            && context.env.wallMillis() - history.endMillis()
-                >= history.version().submission().retention().millis();
+    boolean spent = isSpent(history);
     Set<String> unusedJars = new TreeSet<>(jars);
     history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
     sweeps.run(
@@ -213,6 +223,7 @@ final class Sweeper {
           newsSweptAt = sweptChange == history.change() ? newsSweptAt : sweptAt;
           sweptChange = history.change();
           collected = epochs;
+          sweptSpent = spent;
           jars.removeAll(unusedJars);
           trimmed = Math.max(trimmed, boundary);
         });
