@@ -1,4 +1,6 @@
 package dev.reprise.state.collection;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.dynatrace.hash4j.hashing.HashStream64;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
@@ -8,6 +10,7 @@ import java.util.Map;
 /** Parts on the heap, with a count of the bytes that are read and written. */
 final class CountedParts implements Parts {
   final Map<Long, byte[]> parts = new HashMap<>();
+  final HashStream64 digest = Hashing.wyhashFinal4().hashStream();
   long nextId;
   long bytesMoved;
 
@@ -21,10 +24,12 @@ final class CountedParts implements Parts {
   public void write(long id, byte[] bytes) {
     bytesMoved += bytes.length;
     parts.put(id, bytes);
+    digest.putLong(id).putByteArray(bytes);
   }
 
   @Override
   public void remove(long id) {
+    digest.putLong(id);
     assertNotNull(parts.remove(id));
   }
 
