@@ -69,6 +69,20 @@ public interface KeyedState extends AutoCloseable {
   /** A copy of one of the current key's parts, or null. A key with no value must have none. */
   byte @Nullable [] readPart(long id);
 
+  /** Copies one of the current key's parts to a buffer, and says whether there is one. */
+  default boolean readPart(long id, PartBuffer into) {
+    byte[] bytes = readPart(id);
+    if (bytes != null) {
+      into.open(id, bytes, 0, bytes.length);
+    }
+    return bytes != null;
+  }
+
+  /** Sets one of the current key's parts, which is new or else was read into this buffer. */
+  default void writePart(PartBuffer part) {
+    writePart(part.id(), part.toArray());
+  }
+
   /** Sets one of the current key's parts, or with null removes it, without reading it. */
   void writePart(long id, byte @Nullable [] bytes);
 

@@ -28,6 +28,7 @@ final class TaskState implements KeyedState {
   private final Residency residency;
   private final CellTable table;
   private final TimerWheel wheel;
+  private final ByteWriter partKey = new ByteWriter();
   private byte[] key = NO_BYTES;
   private int keyOffset;
   private int keyLength;
@@ -184,38 +185,71 @@ final class TaskState implements KeyedState {
 
   @Override
   public byte @Nullable [] readPart(long id) {
-    byte[] partKey = partKey(id);
-    int part = find(partKey, 0, partKey.length, PartKeys.hash(hash, partKey));
+    int part = findPart(id);
     return part == CellTable.NONE ? null : table.copy(part).value();
   }
 
   @Override
+  public boolean readPart(long id, PartBuffer into) {
+    int part = findPart(id);
+    int length = part == CellTable.NONE ? -1 : table.valueLength(part);
+    if (length >= 0) {
+      table.readValue(part, into.open(id, length));
+    }
+    return length >= 0;
+  }
+
+  private int findPart(long id) {
+    long partHash = namePart(id);
+    return find(partKey.array(), 0, partKey.size(), partHash);
+  }
+
+  @Override
+  public void writePart(PartBuffer buffer) {
+    int part = entryForPart(buffer.id(), buffer.length());
+    if (!table.patch(
+        part, buffer.array(), buffer.length(), buffer.changedFrom(), buffer.changedTo())) {
+      table.write(part, buffer.array(), 0, buffer.length());
+    }
+  }
+
+  @Override
   public void writePart(long id, byte @Nullable [] bytes) {
-    int length = bytes == null ? 0 : bytes.length;
+    if (bytes == null) {
+      table.emptied(table.write(entryForPart(id, 0), NO_BYTES, 0, -1), residency.isComplete());
+    } else {
+      table.write(entryForPart(id, bytes.length), bytes, 0, bytes.length);
+    }
+  }
+
+  /** A part's entry. If it has none in memory, this makes one with no value, and reads no run. */
+  private int entryForPart(long id, int length) {
     if (length > MAX_PART_BYTES) {
       KeyedState.checkSize(length);
     }
     mayHaveParts = true;
-    byte[] partKey = partKey(id);
-    long partHash = PartKeys.hash(hash, partKey);
-    boolean complete = residency.isComplete();
-    int part = table.find(partKey, 0, partKey.length, partHash);
-    if (part == CellTable.NONE) {
-      part = table.create(partKey, 0, partKey.length, partHash, length, complete);
-    }
-    if (bytes == null) {
-      table.emptied(table.write(part, NO_BYTES, 0, -1), complete);
-    } else {
-      table.write(part, bytes, 0, length);
-    }
+    long partHash = namePart(id);
+    int part = table.find(partKey.array(), 0, partKey.size(), partHash);
+    return part != CellTable.NONE
+        ? part
+        : table.create(
+            partKey.array(),
+            0,
+            partKey.size(),
+            partHash,
+            length <= CellTable.MOST_ROOM ? length : 0,
+            residency.isComplete());
   }
 
-  /** One event may go through more parts than memory holds, so this is a chance to evict. */
-  private byte[] partKey(long id) {
+  /**
+   * Sets {@link #partKey}, and returns its hash. One event may go through more parts than memory
+   * holds, so this is a chance to evict.
+   */
+  private long namePart(long id) {
     if (residency.needsMaintenance()) {
       select(key, keyOffset, keyLength, hash);
     }
-    return PartKeys.key(key, keyOffset, keyLength, id);
+    return PartKeys.name(key, keyOffset, keyLength, hash, id, partKey);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.state;
 
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.PartKeys;
 import dev.reprise.state.run.RunWriter;
@@ -20,8 +21,9 @@ public final class CellsAsRun {
       long hash = Runs.hash(cell.key());
       stored.add(StoredCell.of(hash, cell.key(), cell.value(), cell.wake()));
       for (Cell.Part part : cell.parts()) {
-        byte[] key = PartKeys.key(cell.key(), 0, cell.key().length, part.id());
-        stored.add(StoredCell.of(PartKeys.hash(hash, key), key, part.bytes(), KeyedState.NO_WAKE));
+        var key = new ByteWriter();
+        long partHash = PartKeys.name(cell.key(), 0, cell.key().length, hash, part.id(), key);
+        stored.add(StoredCell.of(partHash, key.toArray(), part.bytes(), KeyedState.NO_WAKE));
       }
     }
     var out = new ByteArrayOutputStream();

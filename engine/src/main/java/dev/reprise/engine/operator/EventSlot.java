@@ -112,7 +112,7 @@ public final class EventSlot {
 
   SlotParts parts() {
     if (parts == null) {
-      parts = new SlotParts(state, this::select, this::key);
+      parts = new SlotParts(state, this::select);
     }
     return parts;
   }

@@ -1,132 +1,77 @@
 package dev.reprise.engine.operator;
 
-import static java.util.stream.Collectors.toMap;
-
-import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
-import dev.reprise.effects.DraftState;
+import dev.reprise.engine.operator.OpenParts.Open;
 import dev.reprise.state.KeyedState;
+import dev.reprise.state.PartBuffer;
 import dev.reprise.state.collection.Parts;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The current event's parts. As with its {@link EventSlot}, changes wait until the event ends. */
 final class SlotParts implements Parts {
-  /** Up to this many changes are searched one by one. */
-  private static final int FEW = 8;
-
   private final KeyedState state;
   private final Runnable selectKey;
-  private final Supplier<ByteReader> key;
-
-  /** Null if the state can change by other means, as a scout's draft does. */
-  private final @Nullable RecentParts recent;
-
-  private static final class Change {
-    final long id;
-
-    /** Null stands for removal. */
-    byte @Nullable [] bytes;
-
-    Change(long id) {
-      this.id = id;
-    }
-  }
-
-  /** In the order of first change. */
-  private List<Change> changes = new ArrayList<>();
-
-  private @Nullable Map<Long, Change> manyChanges;
-
+  private final OpenParts open = new OpenParts();
   private @Nullable RuntimeException failure;
 
   /** Kept in the key's value, by the logic that uses the parts. */
   long nextId;
 
   /** {@code selectKey} makes the key current in the state. Only an event with parts needs that. */
-  SlotParts(KeyedState state, Runnable selectKey, Supplier<ByteReader> key) {
+  SlotParts(KeyedState state, Runnable selectKey) {
     this.selectKey = selectKey;
     this.state = state;
-    this.key = key;
-    this.recent = state instanceof DraftState ? null : new RecentParts();
   }
 
   @Override
-  public byte[] read(long id) {
-    Change change = changeOf(id);
-    byte[] bytes = change == null ? null : change.bytes;
-    if (bytes == null && recent != null) {
-      bytes = recent.get(key.get(), id);
-    }
-    return bytes != null ? bytes : stored(id);
+  public PartBuffer read(long id) {
+    Open part = open.find(id);
+    return part != null ? part.buffer : stored(id);
   }
 
-  private @Nullable Change changeOf(long id) {
-    if (manyChanges != null) {
-      return manyChanges.get(id);
-    }
-    for (int i = 0; i < changes.size(); i++) {
-      if (changes.get(i).id == id) {
-        return changes.get(i);
-      }
-    }
-    return null;
-  }
-
-  private byte[] stored(long id) {
-    byte[] bytes;
+  private PartBuffer stored(long id) {
+    Open part = open.spare();
     try {
       selectKey.run();
-      bytes = state.readPart(id);
-      if (bytes == null) {
+      if (!state.readPart(id, part.buffer)) {
         throw new Malformed("part " + id + " of the key's state is missing");
       }
     } catch (RuntimeException e) {
       failure = e;
       throw e;
     }
-    remember(id, bytes);
-    return bytes;
-  }
-
-  private void remember(long id, byte @Nullable [] bytes) {
-    if (recent != null) {
-      recent.put(key.get(), id, bytes);
-    }
+    return open.add(part).buffer;
   }
 
   @Override
-  public void write(long id, byte[] bytes) {
-    change(id).bytes = bytes;
+  public PartBuffer create() {
+    return addEmpty(nextId++).buffer;
+  }
+
+  private Open addEmpty(long id) {
+    selectKey.run();
+    Open part = open.spare();
+    part.buffer.open(id, 0);
+    return open.add(part);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public void write(PartBuffer buffer) {
+    Open part = open.find(buffer.id());
+    // It may have lost its place before this first change, and may even have been read again.
+    open.noteChange(part != null && part.buffer == buffer ? part : open.add(new Open(buffer)));
   }
 
   @Override
   public void remove(long id) {
-    change(id).bytes = null;
-  }
-
-  private Change change(long id) {
-    selectKey.run();
-    Change change = changeOf(id);
-    if (change == null) {
-      change = new Change(id);
-      changes.add(change);
-      if (manyChanges != null) {
-        manyChanges.put(id, change);
-      } else if (changes.size() > FEW) {
-        manyChanges = changes.stream().collect(toMap(each -> each.id, each -> each));
-      }
-    }
-    return change;
-  }
-
-  @Override
-  public long newId() {
-    return nextId++;
+    Open part = open.find(id);
+    part = part != null ? part : addEmpty(id);
+    part.buffer.release();
+    part.removed = true;
+    open.noteChange(part);
   }
 
   /** Parts are read inside the pipeline's code, which may have caught the failure to read one. */
@@ -139,17 +84,18 @@ final class SlotParts implements Parts {
   /** A hash of the event's changes. */
   long hash() {
     long hash = 0;
+    List<Open> changes = open.changes();
     for (int i = 0; i < changes.size(); i++) {
-      byte[] bytes = changes.get(i).bytes;
-      hash = (hash + changes.get(i).id + 1) * 0x9E3779B97F4A7C15L;
-      hash ^= bytes == null ? 0 : Keys.hash(bytes, 0, bytes.length);
+      PartBuffer part = changes.get(i).buffer;
+      hash = (hash + part.id() + 1) * 0x9E3779B97F4A7C15L;
+      hash ^= changes.get(i).removed ? 0 : Keys.hash(part.array(), 0, part.length());
     }
     return hash;
   }
 
   /** Forgets the changes of an event that failed. */
   void discard() {
-    forgetChanges();
+    open.clear();
     RuntimeException unread = failure;
     failure = null;
     if (unread != null) {
@@ -159,19 +105,15 @@ final class SlotParts implements Parts {
 
   void commit() {
     checkReads();
+    List<Open> changes = open.changes();
     for (int i = 0; i < changes.size(); i++) {
-      Change change = changes.get(i);
-      state.writePart(change.id, change.bytes);
-      remember(change.id, change.bytes);
+      Open part = changes.get(i);
+      if (part.removed) {
+        state.writePart(part.buffer.id(), null);
+      } else {
+        state.writePart(part.buffer);
+      }
     }
-    forgetChanges();
-  }
-
-  private void forgetChanges() {
-    if (manyChanges != null) {
-      manyChanges = null;
-      changes = new ArrayList<>();
-    }
-    changes.clear();
+    open.clear();
   }
 }

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.state.Cell;
 import dev.reprise.state.CellRewrite;
+import dev.reprise.state.PartBuffer;
 import dev.reprise.state.collection.PartTree;
 import dev.reprise.state.collection.Parts;
 import dev.reprise.state.collection.TimerSet;
@@ -111,13 +112,14 @@ final class TimedCell implements Parts {
   }
 
   @Override
-  public byte[] read(long id) {
-    return Objects.requireNonNull(parts.get(id), "a part of the key's state is missing");
+  public PartBuffer read(long id) {
+    return PartBuffer.of(
+        id, Objects.requireNonNull(parts.get(id), "a part of the key's state is missing"));
   }
 
   @Override
-  public void write(long id, byte[] bytes) {
-    parts.set(id, bytes);
+  public void write(PartBuffer part) {
+    parts.set(part.id(), part.toArray());
   }
 
   @Override
@@ -126,7 +128,7 @@ final class TimedCell implements Parts {
   }
 
   @Override
-  public long newId() {
-    return nextId++;
+  public PartBuffer create() {
+    return PartBuffer.of(nextId++, new byte[0]);
   }
 }

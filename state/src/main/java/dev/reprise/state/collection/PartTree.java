@@ -2,8 +2,10 @@ package dev.reprise.state.collection;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
 import dev.reprise.state.KeyedState;
+import dev.reprise.state.PartBuffer;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +13,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sorted map of bytes within one key's state: a B+ tree whose root lies in the key's value and
  * whose other nodes are its parts. A small collection therefore has no parts, and a change to a
- * large one rewrites one leaf. Each entry has an event time, by which it can be expired.
+ * large one edits one leaf. Each entry has an event time, by which it can be expired.
  *
- * <p>Its shape depends only on the changes made to it, so replay gives the same bytes.
+ * <p>Its shape depends only on the changes made to it, so replay gives the same bytes. Nodes are
+ * edited in place, so a value that it gives must be read before its next change.
  *
  * <pre>
  * stored = length: zigzag | entries: varint | appended: varint | root node
  * </pre>
  */
-@SuppressWarnings("ReferenceEquality") // An edit that changes nothing returns the same array.
 public final class PartTree {
   private static final int MAX_ENTRY_BYTES = 4 << 20;
   private static final int ROOT_BYTES = 512;
@@ -28,16 +30,18 @@ public final class PartTree {
   /** However long the keys are, so that the tree stays shallow. */
   private static final int MIN_FAN_OUT = 8;
 
-  private static final byte[] NOTHING = {};
+  static final byte[] NOTHING = {};
 
   /** An entry that was found. Its value can be read once. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Found(byte[] key, ByteReader value) {}
 
-  private static final byte[] NO_SUFFIX = {};
-
   private final Parts parts;
-  private byte[] root = TreeNode.EMPTY;
+  private final PartBuffer root = PartBuffer.of(0, TreeNode.EMPTY);
+
+  /** What is about to go into a node. */
+  private final ByteWriter edit = new ByteWriter();
+
   private int nodeBytes = NODE_BYTES;
   private boolean byTime;
   private boolean keepsCount;
@@ -46,11 +50,12 @@ public final class PartTree {
   private long appended;
   private long changes;
 
-  /** Whether the entry being put went at the end of its leaf. */
-  private boolean atEnd;
-
-  /** The value of the entry being removed or replaced. */
-  private @Nullable ByteReader removed;
+  // The key that was last sought, as of so many changes, and its place in the node at each height.
+  // A put mostly follows a get of the same key, and so needs no search.
+  private final ByteWriter sought = new ByteWriter();
+  private long soughtAt = -1;
+  private boolean found;
+  private TreeNode[] path = {new TreeNode(root)};
 
   public PartTree(Parts parts) {
     this.parts = parts;
@@ -84,8 +89,9 @@ public final class PartTree {
   /** Becomes the tree that {@link #write} wrote, or with null an empty one. */
   public void load(@Nullable ByteReader in) {
     changes++;
+    edit.clear();
     if (in == null) {
-      root = TreeNode.EMPTY;
+      root.open(0, TreeNode.FIRST)[0] = 0;
       size = 0;
       appended = 0;
       return;
@@ -95,7 +101,10 @@ public final class PartTree {
     in.position(start);
     size = in.readVarint();
     appended = in.readVarint();
-    root = Arrays.copyOfRange(in.array(), in.position(), end);
+    if (in.position() >= end || in.array()[in.position()] < 0) {
+      throw new Malformed("a collection in the key's state has no root");
+    }
+    root.open(0, in.array(), in.position(), end - in.position());
     in.position(end);
   }
 
@@ -114,10 +123,10 @@ public final class PartTree {
 
   /** Writes it as Avro bytes. */
   public void write(ByteWriter out) {
-    out.writeZigzag(TreeNode.width(size) + TreeNode.width(appended) + root.length);
+    out.writeZigzag(TreeNode.width(size) + TreeNode.width(appended) + root.length());
     out.writeVarint(size);
     out.writeVarint(appended);
-    out.write(root);
+    out.write(root.array(), 0, root.length());
   }
 
   public long size() {
@@ -134,66 +143,100 @@ public final class PartTree {
     return earliestTime(root);
   }
 
-  private long earliestTime(byte[] node) {
+  private long earliestTime(PartBuffer node) {
     var first = new TreeNode(node);
     return byTime && first.next() ? first.time() : TreeNode.earliestTime(node);
   }
 
-  public @Nullable ByteReader get(byte[] key) {
-    var at = new TreeNode(root);
-    while (at.height() > 0) {
-      at.seekChild(key);
-      at = new TreeNode(parts.read(at.child()));
+  /** A key in the form that searches take. */
+  static ByteWriter key(byte[] bytes) {
+    var key = new ByteWriter(bytes.length + PartBuffer.PADDING);
+    key.write(bytes);
+    return key;
+  }
+
+  private PartBuffer childOf(TreeNode link) {
+    PartBuffer child = parts.read(link.child());
+    if (child.length() == 0 || child.array()[0] != link.height() - 1) {
+      throw new Malformed("part " + child.id() + " of the key's state is out of place");
     }
-    return at.seek(key) ? at.value() : null;
+    return child;
+  }
+
+  /** Moves the path to where a key is or would be, and says whether it is there. */
+  private boolean seek(ByteWriter key) {
+    if (soughtAt == changes
+        && Arrays.equals(sought.array(), 0, sought.size(), key.array(), 0, key.size())) {
+      return found;
+    }
+    soughtAt = -1;
+    sought.clear();
+    sought.writeFew(key.array(), 0, key.size());
+    PartBuffer node = root;
+    for (int height = rootHeight(); height > 0; height--) {
+      path[height].reset(node).seekChild(key);
+      node = childOf(path[height]);
+    }
+    found = path[0].reset(node).seek(key);
+    soughtAt = changes;
+    return found;
+  }
+
+  /** Also makes the path long enough. */
+  private int rootHeight() {
+    int height = root.array()[0];
+    while (path.length <= height) {
+      path = Arrays.copyOf(path, path.length + 1);
+      path[path.length - 1] = new TreeNode(root);
+    }
+    return height;
+  }
+
+  public @Nullable ByteReader get(byte[] key) {
+    return get(key(key));
+  }
+
+  @Nullable ByteReader get(ByteWriter key) {
+    return seek(key) ? path[0].value() : null;
   }
 
   /** The first entry at or after a key. */
   public @Nullable Found ceiling(byte[] key) {
-    TreeNode at = ceiling(root, key);
+    TreeNode at = ceiling(key(key));
     return at == null ? null : new Found(at.key(), at.value());
   }
 
-  private @Nullable TreeNode ceiling(byte[] node, byte[] key) {
+  /** The same, as a new cursor over its leaf. */
+  @Nullable TreeNode ceiling(ByteWriter key) {
+    return ceiling(root, key);
+  }
+
+  private @Nullable TreeNode ceiling(PartBuffer node, ByteWriter key) {
     var at = new TreeNode(node);
     if (at.height() == 0) {
       at.seek(key);
       return at.hasEntry() ? at : null;
     }
     at.seekChild(key);
-    TreeNode found = ceiling(parts.read(at.child()), key);
-    return found == null && at.next() ? ceiling(parts.read(at.child()), key) : found;
+    TreeNode entry = ceiling(childOf(at), key);
+    return entry == null && at.next() ? ceiling(childOf(at), key) : entry;
   }
 
-  /**
-   * Shows the entries from a key on to a visitor that changes none, for as long as it says true.
-   */
-  void scan(byte[] from, Predicate<TreeNode> visitor) {
-    scan(root, from, visitor);
-  }
-
-  private boolean scan(byte[] node, byte[] from, Predicate<TreeNode> visitor) {
-    var at = new TreeNode(node);
-    if (at.height() == 0) {
-      at.seek(from);
-    } else {
-      at.seekChild(from);
+  /** The first entry of all. */
+  @Nullable TreeNode first() {
+    var at = new TreeNode(root);
+    while (at.next() && at.height() > 0) {
+      at.reset(childOf(at));
     }
-    for (; at.hasEntry(); at.next()) {
-      if (!(at.height() == 0 ? visitor.test(at) : scan(parts.read(at.child()), from, visitor))) {
-        return false;
-      }
-    }
-    return true;
+    return at.hasEntry() ? at : null;
   }
 
   /** The last entry before a key, or with null the last of all. */
-  public @Nullable Found lower(byte @Nullable [] key) {
-    TreeNode at = lower(root, key);
-    return at == null ? null : new Found(at.key(), at.value());
+  @Nullable TreeNode lower(@Nullable ByteWriter key) {
+    return lower(root, key);
   }
 
-  private @Nullable TreeNode lower(byte[] node, byte @Nullable [] key) {
+  private @Nullable TreeNode lower(PartBuffer node, @Nullable ByteWriter key) {
     var at = new TreeNode(node);
     if (!at.seekBefore(key)) {
       return null;
@@ -201,248 +244,249 @@ public final class PartTree {
     if (at.height() == 0) {
       return at;
     }
-    TreeNode found = lower(parts.read(at.child()), key);
-    return found == null && at.previous() ? lower(parts.read(at.child()), key) : found;
+    TreeNode entry = lower(childOf(at), key);
+    return entry == null && at.previous() ? lower(childOf(at), key) : entry;
   }
 
-  /** Goes through the entries in order, and carries on from its place after a change. */
-  final class Cursor {
-    private final boolean backwards;
-    private byte[] from;
-    private byte @Nullable [] to;
-    private @Nullable TreeNode leaf;
-    private long changesSeen;
-
-    Cursor() {
-      this(NOTHING, null, false);
-    }
-
-    /** It stops before {@code to}, if there is one. */
-    Cursor(byte[] from, byte @Nullable [] to, boolean backwards) {
-      this.from = from;
-      this.to = to;
-      this.backwards = backwards;
-    }
-
-    @Nullable Found next() {
-      TreeNode at = leaf;
-      if (at == null || changesSeen != changes || !(backwards ? at.previous() : at.next())) {
-        at = backwards ? lower(root, to) : ceiling(root, from);
-      }
-      leaf = at;
-      changesSeen = changes;
-      if (at == null) {
-        return null;
-      }
-      byte[] key = at.key();
-      if (Arrays.compareUnsigned(key, from) < 0
-          || (to != null && Arrays.compareUnsigned(key, to) >= 0)) {
-        return null;
-      }
-      if (backwards) {
-        to = key;
-      } else {
-        from = Arrays.copyOf(key, key.length + 1);
-      }
-      return new Found(key, at.value());
-    }
+  /**
+   * Shows the entries from a key on to a visitor that changes none, for as long as it says true.
+   */
+  void scan(ByteWriter from, Predicate<TreeNode> visitor) {
+    scan(root, from, visitor);
   }
 
-  /** Adds an entry after all that were added this way with the same prefix. */
-  void append(byte[] prefix, long time, byte[] value) {
-    append(prefix, NO_SUFFIX, time, value);
+  private boolean scan(PartBuffer node, ByteWriter from, Predicate<TreeNode> visitor) {
+    var at = new TreeNode(node);
+    if (at.height() == 0) {
+      at.seek(from);
+    } else {
+      at.seekChild(from);
+    }
+    for (; at.hasEntry(); at.next()) {
+      if (!(at.height() == 0 ? visitor.test(at) : scan(childOf(at), from, visitor))) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** The same, with bytes at the end of its key that take no part in the order. */
-  void append(byte[] prefix, byte[] suffix, long time, byte[] value) {
-    int length = Math.ceilDiv(64 - Long.numberOfLeadingZeros(appended), 8);
-    byte[] key = Arrays.copyOf(prefix, prefix.length + 1 + length + suffix.length);
-    key[prefix.length] = (byte) length;
-    for (int i = 0; i < length; i++) {
-      key[prefix.length + length - i] = (byte) (appended >>> (8 * i));
-    }
-    System.arraycopy(suffix, 0, key, key.length - suffix.length, suffix.length);
-    put(key, time, value);
+  /**
+   * Adds an entry after all that were added this way with the same prefix.
+   *
+   * @param key holds the prefix, and is given the rest
+   * @param suffix bytes for the end of the key, which take no part in the order
+   */
+  void append(ByteWriter key, byte[] suffix, long time, byte[] value, int offset, int length) {
+    int width = Math.ceilDiv(64 - Long.numberOfLeadingZeros(appended), 8);
+    key.writeByte(width);
+    key.writeLowBytes(Long.reverseBytes(appended) >>> (-Byte.SIZE * width), width);
+    key.write(suffix);
+    put(key, time, value, offset, length);
     appended++;
   }
 
-  /** The suffix of the key of an entry that was appended with a prefix of this length. */
-  static byte[] suffix(byte[] key, int prefixLength) {
-    return Arrays.copyOfRange(key, prefixLength + 1 + key[prefixLength], key.length);
+  /** An entry that is replaced keeps the later of its two times. */
+  public void put(byte[] key, long time, byte[] value) {
+    put(key(key), time, value, 0, value.length);
   }
 
-  /** An entry that is replaced keeps the later of its two times, and its value is returned. */
-  public @Nullable ByteReader put(byte[] key, long time, byte[] value) {
-    if (key.length > Keys.MAX_BYTES || value.length > mostValueBytes) {
+  void put(ByteWriter key, long time, byte[] value, int offset, int length) {
+    if (key.size() > Keys.MAX_BYTES || length > mostValueBytes) {
       throw new IllegalArgumentException(
           "an entry in state has a key of %,d bytes and a value of %,d; the most are %,d and %,d"
-              .formatted(key.length, value.length, Keys.MAX_BYTES, mostValueBytes));
+              .formatted(key.size(), length, Keys.MAX_BYTES, mostValueBytes));
     }
-    setRoot(put(root, key, time, value));
-    return removed;
+    boolean exists = seek(key);
+    TreeNode at = path[0];
+    boolean atEnd = !at.hasEntry();
+    if (exists) {
+      TreeNode.writeRest(Math.max(time, at.time()), value, offset, length, edit);
+      at.replaceRest(edit);
+    } else {
+      TreeNode.writeKey(key.array(), key.size(), edit);
+      TreeNode.writeRest(time, value, offset, length, edit);
+      at.insert(edit);
+      size++;
+    }
+    edit.release();
+    updateLinks(time, atEnd);
+    settleRoot();
   }
 
-  private byte[] put(byte[] node, byte[] key, long time, byte[] value) {
-    var at = new TreeNode(node);
-    if (at.height() == 0) {
-      boolean exists = at.seek(key);
-      removed = exists ? at.value() : null;
-      atEnd = !at.hasEntry();
-      size += exists ? 0 : 1;
-      return exists
-          ? at.replaced(TreeNode.entry(key, Math.max(time, at.time()), value))
-          : at.inserted(TreeNode.entry(key, time, value));
+  /**
+   * Goes up the path from a leaf that has been given an entry with this time.
+   *
+   * @param atEnd whether the entry went at the end of the leaf
+   */
+  private void updateLinks(long time, boolean atEnd) {
+    boolean edited = true;
+    for (int height = 1; height <= root.array()[0]; height++) {
+      TreeNode link = path[height];
+      PartBuffer child = path[height - 1].node();
+      atEnd &= link.isLast();
+      if (edited && child.length() > nodeBytes) {
+        split(child, link, atEnd);
+        continue;
+      }
+      if (edited) {
+        parts.write(child);
+      }
+      edited = time < link.time();
+      if (edited) {
+        retime(link, time);
+      }
     }
-    at.seekChild(key);
-    byte[] before = parts.read(at.child());
-    byte[] child = put(before, key, time, value);
-    atEnd &= at.isLast();
-    if (child.length > nodeBytes && child != before) {
-      return at.replaced(store(at.key(), at.child(), child));
-    }
-    if (child != before) {
-      parts.write(at.child(), child);
-    }
-    return time < at.time() ? at.replaced(TreeNode.link(at.key(), time, at.child())) : node;
   }
 
-  /** Stores a node, as two if it is too large, and returns the entries that point to it. */
-  private byte[] store(byte[] key, long id, byte[] node) {
+  private void retime(TreeNode entry, long time) {
+    ByteReader value = entry.value();
+    TreeNode.writeRest(time, value.array(), value.position(), value.remaining(), edit);
+    entry.replaceRest(edit);
+    edit.release();
+  }
+
+  /** Stores a node that is too large, as two if it has enough entries. */
+  private void split(PartBuffer node, TreeNode link, boolean atEnd) {
     var at = new TreeNode(node);
+    if (TreeNode.count(node) < (at.height() == 0 ? 2 : MIN_FAN_OUT)) {
+      parts.write(node);
+      retime(link, TreeNode.earliestTime(node));
+      return;
+    }
     at.next();
-    if (node.length <= nodeBytes || TreeNode.count(node) < (at.height() == 0 ? 2 : MIN_FAN_OUT)) {
-      parts.write(id, node);
-      return TreeNode.link(key, TreeNode.earliestTime(node), id);
-    }
     // A list only grows at its end, so the nodes that it leaves behind may as well be full.
     do {
       at.next();
-    } while (!at.isLast() && (atEnd || at.start() < node.length / 2));
-    long secondId = parts.newId();
-    parts.write(id, at.head());
-    parts.write(secondId, at.tail());
-    var links = new ByteWriter();
-    links.write(TreeNode.link(key, TreeNode.earliestTime(at.head()), id));
-    links.write(TreeNode.link(at.key(), TreeNode.earliestTime(at.tail()), secondId));
-    return links.toArray();
+    } while (!at.isLast() && (atEnd || at.start() < node.length() / 2));
+    byte[] secondKey = at.key();
+    PartBuffer second = parts.create();
+    at.splitInto(second);
+    parts.write(node);
+    parts.write(second);
+    TreeNode.writeLink(TreeNode.earliestTime(node), node.id(), edit);
+    TreeNode.writeKey(secondKey, secondKey.length, edit);
+    TreeNode.writeLink(TreeNode.earliestTime(second), second.id(), edit);
+    link.replaceRest(edit);
+    edit.clear();
   }
 
-  private void setRoot(byte[] node) {
+  /** Ends each change. */
+  private void settleRoot() {
     changes++;
-    if (TreeNode.isEmpty(node)) {
-      root = TreeNode.EMPTY;
+    if (TreeNode.isEmpty(root)) {
+      root.replace(0, TreeNode.FIRST, TreeNode.EMPTY, 0, TreeNode.FIRST);
       appended = keepsCount ? appended : 0;
-    } else if (node.length > ROOT_BYTES) {
-      // Unsplit, so that the new root is small however long the keys are.
-      long id = parts.newId();
-      parts.write(id, node);
-      var above = new TreeNode(new byte[] {(byte) (node[0] + 1)});
-      root = above.inserted(TreeNode.link(NOTHING, TreeNode.earliestTime(node), id));
-    } else {
-      root = node;
+    } else if (root.length() > ROOT_BYTES) {
+      raiseRoot();
     }
+  }
+
+  /** It moves down unsplit, so that the new root is small however long the keys are. */
+  private void raiseRoot() {
+    PartBuffer child = parts.create();
+    child.replace(0, 0, root.array(), 0, root.length());
+    parts.write(child);
+    edit.writeByte(root.array()[0] + 1);
+    TreeNode.writeKey(NOTHING, 0, edit);
+    TreeNode.writeLink(TreeNode.earliestTime(child), child.id(), edit);
+    root.replace(0, root.length(), edit.array(), 0, edit.size());
+    edit.clear();
   }
 
   /** Moves an only child that has become small back into the key's value. */
   private void lowerRoot() {
-    for (var at = new TreeNode(root); at.height() > 0 && at.next() && at.isLast(); ) {
-      byte[] child = parts.read(at.child());
-      if (child.length > ROOT_BYTES / 2) {
+    for (var at = new TreeNode(root); at.height() > 0 && at.next() && at.isLast(); at.reset(root)) {
+      PartBuffer child = childOf(at);
+      if (child.length() > ROOT_BYTES / 2) {
         return;
       }
-      parts.remove(at.child());
-      root = child;
-      at = new TreeNode(root);
+      root.replace(0, root.length(), child.array(), 0, child.length());
+      parts.remove(child.id());
     }
   }
 
-  /** Removes an entry, and returns its value if there was one. */
-  public @Nullable ByteReader remove(byte[] key) {
-    removed = null;
-    byte[] left = remove(root, key);
-    if (removed != null) {
-      size--;
-      setRoot(left);
-      lowerRoot();
-    }
-    return removed;
+  /** Removes an entry, and says whether there was one. */
+  public boolean remove(byte[] key) {
+    return remove(key(key));
   }
 
-  private byte[] remove(byte[] node, byte[] key) {
-    var at = new TreeNode(node);
-    if (at.height() == 0) {
-      removed = at.seek(key) ? at.value() : null;
-      return removed == null ? node : at.replaced(NOTHING);
+  boolean remove(ByteWriter key) {
+    if (!seek(key)) {
+      return false;
     }
-    at.seekChild(key);
-    byte[] before = parts.read(at.child());
-    byte[] child = remove(before, key);
+    path[0].remove();
+    for (int height = 1; height <= root.array()[0]; height++) {
+      if (storeUnlessEmpty(path[height - 1].node(), path[height])) {
+        break;
+      }
+    }
+    size--;
+    settleRoot();
+    lowerRoot();
+    return true;
+  }
+
+  /** Writes a child that has been edited, or else removes it with its link, and says which. */
+  private boolean storeUnlessEmpty(PartBuffer child, TreeNode link) {
     if (TreeNode.isEmpty(child)) {
-      parts.remove(at.child());
-      return at.replaced(NOTHING);
+      parts.remove(child.id());
+      link.remove();
+      return false;
     }
-    if (child != before) {
-      parts.write(at.child(), child);
-    }
-    return node;
+    parts.write(child);
+    return true;
   }
 
   /** Removes the entries whose time is at or before {@code upTo}, reading only nodes that may. */
   public void expire(long upTo) {
     if (size > 0 && earliestTime() <= upTo) {
-      setRoot(expire(root, upTo));
+      expire(root, upTo);
+      settleRoot();
       lowerRoot();
     }
   }
 
-  private byte[] expire(byte[] node, long upTo) {
-    var kept = new ByteWriter(node.length + 16);
-    kept.writeByte(node[0]);
+  private void expire(PartBuffer node, long upTo) {
     for (var at = new TreeNode(node); at.next(); ) {
       if (at.time() > upTo) {
         if (byTime) {
-          kept.write(node, at.start(), node.length - at.start());
-          break;
+          return;
         }
-        at.copyEntryTo(kept);
       } else if (at.height() == 0) {
-        size--;
+        int first = at.start();
+        do {
+          size--;
+        } while (at.next() && at.time() <= upTo);
+        at.removeFrom(first);
       } else {
-        byte[] child = expire(parts.read(at.child()), upTo);
-        if (TreeNode.isEmpty(child)) {
-          parts.remove(at.child());
-        } else {
-          parts.write(at.child(), child);
-          kept.write(TreeNode.link(at.key(), earliestTime(child), at.child()));
+        PartBuffer child = childOf(at);
+        expire(child, upTo);
+        if (storeUnlessEmpty(child, at)) {
+          retime(at, earliestTime(child));
         }
       }
     }
-    return kept.toArray();
   }
 
   /** Gives this time to every entry that has an earlier one. */
   public void renew(long time) {
     if (earliestTime() < time) {
-      setRoot(renew(root, time));
+      renew(root, time);
+      settleRoot();
     }
   }
 
-  private byte[] renew(byte[] node, long time) {
-    var renewed = new ByteWriter(node.length + 16);
-    renewed.writeByte(node[0]);
+  private void renew(PartBuffer node, long time) {
     for (var at = new TreeNode(node); at.next(); ) {
-      if (at.time() >= time) {
-        at.copyEntryTo(renewed);
-      } else if (at.height() == 0) {
-        ByteReader value = at.value();
-        byte[] bytes = Arrays.copyOfRange(value.array(), value.position(), value.limit());
-        renewed.write(TreeNode.entry(at.key(), time, bytes));
-      } else {
-        parts.write(at.child(), renew(parts.read(at.child()), time));
-        renewed.write(TreeNode.link(at.key(), time, at.child()));
+      if (at.time() < time) {
+        if (at.height() > 0) {
+          PartBuffer child = childOf(at);
+          renew(child, time);
+          parts.write(child);
+        }
+        retime(at, time);
       }
     }
-    return renewed.toArray();
   }
 
   /** Removes everything, without reading a leaf. */
@@ -450,14 +494,15 @@ public final class PartTree {
     if (size > 0) {
       removeUnder(root);
       size = 0;
-      setRoot(TreeNode.EMPTY);
+      root.delete(TreeNode.FIRST, root.length());
+      settleRoot();
     }
   }
 
-  private void removeUnder(byte[] node) {
+  private void removeUnder(PartBuffer node) {
     for (var at = new TreeNode(node); at.height() > 0 && at.next(); ) {
       if (at.height() > 1) {
-        removeUnder(parts.read(at.child()));
+        removeUnder(childOf(at));
       }
       parts.remove(at.child());
     }

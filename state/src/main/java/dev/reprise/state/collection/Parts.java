@@ -1,14 +1,20 @@
 package dev.reprise.state.collection;
 
+import dev.reprise.state.PartBuffer;
+
 /** The current key's parts, as the event being handled sees them. */
 public interface Parts {
-  /** The part must exist. The caller must not change its bytes. */
-  byte[] read(long id);
+  /**
+   * The part must exist. The buffer is valid until the event ends, or the part is written through
+   * another.
+   */
+  PartBuffer read(long id);
 
-  void write(long id, byte[] bytes);
+  /** An empty buffer, with an id that none of the key's parts has. */
+  PartBuffer create();
+
+  /** Must follow each edit of a buffer. */
+  void write(PartBuffer part);
 
   void remove(long id);
-
-  /** An id that none of the key's parts has. */
-  long newId();
 }

@@ -17,67 +17,76 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
   private static final byte[] LOWEST = {};
 
   private final PartTree tree;
-  private final Codec<K> keys;
+  private final EntryCodec<K> keys;
   private final SortKeys sortKeys;
-  private final Codec<V> values;
+  private final EntryCodec<V> values;
   private final LongSupplier time;
+
+  /** What the last key was turned into. */
+  private final ByteWriter bytes = new ByteWriter();
 
   SortedMapView(PartTree tree, Codec<K> keys, Codec<V> values, LongSupplier time) {
     this.tree = tree;
-    this.keys = keys;
+    this.keys = new EntryCodec<>(keys);
     this.sortKeys = SortKeys.of(keys.schema());
-    this.values = values;
+    this.values = new EntryCodec<>(values);
     this.time = time;
   }
 
-  /** Writes a key's sort key, and returns the length of its rank. */
-  private int encode(K key, ByteWriter out) {
-    byte[] avro = Views.encode(keys, key);
-    Keys.checkLength(avro.length);
-    return sortKeys.encode(new ByteReader(avro), out);
+  /** Leaves a key's sort key in {@link #bytes}, and returns the length of its rank. */
+  private int encode(K key) {
+    ByteWriter avro = keys.encode(key);
+    Keys.checkLength(avro.size());
+    bytes.clear();
+    return sortKeys.encode(new ByteReader(avro.array()), bytes);
   }
 
   /** A bound just before the keys that equal this one. */
-  private byte[] before(K key) {
-    var out = new ByteWriter();
-    out.size(encode(key, out));
-    return out.toArray();
+  private ByteWriter before(K key) {
+    bytes.size(encode(key));
+    return bytes;
   }
 
   /** A bound just after them. */
-  private byte[] after(K key) {
-    var out = new ByteWriter();
-    out.size(encode(key, out));
-    out.writeByte(1);
-    return out.toArray();
+  private ByteWriter after(K key) {
+    before(key).writeByte(1);
+    return bytes;
+  }
+
+  private byte[] start(K key, boolean inclusive) {
+    return (inclusive ? before(key) : after(key)).toArray();
+  }
+
+  private byte[] end(K key, boolean inclusive) {
+    return start(key, !inclusive);
   }
 
   /** The sort key of the entry whose key equals this one, or else its own. */
-  private byte[] stored(K key) {
-    var out = new ByteWriter();
-    int rank = encode(key, out);
+  private ByteWriter stored(K key) {
+    int rank = encode(key);
     if (sortKeys.hasScales()) {
-      PartTree.Found next = tree.ceiling(Arrays.copyOf(out.array(), rank));
+      PartTree.Found next = tree.ceiling(Arrays.copyOf(bytes.array(), rank));
       if (next != null
           && next.key().length > rank
-          && Arrays.equals(next.key(), 0, rank, out.array(), 0, rank)) {
-        return next.key();
+          && Arrays.equals(next.key(), 0, rank, bytes.array(), 0, rank)) {
+        return PartTree.key(next.key());
       }
     }
-    return out.toArray();
+    return bytes;
   }
 
-  private Map.Entry<K, V> entry(PartTree.Found found) {
-    var avro = new ByteWriter();
-    sortKeys.decode(new ByteReader(found.key()), avro);
-    return Map.entry(keys.read(new ByteReader(avro.toArray())), values.read(found.value()));
+  private Map.Entry<K, V> entry(TreeNode found) {
+    bytes.clear();
+    sortKeys.decode(found.keyReader(), bytes);
+    K key = keys.decode(new ByteReader().reset(bytes.array(), 0, bytes.size()));
+    return Map.entry(key, values.decode(found.value()));
   }
 
-  private Map.@Nullable Entry<K, V> entryOrNull(PartTree.@Nullable Found found) {
+  private Map.@Nullable Entry<K, V> entryOrNull(@Nullable TreeNode found) {
     return found == null ? null : entry(found);
   }
 
-  private Map.@Nullable Entry<K, V> take(PartTree.@Nullable Found found) {
+  private Map.@Nullable Entry<K, V> take(@Nullable TreeNode found) {
     if (found == null) {
       return null;
     }
@@ -88,17 +97,22 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
   @Override
   public @Nullable V get(K key) {
-    return Views.decode(values, tree.get(stored(key)));
+    return values.decodeOrNull(tree.get(stored(key)));
+  }
+
+  @Override
+  public boolean containsKey(K key) {
+    return tree.get(stored(key)) != null;
   }
 
   @Override
   public void put(K key, V value) {
-    tree.put(stored(key), time.getAsLong(), Views.encode(values, value));
+    values.put(tree, stored(key), time.getAsLong(), value);
   }
 
   @Override
   public @Nullable V remove(K key) {
-    return Views.decode(values, tree.remove(stored(key)));
+    return values.remove(tree, stored(key));
   }
 
   @Override
@@ -113,7 +127,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
   @Override
   public Map.@Nullable Entry<K, V> firstEntry() {
-    return entryOrNull(tree.ceiling(LOWEST));
+    return entryOrNull(tree.first());
   }
 
   @Override
@@ -143,7 +157,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
   @Override
   public Map.@Nullable Entry<K, V> pollFirstEntry() {
-    return take(tree.ceiling(LOWEST));
+    return take(tree.first());
   }
 
   @Override
@@ -163,18 +177,17 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
   @Override
   public Range<K, V> headMap(K to, boolean inclusive) {
-    return new Between(LOWEST, inclusive ? after(to) : before(to), false);
+    return new Between(LOWEST, end(to, inclusive), false);
   }
 
   @Override
   public Range<K, V> tailMap(K from, boolean inclusive) {
-    return new Between(inclusive ? before(from) : after(from), null, false);
+    return new Between(start(from, inclusive), null, false);
   }
 
   @Override
   public Range<K, V> subMap(K from, boolean fromInclusive, K to, boolean toInclusive) {
-    return new Between(
-        fromInclusive ? before(from) : after(from), toInclusive ? after(to) : before(to), false);
+    return new Between(start(from, fromInclusive), end(to, toInclusive), false);
   }
 
   private final class Between implements Range<K, V> {
@@ -190,7 +203,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
-      return Views.iterate(tree.new Cursor(from, to, backwards), SortedMapView.this::entry);
+      return new TreeCursor<>(tree, from, to, backwards, SortedMapView.this::entry);
     }
 
     @Override
@@ -200,10 +213,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
     @Override
     public void clear() {
-      PartTree.Cursor cursor = tree.new Cursor(from, to, false);
-      for (PartTree.Found found = cursor.next(); found != null; found = cursor.next()) {
-        tree.remove(found.key());
-      }
+      new TreeCursor<>(tree, from, to, false, TreeNode::key).forEachRemaining(tree::remove);
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.reprise.state.collection;
 
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Shows a {@link PartTree} as values in order of time, and within one time in order of adding. */
 public final class TimeOrderedView {
@@ -19,6 +19,7 @@ public final class TimeOrderedView {
   }
 
   public final PartTree tree;
+  private final ByteWriter key = new ByteWriter();
 
   public TimeOrderedView(Parts parts) {
     this.tree = PartTree.byTime(parts);
@@ -26,9 +27,20 @@ public final class TimeOrderedView {
 
   /** Eight bytes that sort as the time does. */
   public static byte[] key(long time) {
-    var key = new byte[Long.BYTES];
-    LittleEndian.putLong(key, 0, Long.reverseBytes(time ^ Long.MIN_VALUE));
+    var key = new ByteWriter(Long.BYTES);
+    writeKey(time, key);
+    return key.array();
+  }
+
+  /** The same, until the next call. */
+  private ByteWriter keyOf(long time) {
+    key.clear();
+    writeKey(time, key);
     return key;
+  }
+
+  static void writeKey(long time, ByteWriter out) {
+    out.writeFixedLong(Long.reverseBytes(time ^ Long.MIN_VALUE));
   }
 
   /** The time that a key starts with. */
@@ -43,24 +55,28 @@ public final class TimeOrderedView {
   /** Adds what is left in {@code value}, without moving its cursor. */
   public void add(long time, ByteReader value) {
     tree.append(
-        key(time), time, Arrays.copyOfRange(value.array(), value.position(), value.limit()));
+        keyOf(time), PartTree.NOTHING, time, value.array(), value.position(), value.remaining());
   }
 
   /** Adds a value with a tag. That is no part of the value, so an upgrade leaves it as it is. */
   public void add(long time, byte[] tag, byte[] value) {
-    tree.append(key(time), tag, time, value);
+    tree.append(keyOf(time), tag, time, value, 0, value.length);
   }
 
   /** Visits the values up to and including a time. */
   public void scanTagged(long to, TaggedVisitor visitor) {
-    scanEntries(
-        Long.MIN_VALUE, to, it -> visitor.visit(PartTree.suffix(it.key(), Long.BYTES), it.value()));
+    scanEntries(Long.MIN_VALUE, to, it -> visitor.visit(tagOf(it.key()), it.value()));
+  }
+
+  /** It follows the time, and the width and the bytes of a count. */
+  private static byte[] tagOf(byte[] key) {
+    return Arrays.copyOfRange(key, Long.BYTES + 1 + key[Long.BYTES], key.length);
   }
 
   /** The earliest time at or after {@code from} that has a value, or {@link Long#MAX_VALUE}. */
   public long ceiling(long from) {
-    PartTree.@Nullable Found found = tree.size() == 0 ? null : tree.ceiling(key(from));
-    return found == null ? Long.MAX_VALUE : time(found.key());
+    TreeNode found = tree.ceiling(keyOf(from));
+    return found == null ? Long.MAX_VALUE : found.time();
   }
 
   /** Visits the values from one time to another, both included. */
@@ -73,7 +89,7 @@ public final class TimeOrderedView {
       return;
     }
     tree.scan(
-        key(from),
+        keyOf(from),
         entry -> {
           long time = entry.time();
           if (time <= to) {

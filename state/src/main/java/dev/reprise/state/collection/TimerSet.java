@@ -34,20 +34,21 @@ public final class TimerSet<I> implements TimerState<I> {
    */
   public record Entry(Bytes id, long time, long eventTime) {}
 
-  private static final byte[] NOTHING = {};
   private static final int BY_TIME = 0;
   static final int BY_ID = 1;
   private static final int ID_OFFSET = 1 + Long.BYTES;
 
   private final PartTree tree;
   private final Codec<I> codec;
-  private final ByteWriter bytes = new ByteWriter();
+  private final ByteWriter idKey = new ByteWriter();
+  private final ByteWriter timeKey = new ByteWriter();
+  private final ByteWriter value = new ByteWriter();
   private @Nullable I firing;
   private long everSet;
   private LongSupplier eventTime = () -> 0;
 
-  // The earliest timer, as of so many changes to the tree.
-  private byte[] firstKey = NOTHING;
+  // The earliest timer's time, as of so many changes to the tree.
+  private long first;
   private long changesSeen = -1;
 
   public TimerSet(PartTree tree, Codec<I> codec) {
@@ -65,7 +66,7 @@ public final class TimerSet<I> implements TimerState<I> {
   public @Nullable Entry find(Predicate<Entry> test) {
     List<Entry> found = new ArrayList<>(1);
     tree.scan(
-        NOTHING,
+        PartTree.key(PartTree.NOTHING),
         at -> {
           byte[] key = at.key();
           if (key[0] != BY_TIME) {
@@ -89,13 +90,21 @@ public final class TimerSet<I> implements TimerState<I> {
 
   /** The earliest timer's time. */
   public long first() {
-    return tree.size() == 0 ? NONE : TimeOrderedView.time(firstKey(), 1);
+    if (changesSeen != tree.changes()) {
+      first = firstOf(tree);
+      changesSeen = tree.changes();
+    }
+    return first;
   }
 
   /** The same for a tree that holds timers. */
   public static long firstOf(PartTree tree) {
-    PartTree.Found first = tree.ceiling(NOTHING);
-    return first == null ? NONE : TimeOrderedView.time(first.key(), 1);
+    TreeNode first = tree.first();
+    if (first == null) {
+      return NONE;
+    }
+    ByteReader key = first.keyReader();
+    return TimeOrderedView.time(key.array(), key.skip(ID_OFFSET) + 1);
   }
 
   /** How many timers have been set through this view, for any key. */
@@ -103,27 +112,19 @@ public final class TimerSet<I> implements TimerState<I> {
     return everSet;
   }
 
-  private byte[] firstKey() {
-    if (changesSeen != tree.changes()) {
-      firstKey = Objects.requireNonNull(tree.ceiling(NOTHING)).key();
-      changesSeen = tree.changes();
-    }
-    return firstKey;
-  }
-
   /**
    * Removes the earliest timer, and has it be the one that is firing while {@code handler} runs.
    */
   public void fireFirst(Runnable handler) {
-    fire(firstKey(), handler);
+    fire(Objects.requireNonNull(tree.first()).key(), handler);
   }
 
   /** The same for an {@link Entry}'s id, at whatever time it now has, unless it is not set. */
   public void fire(Bytes id, Runnable handler) {
-    byte[] byId = id.toArray();
+    ByteWriter byId = PartTree.key(id.toArray());
     ByteReader time = tree.get(byId);
     if (time != null) {
-      fire(byTime(time.readZigzag(), byId), handler);
+      fire(byTime(time.readZigzag(), byId).toArray(), handler);
     }
   }
 
@@ -135,7 +136,7 @@ public final class TimerSet<I> implements TimerState<I> {
 
   private void fire(byte[] key, Runnable handler) {
     byte[] byId = idOf(key);
-    if (tree.remove(key) == null) { // It would fire for ever.
+    if (!tree.remove(key)) { // It would fire for ever.
       throw new Malformed("the key's timers are out of order");
     }
     tree.remove(byId);
@@ -151,22 +152,28 @@ public final class TimerSet<I> implements TimerState<I> {
   public void set(I id, long timeMillis) {
     // The two extreme values mean "no timer" and "no watermark yet".
     long time = Math.clamp(timeMillis, Long.MIN_VALUE + 1, NONE - 1);
-    byte[] byId = byId(id);
+    ByteWriter byId = byId(id);
     everSet++;
-    bytes.clear();
-    bytes.writeZigzag(time);
-    ByteReader old = tree.put(byId, 0, bytes.toArray());
+    ByteReader old = tree.get(byId);
+    long oldTime = old == null ? NONE : old.readZigzag();
+    value.clear();
+    value.writeZigzag(time);
+    tree.put(byId, 0, value.array(), 0, value.size());
     if (old != null) {
-      tree.remove(byTime(old.readZigzag(), byId));
+      tree.remove(byTime(oldTime, byId));
     }
-    tree.put(byTime(time, byId), eventTime.getAsLong(), NOTHING);
+    tree.put(byTime(time, byId), eventTime.getAsLong(), value.array(), 0, 0);
   }
 
   @Override
   public boolean cancel(I id) {
-    byte[] byId = byId(id);
-    ByteReader old = tree.remove(byId);
-    return old != null && tree.remove(byTime(old.readZigzag(), byId)) != null;
+    ByteWriter byId = byId(id);
+    ByteReader old = tree.get(byId);
+    if (old == null) {
+      return false;
+    }
+    ByteWriter byTime = byTime(old.readZigzag(), byId);
+    return tree.remove(byId) && tree.remove(byTime);
   }
 
   @Override
@@ -190,18 +197,18 @@ public final class TimerSet<I> implements TimerState<I> {
     tree.clear();
   }
 
-  private byte[] byId(I id) {
-    bytes.clear();
-    bytes.writeByte(BY_ID);
-    codec.write(Objects.requireNonNull(id, "a timer's id can't be null"), bytes);
-    return bytes.toArray();
+  private ByteWriter byId(I id) {
+    idKey.release();
+    idKey.writeByte(BY_ID);
+    codec.write(Objects.requireNonNull(id, "a timer's id can't be null"), idKey);
+    return idKey;
   }
 
-  private byte[] byTime(long time, byte[] byId) {
-    bytes.clear();
-    bytes.writeByte(BY_TIME);
-    bytes.write(TimeOrderedView.key(time));
-    bytes.write(byId, 1, byId.length - 1);
-    return bytes.toArray();
+  private ByteWriter byTime(long time, ByteWriter byId) {
+    timeKey.clear();
+    timeKey.writeByte(BY_TIME);
+    TimeOrderedView.writeKey(time, timeKey);
+    timeKey.writeFew(byId.array(), 1, byId.size() - 1);
+    return timeKey;
   }
 }

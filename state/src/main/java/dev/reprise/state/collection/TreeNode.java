@@ -4,11 +4,13 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.bytes.Varints;
+import dev.reprise.state.PartBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over one node of a {@link PartTree}. Nodes are never changed; an edit makes a copy.
+ * A cursor over one node of a {@link PartTree}, which edits the node in place. An edit makes any
+ * other cursor over that node invalid.
  *
  * <pre>
  * node  = height: u8 | entry*, by unsigned key
@@ -21,33 +23,60 @@ import org.jspecify.annotations.Nullable;
 final class TreeNode {
   static final byte[] EMPTY = {0};
 
-  final byte[] bytes;
-  private int start = 1;
-  private int previous;
+  /** Where the first entry starts. */
+  static final int FIRST = 1;
+
+  private PartBuffer node;
+  private int start = FIRST;
+  private int passed;
   private int keyOffset;
   private int keyEnd;
   private int restOffset;
-  private int end = 1;
+  private int end = FIRST;
 
   /** Stands before the first entry. */
+  TreeNode(PartBuffer node) {
+    this.node = node;
+  }
+
+  /** The same, over a copy of these bytes. */
   TreeNode(byte[] bytes) {
-    this.bytes = bytes;
+    this(PartBuffer.of(0, bytes));
   }
 
-  static boolean isEmpty(byte[] node) {
-    return node.length == 1;
+  /** Moves to before the first entry of another node. */
+  TreeNode reset(PartBuffer other) {
+    node = other;
+    start = end = FIRST;
+    return this;
   }
 
-  static byte[] entry(byte[] key, long time, byte[] value) {
-    long zigzag = (time << 1) ^ (time >> 63);
-    int rest = width(zigzag) + value.length;
-    var entry = new ByteWriter(key.length + rest + 3 * Varints.MAX_BYTES);
-    entry.writeVarint(key.length);
-    entry.write(key);
-    entry.writeVarint(rest);
-    entry.writeVarint(zigzag);
-    entry.write(value);
-    return entry.toArray();
+  PartBuffer node() {
+    return node;
+  }
+
+  static boolean isEmpty(PartBuffer node) {
+    return node.length() <= FIRST;
+  }
+
+  /** Writes the first half of an entry. */
+  static void writeKey(byte[] key, int length, ByteWriter out) {
+    out.writeVarint(length);
+    out.writeFew(key, 0, length);
+  }
+
+  /** Writes the second half. */
+  static void writeRest(long time, byte[] value, int offset, int length, ByteWriter out) {
+    out.writeVarint(width(Varints.zigzag(time)) + length);
+    out.writeZigzag(time);
+    out.writeFew(value, offset, length);
+  }
+
+  /** Writes the second half of an entry that points to a child. */
+  static void writeLink(long time, long child, ByteWriter out) {
+    out.writeVarint(width(Varints.zigzag(time)) + width(child));
+    out.writeZigzag(time);
+    out.writeVarint(child);
   }
 
   /** The bytes of an unsigned number. */
@@ -55,13 +84,7 @@ final class TreeNode {
     return (70 - Long.numberOfLeadingZeros(number | 1)) / 7;
   }
 
-  static byte[] link(byte[] key, long time, long child) {
-    var id = new ByteWriter(16);
-    id.writeVarint(child);
-    return entry(key, time, id.toArray());
-  }
-
-  static int count(byte[] node) {
+  static int count(PartBuffer node) {
     int count = 0;
     for (var at = new TreeNode(node); at.next(); ) {
       count++;
@@ -69,7 +92,7 @@ final class TreeNode {
     return count;
   }
 
-  static long earliestTime(byte[] node) {
+  static long earliestTime(PartBuffer node) {
     long earliest = Long.MAX_VALUE;
     for (var at = new TreeNode(node); at.next(); ) {
       earliest = Math.min(earliest, at.time());
@@ -78,24 +101,26 @@ final class TreeNode {
   }
 
   int height() {
-    return bytes[0];
+    return node.array()[0];
   }
 
   /** Moves on. Past the last entry, it stands on an empty place at the node's end. */
   boolean next() {
     start = end;
-    if (start == bytes.length) {
+    int length = node.length();
+    if (start >= length) {
       return false;
     }
+    byte[] bytes = node.array();
     keyOffset = start + 1;
     keyEnd = keyOffset + bytes[start];
     restOffset = keyEnd + 1;
     // Nearly every length takes one byte, which this reads with no cursor.
     if (keyEnd < keyOffset
-        || keyEnd >= bytes.length
+        || keyEnd >= length
         || (end = restOffset + bytes[keyEnd]) < restOffset
-        || end > bytes.length) {
-      var in = new ByteReader().reset(bytes, start, bytes.length);
+        || end > length) {
+      var in = new ByteReader(bytes).reset(bytes, start, length);
       keyOffset = in.skip(in.readVarint());
       keyEnd = in.position();
       restOffset = in.skip(in.readVarint());
@@ -104,12 +129,31 @@ final class TreeNode {
     return true;
   }
 
+  /** Moves to the entry that starts at an offset, and says whether there is one. */
+  boolean moveTo(int offset) {
+    end = offset;
+    return next();
+  }
+
+  /** Moves back, unless it is at the first entry. */
+  boolean previous() {
+    int after = start;
+    if (after == FIRST) {
+      return false;
+    }
+    end = FIRST;
+    do {
+      next();
+    } while (end < after);
+    return true;
+  }
+
   boolean hasEntry() {
     return start < end;
   }
 
   boolean isLast() {
-    return end == bytes.length;
+    return end == node.length();
   }
 
   int start() {
@@ -117,140 +161,113 @@ final class TreeNode {
   }
 
   /** Moves to the first entry at or after a key, and says whether it has that key. */
-  boolean seek(byte[] key) {
-    return passOver(key, 0) && Arrays.equals(bytes, keyOffset, keyEnd, key, 0, key.length);
+  boolean seek(ByteWriter key) {
+    return passOver(key, 0) == 0;
   }
 
   /** Moves to the child that a key belongs under. */
-  void seekChild(byte[] key) {
+  void seekChild(ByteWriter key) {
     next();
     passOver(key, 1);
-    end = previous;
-    next();
+    moveTo(passed);
   }
 
   /**
    * Moves to the last entry before a key, or the child that it would be under, and says whether
    * there is one. Null is after every key.
    */
-  boolean seekBefore(byte @Nullable [] key) {
+  boolean seekBefore(@Nullable ByteWriter key) {
     if (key == null) {
-      start = bytes.length;
-    } else {
-      if (height() > 0) {
-        next();
-      }
-      passOver(key, 0);
+      start = node.length();
+      return previous();
     }
-    return previous();
-  }
-
-  /** Moves back, unless it is at the first entry. */
-  boolean previous() {
-    int after = start;
-    if (after == 1) {
-      return false;
-    }
-    end = 1;
-    do {
+    if (height() > 0) {
       next();
-    } while (end < after);
-    return true;
-  }
-
-  /**
-   * Moves on past the entries that compare with a key as less than {@code bound}, and says whether
-   * there is another. Keys are compared by their first two words, which nearly always settles it.
-   */
-  private boolean passOver(byte[] key, int bound) {
-    long first = word(key, 0, key.length);
-    long second = word(key, Long.BYTES, key.length);
-    passOverLower(first, second);
-    for (previous = start; next(); previous = start) {
-      long found = word(bytes, keyOffset, keyEnd);
-      long wanted = first;
-      if (found == wanted) {
-        found = word(bytes, keyOffset + Long.BYTES, keyEnd);
-        wanted = second;
-      }
-      if (found != wanted
-          ? Long.compareUnsigned(found, wanted) > 0
-          : Arrays.compareUnsigned(bytes, keyOffset, keyEnd, key, 0, key.length) >= bound) {
-        return true;
-      }
     }
-    return false;
+    passOver(key, 0);
+    return start > FIRST && moveTo(passed);
   }
 
   /**
-   * Gives {@link #passOver} a start. Neighbours mostly have the same lengths, and checking that
-   * guess lets the processor run ahead, where each entry would wait for the last one's lengths.
+   * Moves on past the entries that compare with a key as less than {@code bound}, and returns how
+   * the next compares. The node's end is after every key.
    */
-  private void passOverLower(long first, long second) {
-    byte[] node = bytes;
-    int passed = start;
+  private int passOver(ByteWriter key, int bound) {
+    byte[] wanted = key.reserve(Long.BYTES);
+    int wantedLength = key.size();
+    byte[] bytes = node.array();
+    int length = node.length();
+    int before = start;
+    int order = 1;
     int at = end;
-    search:
-    while (at < node.length) {
-      int keyLength = node[at];
-      if (keyLength <= 0 || keyLength >= node.length - at - 1 || node[at + 1 + keyLength] < 0) {
+    while (at < length) {
+      int from = at + 1;
+      int to = from + Unchecked.getByte(bytes, at);
+      int rest;
+      int after;
+      if (to >= from && to < length && (rest = Unchecked.getByte(bytes, to)) >= 0) {
+        after = to + 1 + rest;
+      } else {
+        moveTo(at);
+        from = keyOffset;
+        to = keyEnd;
+        after = end;
+      }
+      order = compare(bytes, from, to - from, wanted, wantedLength);
+      if (order >= bound) {
         break;
       }
-      int restLength = node[at + 1 + keyLength];
-      int stride = keyLength + restLength + 2;
-      int last = node.length - Math.max(stride, 1 + 2 * Long.BYTES);
-      if (at > last) {
-        break;
+      before = at;
+      at = after;
+    }
+    passed = before;
+    return moveTo(Math.min(at, length)) ? order : 1;
+  }
+
+  /** Compares unsigned bytes, a word at a time. Both arrays go on for a word after them. */
+  private static int compare(byte[] bytes, int from, int length, byte[] other, int otherLength) {
+    long common = Math.min(length, otherLength);
+    for (long at = 0; at < common; at = (at | 7) + 1) { // Not a counted loop, which is unrolled.
+      long own = Unchecked.getLong(bytes, from + at);
+      long its = Unchecked.getLong(other, at);
+      if (own != its) {
+        int shift = Long.numberOfTrailingZeros(own ^ its) & -Byte.SIZE;
+        if (at + (shift >>> 3) >= common) {
+          break;
+        }
+        return ((int) (own >>> shift) & 0xFF) - ((int) (its >>> shift) & 0xFF);
       }
-      long firstMask = highBytes(keyLength);
-      long secondMask = keyLength > Long.BYTES ? highBytes(keyLength - Long.BYTES) : 0;
-      do {
-        long found = Long.reverseBytes(Unchecked.getLong(node, at + 1)) & firstMask;
-        long wanted = first;
-        if (found == wanted) {
-          found = Long.reverseBytes(Unchecked.getLong(node, at + 1 + Long.BYTES)) & secondMask;
-          wanted = second;
-        }
-        if (Long.compareUnsigned(found, wanted) >= 0) {
-          break search;
-        }
-        passed = at;
-        at += stride;
-      } while (at <= last
-          && Unchecked.getByte(node, at) == keyLength
-          && Unchecked.getByte(node, at + 1 + keyLength) == restLength);
     }
-    start = passed;
-    end = at;
+    return length - otherLength;
   }
 
-  /** A mask of a word's first {@code count} bytes, which is one or more. */
-  private static long highBytes(int count) {
-    return -1L << (Byte.SIZE * Math.max(0, Long.BYTES - count));
-  }
-
-  /** Up to eight bytes, padded with zeros, as a number that sorts as they do. */
-  private static long word(byte[] array, int from, int to) {
-    if (from <= array.length - Long.BYTES && from < to) {
-      return Long.reverseBytes(Unchecked.getLong(array, from)) & highBytes(to - from);
-    }
-    long word = 0;
-    for (int i = from; i < to; i++) {
-      word |= (array[i] & 0xFFL) << (Byte.SIZE * (Long.BYTES - 1 - (i - from)));
-    }
-    return word;
+  /** How the entry's key compares with another. */
+  int compareKey(ByteWriter key) {
+    return compare(
+        node.array(), keyOffset, keyEnd - keyOffset, key.reserve(Long.BYTES), key.size());
   }
 
   byte[] key() {
-    return Arrays.copyOfRange(bytes, keyOffset, keyEnd);
+    return Arrays.copyOfRange(node.array(), keyOffset, keyEnd);
+  }
+
+  /** The entry's key where it lies, until the node is edited. */
+  ByteReader keyReader() {
+    return new ByteReader(node.array()).reset(node.array(), keyOffset, keyEnd);
+  }
+
+  private ByteReader rest() {
+    return new ByteReader(node.array()).reset(node.array(), restOffset, end);
   }
 
   long time() {
-    return new ByteReader(bytes).reset(bytes, restOffset, end).readZigzag();
+    long word = Unchecked.getLong(node.array(), restOffset);
+    return Varints.endsIn(word) ? Varints.unzigzag(Varints.take(word)) : rest().readZigzag();
   }
 
+  /** The entry's value where it lies, until the node is edited. */
   ByteReader value() {
-    ByteReader value = new ByteReader(bytes).reset(bytes, restOffset, end);
+    ByteReader value = rest();
     value.readZigzag();
     return value;
   }
@@ -259,36 +276,40 @@ final class TreeNode {
     return value().readVarint();
   }
 
-  void copyEntryTo(ByteWriter out) {
-    out.write(bytes, start, end - start);
+  /** Makes a node of one leaf's entry alone. */
+  void copyEntryTo(PartBuffer copy) {
+    System.arraycopy(node.array(), start, copy.open(0, FIRST + end - start), FIRST, end - start);
   }
 
-  /** The node with {@code entries} in place of the current one. */
-  byte[] replaced(byte[] entries) {
-    return splice(end, entries);
+  /** Puts an entry before the current one, and stands on it. */
+  void insert(ByteWriter entry) {
+    node.replace(start, start, entry.array(), 0, entry.size());
+    moveTo(start);
   }
 
-  /** The node with an entry before the current one. */
-  byte[] inserted(byte[] entry) {
-    return splice(start, entry);
+  /** Replaces the second half of the entry. Whole entries may follow the new half. */
+  void replaceRest(ByteWriter rest) {
+    node.replace(keyEnd, end, rest.array(), 0, rest.size());
+    moveTo(start);
   }
 
-  private byte[] splice(int resume, byte[] entries) {
-    byte[] edited = Arrays.copyOf(bytes, start + entries.length + bytes.length - resume);
-    System.arraycopy(entries, 0, edited, start, entries.length);
-    System.arraycopy(bytes, resume, edited, start + entries.length, bytes.length - resume);
-    return edited;
+  /** Removes the entry, and stands before the next. */
+  void remove() {
+    node.delete(start, end);
+    end = start;
   }
 
-  /** A node of the entries before the current one. */
-  byte[] head() {
-    return Arrays.copyOf(bytes, start);
+  /** Removes the entries from an offset up to the current one, and stands before that. */
+  void removeFrom(int offset) {
+    node.delete(offset, start);
+    start = end = offset;
   }
 
-  /** A node of the current entry and those after it. */
-  byte[] tail() {
-    byte[] tail = Arrays.copyOfRange(bytes, start - 1, bytes.length);
-    tail[0] = bytes[0];
-    return tail;
+  /** Moves the current entry and those after it to an empty node. */
+  void splitInto(PartBuffer second) {
+    second.replace(0, 0, node.array(), 0, FIRST);
+    second.replace(FIRST, FIRST, node.array(), start, node.length() - start);
+    node.delete(start, node.length());
+    end = start;
   }
 }

@@ -218,7 +218,9 @@ public final class TreeUpgrade {
         var value = new ByteWriter();
         ByteReader in = at.value();
         columns.forEach(column -> value.write(column.upgrade.apply(take(column.was, in))));
-        leaf.write(TreeNode.entry(at.key(), at.time(), value.toArray()));
+        byte[] key = at.key();
+        TreeNode.writeKey(key, key.length, leaf);
+        TreeNode.writeRest(at.time(), value.array(), 0, value.size(), leaf);
       }
       return leaf.toArray();
     }

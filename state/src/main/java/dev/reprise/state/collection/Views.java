@@ -5,16 +5,12 @@ import dev.reprise.api.ListState;
 import dev.reprise.api.MapState;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TotalState;
-import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.NoSuchElementException;
-import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +19,6 @@ public final class Views {
   /** While it is bound, the totals that are made tell it of each item that they are given. */
   public static final ScopedValue<BiConsumer<StateField.OfTotal<?, ?>, Object>> ADDED =
       ScopedValue.newInstance();
-
-  private static final byte[] LOWEST_KEY = {};
 
   private final PartTree tree;
   private final LongSupplier time;
@@ -48,62 +42,32 @@ public final class Views {
     };
   }
 
-  static <T> byte[] encode(Codec<T> codec, T value) {
-    var out = new ByteWriter();
-    codec.write(Objects.requireNonNull(value, "state can't hold null"), out);
-    return out.toArray();
-  }
-
-  static <T> @Nullable T decode(Codec<T> codec, @Nullable ByteReader bytes) {
-    return bytes == null ? null : codec.read(bytes);
-  }
-
-  static <T> Iterator<T> iterate(PartTree.Cursor cursor, Function<PartTree.Found, T> decoder) {
-    return new Iterator<>() {
-      private PartTree.@Nullable Found ahead;
-
-      @Override
-      public boolean hasNext() {
-        if (ahead == null) {
-          ahead = cursor.next();
-        }
-        return ahead != null;
-      }
-
-      @Override
-      public T next() {
-        PartTree.Found found = hasNext() ? ahead : null;
-        if (found == null) {
-          throw new NoSuchElementException();
-        }
-        ahead = null;
-        return decoder.apply(found);
-      }
-    };
-  }
-
   private final class ListView<E> implements ListState<E> {
-    private final Codec<E> codec;
+    private final EntryCodec<E> codec;
+    private final ByteWriter key = new ByteWriter();
 
     ListView(Codec<E> codec) {
-      this.codec = codec;
+      this.codec = new EntryCodec<>(codec);
     }
 
     @Override
     public void add(E element) {
-      tree.append(LOWEST_KEY, time.getAsLong(), encode(codec, element));
+      ByteWriter value = codec.encode(element);
+      key.clear();
+      tree.append(key, PartTree.NOTHING, time.getAsLong(), value.array(), 0, value.size());
+      value.release();
     }
 
     @Override
     public @Nullable E first() {
-      PartTree.Found first = tree.ceiling(LOWEST_KEY);
-      return first == null ? null : codec.read(first.value());
+      TreeNode first = tree.first();
+      return first == null ? null : codec.decode(first.value());
     }
 
     @Override
     public @Nullable E removeFirst() {
-      PartTree.Found first = tree.ceiling(LOWEST_KEY);
-      return first == null ? null : decode(codec, tree.remove(first.key()));
+      TreeNode first = tree.first();
+      return first == null ? null : codec.remove(tree, PartTree.key(first.key()));
     }
 
     @Override
@@ -118,32 +82,37 @@ public final class Views {
 
     @Override
     public Iterator<E> iterator() {
-      return iterate(tree.new Cursor(), found -> codec.read(found.value()));
+      return new TreeCursor<>(tree, entry -> codec.decode(entry.value()));
     }
   }
 
   private final class MapView<K, V> implements MapState<K, V> {
-    private final Codec<K> keys;
-    private final Codec<V> values;
+    private final EntryCodec<K> keys;
+    private final EntryCodec<V> values;
 
     MapView(Codec<K> keys, Codec<V> values) {
-      this.keys = keys;
-      this.values = values;
+      this.keys = new EntryCodec<>(keys);
+      this.values = new EntryCodec<>(values);
     }
 
     @Override
     public @Nullable V get(K key) {
-      return decode(values, tree.get(encode(keys, key)));
+      return values.decodeOrNull(tree.get(keys.encode(key)));
+    }
+
+    @Override
+    public boolean containsKey(K key) {
+      return tree.get(keys.encode(key)) != null;
     }
 
     @Override
     public void put(K key, V value) {
-      tree.put(encode(keys, key), time.getAsLong(), encode(values, value));
+      values.put(tree, keys.encode(key), time.getAsLong(), value);
     }
 
     @Override
     public @Nullable V remove(K key) {
-      return decode(values, tree.remove(encode(keys, key)));
+      return values.remove(tree, keys.encode(key));
     }
 
     @Override
@@ -158,9 +127,8 @@ public final class Views {
 
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
-      return iterate(
-          tree.new Cursor(),
-          found -> Map.entry(keys.read(new ByteReader(found.key())), values.read(found.value())));
+      return new TreeCursor<>(
+          tree, entry -> Map.entry(keys.decode(entry.keyReader()), values.decode(entry.value())));
     }
   }
 
@@ -169,12 +137,13 @@ public final class Views {
     private final @Nullable BiConsumer<StateField.OfTotal<?, ?>, Object> witness =
         ADDED.isBound() ? ADDED.get() : null;
     private final Aggregate<T, A> aggregate;
-    private final Codec<A> codec;
+    private final EntryCodec<A> codec;
+    private final ByteWriter emptyKey = new ByteWriter();
 
     TotalView(StateField.OfTotal<T, A> field) {
       this.field = field;
       aggregate = field.aggregate();
-      codec = Codecs.of(aggregate.type());
+      codec = new EntryCodec<>(Codecs.of(aggregate.type()));
     }
 
     @Override
@@ -185,13 +154,13 @@ public final class Views {
       A before = get();
       A one = aggregate.ofOne().apply(item);
       A total = before == null ? one : aggregate.merge().apply(before, one);
-      tree.put(LOWEST_KEY, time.getAsLong(), encode(codec, total));
+      codec.put(tree, emptyKey, time.getAsLong(), total);
       return total;
     }
 
     @Override
     public @Nullable A get() {
-      return decode(codec, tree.get(LOWEST_KEY));
+      return codec.decodeOrNull(tree.get(emptyKey));
     }
 
     @Override

@@ -28,6 +28,9 @@ public final class CellTable {
   /** References reach 32 GB of pages. */
   public static final long MAX_BYTES = 28L << 30;
 
+  /** An entry that is created with more room than this has a value, which must be written. */
+  public static final int MOST_ROOM = MemoryEntry.MAX_SPARE / 2;
+
   /** So few entries are soon back in the processor's cache, though other tasks ran in between. */
   private static final int CACHED_ENTRIES = 128;
 
@@ -186,7 +189,18 @@ public final class CellTable {
   }
 
   public boolean hasValue(int reference) {
-    return MemoryEntry.valueLength(MemoryEntry.layout(log.address(reference))) >= 0;
+    return valueLength(reference) >= 0;
+  }
+
+  /** It is -1 if the entry has no value. */
+  public int valueLength(int reference) {
+    return MemoryEntry.valueLength(MemoryEntry.layout(log.address(reference)));
+  }
+
+  /** Copies a value that is there to the start of an array. */
+  public void readValue(int reference, byte[] into) {
+    long entry = log.address(reference);
+    MemoryEntry.readValue(entry, MemoryEntry.layout(entry), into);
   }
 
   public boolean isDirty(int reference) {
@@ -269,7 +283,7 @@ public final class CellTable {
    */
   private int append(
       long hash, int keyLength, int valueLength, int room, long wake, int flags, boolean changed) {
-    int length = room > MemoryEntry.MAX_SPARE / 2 ? room : valueLength;
+    int length = room > MOST_ROOM ? room : valueLength;
     int needed = Math.max(room, Math.max(length, 0));
     int slack = changed ? Math.min(1 + needed / 8, MemoryEntry.MAX_SPARE / 4) : 0;
     int size = Math.max(32, (MemoryEntry.valueOffset(keyLength) + needed + slack + 7) & ~7);
@@ -296,6 +310,29 @@ public final class CellTable {
     long entry = log.address(current);
     MemoryEntry.writeValue(entry, MemoryEntry.layout(entry), value, offset, length);
     return current;
+  }
+
+  /**
+   * Sets a value that differs from the entry's only in a range, by copying that range. It does
+   * nothing and returns false if the entry has no value, or can't be changed where it lies.
+   */
+  public boolean patch(int reference, byte[] value, int length, int from, int to) {
+    long entry = log.address(reference);
+    long layout = MemoryEntry.layout(entry);
+    if (!log.isDirty(reference)
+        || MemoryEntry.valueLength(layout) < 0
+        || !MemoryEntry.fits(layout, length)) {
+      return false;
+    }
+    MemoryEntry.resize(entry, layout, length);
+    int first = from & -Long.BYTES;
+    int last = Math.min((to + 7) & -Long.BYTES, length);
+    Native.writeWords(
+        entry + MemoryEntry.valueOffset(MemoryEntry.keyLength(layout)) + first,
+        value,
+        first,
+        last - first);
+    return true;
   }
 
   /** Sets the wake time. Returns the entry's new reference. */

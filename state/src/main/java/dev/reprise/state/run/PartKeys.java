@@ -1,5 +1,6 @@
 package dev.reprise.state.run;
 
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.record.Keys;
 import java.util.Arrays;
@@ -22,16 +23,14 @@ public final class PartKeys {
 
   private PartKeys() {}
 
-  public static byte[] key(byte[] owner, int offset, int length, long id) {
-    var key = new byte[length + SUFFIX_BYTES];
-    System.arraycopy(owner, offset, key, 0, length);
-    LittleEndian.putLong(key, length, id);
-    LittleEndian.putInt(key, length + 8, TAG);
-    return key;
-  }
-
-  public static long hash(long ownerHash, byte[] partKey) {
-    long own = Keys.hash(partKey, 0, partKey.length);
+  /** Gives {@code key} the key of a part in place of what it holds, and returns the part's hash. */
+  public static long name(
+      byte[] owner, int offset, int length, long ownerHash, long id, ByteWriter key) {
+    key.clear();
+    key.writeFew(owner, offset, length);
+    key.writeFixedLong(id);
+    key.writeFixedInt(TAG);
+    long own = Keys.hash(key.array(), 0, key.size());
     long hash = (ownerHash & HIGH_HALF) | (own & ~HIGH_HALF);
     return hash == own ? hash ^ 1 : hash;
   }

@@ -1,9 +1,10 @@
 package dev.reprise.state.collection;
-import com.dynatrace.hash4j.hashing.Hashing;
-import com.dynatrace.hash4j.hashing.HashStream64;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.reprise.state.PartBuffer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,13 +16,15 @@ final class CountedParts implements Parts {
   long bytesMoved;
 
   @Override
-  public byte[] read(long id) {
+  public PartBuffer read(long id) {
     bytesMoved += parts.get(id).length;
-    return parts.get(id);
+    return PartBuffer.of(id, parts.get(id));
   }
 
   @Override
-  public void write(long id, byte[] bytes) {
+  public void write(PartBuffer part) {
+    long id = part.id();
+    byte[] bytes = part.toArray();
     bytesMoved += bytes.length;
     parts.put(id, bytes);
     digest.putLong(id).putByteArray(bytes);
@@ -34,7 +37,7 @@ final class CountedParts implements Parts {
   }
 
   @Override
-  public long newId() {
-    return nextId++;
+  public PartBuffer create() {
+    return PartBuffer.of(nextId++, new byte[0]);
   }
 }

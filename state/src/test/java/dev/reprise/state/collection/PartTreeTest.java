@@ -3,8 +3,8 @@ package dev.reprise.state.collection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -31,7 +31,7 @@ class PartTreeTest {
   void matchesASortedMap(long seed, int keys, int keyBytes, int valueBytes) {
     var random = new Random(seed);
     var model = new TreeMap<byte[], Written>(Arrays::compareUnsigned);
-    PartTree.Cursor cursor = tree.new Cursor();
+    var cursor = new TreeCursor<>(tree, TreeNode::key);
     byte[] last = null;
     for (int step = 0; step < 40_000; step++) {
       var source = new Random(random.nextInt(keys) * 0x9E3779B97F4A7C15L);
@@ -47,15 +47,14 @@ class PartTreeTest {
         tree.put(key, time, value);
         model.put(key, new Written(before == null ? time : Math.max(time, before.time), value));
       } else if (choice < 17_000) {
-        assertArrayEquals(before == null ? null : before.value, rest(tree.remove(key)));
+        assertEquals(before != null, tree.remove(key));
         model.remove(key);
       } else if (choice < 19_900) {
-        PartTree.Found found = cursor.next();
+        byte[] found = cursor.hasNext() ? cursor.next() : null;
         var expected = last == null ? model.firstEntry() : model.higherEntry(last);
-        assertArrayEquals(
-            expected == null ? null : expected.getKey(), found == null ? null : found.key());
-        last = found == null ? null : found.key();
-        cursor = found == null ? tree.new Cursor() : cursor;
+        assertArrayEquals(expected == null ? null : expected.getKey(), found);
+        last = found;
+        cursor = found == null ? new TreeCursor<>(tree, TreeNode::key) : cursor;
       } else if (choice < 19_960) {
         var stored = new ByteWriter();
         tree.write(stored);
@@ -73,7 +72,7 @@ class PartTreeTest {
       }
       assertEquals(model.size(), tree.size());
     }
-    model.keySet().forEach(key -> assertNotNull(tree.remove(key)));
+    model.keySet().forEach(key -> assertTrue(tree.remove(key)));
     assertNull(tree.ceiling(new byte[0]));
     assertThat(parts.parts).isEmpty();
   }
@@ -82,7 +81,7 @@ class PartTreeTest {
   void appendingToAHugeListTouchesAFewKilobytesAndLeavesFullNodes() {
     for (int i = 0; i < 300_000; i++) {
       parts.bytesMoved = 0;
-      tree.append(new byte[0], i, new byte[20]);
+      tree.append(new ByteWriter(), new byte[0], i, new byte[20], 0, 20);
       assertThat(parts.bytesMoved).isLessThan(12_000);
     }
     assertThat(parts.parts.values().stream().mapToInt(part -> part.length).average().orElseThrow())

@@ -32,7 +32,12 @@ class StoredTreesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"60,3,8,c91482665a171264", "20000,4,20,e6477a85181dcdbd", "3000,1200,10,906b106dbf1d95d0", "3000,6,3000,58147cc1f871bf4f"})
+  @CsvSource({
+    "60,3,8,c91482665a171264",
+    "20000,4,20,e6477a85181dcdbd",
+    "3000,1200,10,906b106dbf1d95d0",
+    "3000,6,3000,58147cc1f871bf4f"
+  })
   void ofAMap(int keys, int keyBytes, int valueBytes, String digest) {
     var tree = new PartTree(parts);
     for (int step = 0; step < 40_000; step++) {
