@@ -110,6 +110,14 @@ public final class Accumulators {
         values.subList(Math.max(values.size() - limit + 1, 0), values.size()), value, 1);
   }
 
+  /** The value of a scalar subquery that has rows. */
+  public static <V> @Nullable V single(List<@Nullable V> values) {
+    if (values.size() > 1) {
+      throw new IllegalArgumentException("a subquery that is used as a value has several rows");
+    }
+    return values.getFirst();
+  }
+
   /** Returns whether the value is then absent. */
   private static <V> boolean count(MapState<V, Long> counts, V value, int weight) {
     long count = Objects.requireNonNullElse(counts.get(value), 0L) + weight;

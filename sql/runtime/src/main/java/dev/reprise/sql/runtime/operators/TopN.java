@@ -19,16 +19,21 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the first {@code limit} records of each key in some order. Ties go to the earlier arrival.
+ * Keeps the first {@code limit} records of each key in some order. 
  * If the records are {@link Weighted}, all of them are kept, since any may rise into the top.
  */
-public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit) {
+public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit, boolean laterWinsTies) {
   private static final Cutoff NO_RECORDS = new Cutoff(0, null);
 
   public TopN {
     if (limit < 1) {
       throw new IllegalArgumentException("a top-N needs a limit of at least 1, not " + limit);
     }
+  }
+
+  /** A top-N in which a tie goes to the record that arrived first. */
+  public TopN(Class<T> type, Sorting<T> sorting, long limit) {
+    this(type, sorting, limit, false);
   }
 
   /** Makes a result, or null to leave that change out. Ranks start at 1. */
@@ -182,7 +187,7 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit) {
       return;
     }
     Cutoff cutoff = state.orElse(NO_RECORDS);
-    byte[] place = sorting.keyOf(record).ascending(cutoff.arrivals()).toBytes();
+    byte[] place = sorting.keyOf(record).ascending(laterWinsTies ? -cutoff.arrivals() : cutoff.arrivals()).toBytes();
     boolean keepsAll = record instanceof Weighted<?>;
     if (!cutoff.admits(place)) {
       if (keepsAll) {

@@ -1,5 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Windows;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
@@ -35,6 +37,12 @@ public final class WindowAggregates {
 
   /** Sorts windows in the order that they close. */
   record OpenWindow(long end, long start) {}
+
+  /** The engine's own windows, for rows that only append. Their bounds are epoch milliseconds. */
+  public static <K, T, A, O> Flow<O> inPanes(KeyedFlow<K, T> rows, String name, Windows windows, Aggregator.Merging<T, A> aggregator, Class<O> resultType, Result<K, A, O> result) {
+    Aggregate<T, A> totals = new Aggregate<>(aggregator.type(), row -> aggregator.add(aggregator.empty(), row, 1, null), aggregator::merge);
+    return rows.window(windows).aggregate(name, resultType, totals, (key, window, total) -> result.of(key, window.start(), window.end(), total));
+  }
 
   /**
    * For rows whose key includes their window.
@@ -158,9 +166,7 @@ public final class WindowAggregates {
       String name,
       WindowCuts cuts,
       ZoneRules zone,
-      Aggregator<T, A> aggregator,
-      Class<O> resultType,
-      Function<T, K> keyOf,
+      Function<T, K> keyOf, Aggregator<T, A> aggregator, Class<O> resultType,
       Result<K, A, O> result) {
     StateField<SortedMapState<OpenWindow, A>> field =
         StateField.sortedMap("windows", OpenWindow.class, aggregator.type());

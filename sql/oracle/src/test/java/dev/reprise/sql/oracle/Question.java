@@ -1,0 +1,21 @@
+package dev.reprise.sql.oracle;
+
+import java.util.List;
+import java.nio.file.Path;
+
+/**
+ * One query for both engines.
+ *
+ * @param before the statements that come before it, such as those that create its tables
+ * @param forFlink the query that Flink is asked, which differs only where Flink can't run ours
+ */
+record Question(String name, List<String> before, String query, String forFlink) {
+  Question(String name, List<String> before, String query) {
+    this(name, before, query, query);
+  }
+
+  /** A table that takes any changes, and writes them to a folder. */
+  static String sink(String columns, Path folder) {
+    return "CREATE TABLE answer (%s) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'debezium-json')".formatted(columns, folder);
+  }
+}

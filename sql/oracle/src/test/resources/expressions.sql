@@ -1,0 +1,353 @@
+-- columns
+b
+ti
+si
+f
+x
+p
+q
+s
+d
+tm
+ts
+us
+lt
+a
+m
+r
+
+-- arithmetic
+ti + ti
+si * si
+i - l
+l + 1
+-ti
+l / 7
+i / 2
+MOD(l, 7)
+i % 2
+f * 2
+f + x
+x / i
+i * 1.5
+i + x
+
+-- decimals
+p + p
+p - q
+p * p
+p * q
+q * q
+p / 3
+p / 0.7
+q / 7
+l * 0.908
+1 / (p + 100)
+MOD(p, 0.3)
+p + x
+-p
+p * i
+
+-- logic
+b AND i > 0
+b OR i > 0
+NOT b
+b IS TRUE
+b IS NOT FALSE
+b IS UNKNOWN
+i IN (1, 3)
+i NOT IN (1, 3)
+i BETWEEN 0 AND 3
+i IS DISTINCT FROM ti
+p = x
+p > i
+s < w
+d < ts
+ts = us
+CASE WHEN i > 1 THEN 'many' WHEN i = 1 THEN 'one' END
+CASE i WHEN 0 THEN p ELSE i END
+COALESCE(b, i > 0, FALSE)
+NULLIF(i, 3)
+IFNULL(s, 'none')
+IF(i > 1, s, w)
+GREATEST(i, si, 2)
+LEAST(p, 3)
+
+-- rounding
+ABS(ti)
+ABS(p)
+ABS(f)
+SIGN(i)
+SIGN(p)
+SIGN(x)
+FLOOR(p)
+FLOOR(x)
+FLOOR(i)
+CEIL(p)
+CEILING(f)
+ROUND(p)
+ROUND(p, 1)
+ROUND(p, -1)
+ROUND(x, 2)
+ROUND(x)
+ROUND(f, 1)
+ROUND(si, -1)
+TRUNCATE(p, 1)
+TRUNCATE(x, 2)
+TRUNCATE(l, -2)
+TRUNCATE(p)
+
+-- mathematics
+ROUND(SQRT(ABS(x)), 9)
+ROUND(POWER(i, 2), 9)
+ROUND(EXP(i), 6)
+ROUND(LN(ABS(p) + 1), 9)
+ROUND(LOG10(ABS(x) + 1), 9)
+ROUND(LOG2(ABS(x) + 1), 9)
+ROUND(LOG(3, ABS(x) + 1), 9)
+ROUND(LOG(ABS(x) + 1), 9)
+ROUND(SIN(x) + 2 * COS(x) + 3 * TAN(x) + 4 * COT(x + 1), 9)
+ROUND(ASIN(i / 20.0) + 2 * ACOS(i / 20.0) + 3 * ATAN(x) + 4 * ATAN2(x, 2e0), 9)
+ROUND(SINH(i) + 2 * COSH(i) + 3 * TANH(i), 6)
+DEGREES(x)
+RADIANS(x)
+PI()
+E()
+
+-- casts-of-numbers
+CAST(l AS INT)
+CAST(si AS TINYINT)
+CAST(x AS INT)
+CAST(f AS BIGINT)
+CAST(p AS INT)
+CAST(p AS DOUBLE)
+CAST(p AS FLOAT)
+CAST(p AS DECIMAL(4, 1))
+CAST(x AS DECIMAL(10, 3))
+CAST(l AS DECIMAL(12, 2))
+CAST(b AS INT)
+CAST(i AS BOOLEAN)
+
+-- casts-to-text
+CAST(b AS STRING)
+CAST(ti AS STRING)
+CAST(f AS STRING)
+CAST(x AS STRING)
+CAST(q AS STRING)
+CAST(p / 3 AS STRING)
+CAST(d AS STRING)
+CAST(tm AS STRING)
+CAST(ts AS STRING)
+CAST(us AS STRING)
+CAST(lt AS STRING)
+CAST(s AS VARCHAR(3))
+CAST(s AS CHAR(8))
+CAST(s AS BYTES)
+CAST(CAST(s AS BYTES) AS STRING)
+
+-- casts-from-text
+TRY_CAST(num AS TINYINT)
+TRY_CAST(num AS SMALLINT)
+TRY_CAST(num AS INT)
+TRY_CAST(num AS BIGINT)
+TRY_CAST(num AS FLOAT)
+TRY_CAST(num AS DOUBLE)
+TRY_CAST(num AS DECIMAL(8, 2))
+TRY_CAST(CAST(i AS STRING) AS BOOLEAN)
+TRY_CAST(dt AS DATE)
+TRY_CAST(SUBSTRING(dt, 12, 8) AS TIME)
+TRY_CAST(dt AS TIMESTAMP(3))
+TRY_CAST(dt AS TIMESTAMP_LTZ(6))
+
+-- casts-of-times
+CAST(ts AS DATE)
+CAST(ts AS TIME)
+CAST(us AS TIMESTAMP(2))
+CAST(ts AS TIMESTAMP_LTZ(3))
+CAST(lt AS TIMESTAMP(3))
+CAST(lt AS DATE)
+CAST(lt AS TIME)
+CAST(d AS TIMESTAMP(3))
+CAST(d AS TIMESTAMP_LTZ(3))
+CAST(tm AS TIMESTAMP(3))
+
+-- text
+s || w
+CONCAT(s, '-', w)
+CONCAT_WS('-', s, CAST(b AS STRING), w)
+CHAR_LENGTH(s)
+UPPER(s)
+LOWER(s)
+INITCAP(s)
+SUBSTRING(s FROM i)
+SUBSTRING(s FROM 2 FOR i)
+SUBSTR(s, i, 3)
+LEFT(s, i)
+RIGHT(s, i)
+TRIM(s)
+TRIM(LEADING w FROM s)
+TRIM(TRAILING ',' FROM s)
+LTRIM(s)
+RTRIM(s)
+LTRIM(s, 'aH ')
+BTRIM(s, 'a,d')
+LPAD(num, i, 'xy')
+RPAD(num, i, 'xy')
+REPEAT(w, i)
+REVERSE(s)
+REPLACE(s, ',', '--')
+TRANSLATE(s, 'lo😀', 'L0')
+OVERLAY(num PLACING 'xy' FROM i)
+OVERLAY(num PLACING 'xy' FROM 2 FOR i)
+
+-- searches
+POSITION(w IN s)
+LOCATE(w, s)
+LOCATE(w, s, 6)
+INSTR(s, w)
+STARTSWITH(s, w)
+ENDSWITH(s, w)
+ASCII(s)
+CHR(si)
+SPLIT_INDEX(s, w, 1)
+SPLIT_INDEX(s, ',', i)
+SPLIT(s, w)
+IS_DIGIT(num)
+IS_ALPHA(w)
+
+-- patterns
+s LIKE '%o%'
+s LIKE '___ß%'
+s NOT LIKE 'a%,'
+s LIKE w
+s LIKE '%!%%' ESCAPE '!'
+REGEXP(s, '[a-z]{4}')
+REGEXP_REPLACE(s, '(o|,)+', '$1')
+REGEXP_EXTRACT(s, '(\w+)\W+(\w+)', 2)
+REGEXP_EXTRACT(s, '\w+')
+REGEXP_EXTRACT_ALL(s, '(\w)\w*')
+REGEXP_COUNT(s, '\w+')
+REGEXP_INSTR(s, 'b')
+REGEXP_SUBSTR(s, 'w\w+')
+STR_TO_MAP('k=' || num)
+STR_TO_MAP(url, '[?&]', '=')['r']
+
+-- encodings
+MD5(s)
+SHA1(s)
+SHA224(s)
+SHA256(s)
+SHA384(s)
+SHA512(s)
+SHA2(s, 256)
+BIN(l)
+HEX(l)
+HEX(s)
+TO_BASE64(s)
+FROM_BASE64(TO_BASE64(s))
+DECODE(ENCODE(s, 'UTF-16BE'), 'ISO-8859-1')
+URL_ENCODE(s)
+URL_DECODE(s)
+PARSE_URL(url, 'HOST')
+PARSE_URL(url, 'PATH')
+PARSE_URL(url, 'QUERY')
+PARSE_URL(url, 'REF')
+PARSE_URL(url, 'PROTOCOL')
+PARSE_URL(url, 'FILE')
+PARSE_URL(url, 'AUTHORITY')
+PARSE_URL(url, 'USERINFO')
+PARSE_URL(url, 'QUERY', 'r')
+
+-- parts-of-times
+YEAR(ts)
+QUARTER(d)
+MONTH(d)
+WEEK(ts)
+DAYOFYEAR(d)
+DAYOFMONTH(ts)
+DAYOFWEEK(d)
+HOUR(ts)
+HOUR(lt)
+MINUTE(tm)
+SECOND(ts)
+EXTRACT(DAY FROM lt)
+EXTRACT(MILLISECOND FROM ts)
+EXTRACT(MICROSECOND FROM us)
+EXTRACT(EPOCH FROM ts)
+EXTRACT(ISODOW FROM d)
+EXTRACT(ISOYEAR FROM ts)
+EXTRACT(DECADE FROM d)
+EXTRACT(CENTURY FROM d)
+FLOOR(ts TO MINUTE)
+FLOOR(ts TO DAY)
+FLOOR(ts TO WEEK)
+FLOOR(d TO MONTH)
+FLOOR(ts TO QUARTER)
+FLOOR(lt TO DAY)
+FLOOR(tm TO HOUR)
+CEIL(ts TO HOUR)
+CEIL(ts TO MONTH)
+CEIL(d TO YEAR)
+CEIL(lt TO HOUR)
+
+-- arithmetic-of-times
+ts + INTERVAL '90' MINUTE
+ts - INTERVAL '1 02:03:04' DAY TO SECOND
+ts + INTERVAL '1' MONTH
+us - INTERVAL '1' YEAR
+lt + INTERVAL '1' DAY
+d + INTERVAL '2' DAY
+d + INTERVAL '1' MONTH
+tm + INTERVAL '2' HOUR
+TIMESTAMPADD(MINUTE, i, ts)
+TIMESTAMPADD(MONTH, i, d)
+TIMESTAMPADD(WEEK, 1, d)
+TIMESTAMPDIFF(SECOND, ts, TIMESTAMP '2027-02-28 00:00:00')
+TIMESTAMPDIFF(DAY, d, DATE '2027-02-28')
+TIMESTAMPDIFF(MONTH, d, DATE '2027-02-28')
+TIMESTAMPDIFF(MONTH, ts, TIMESTAMP '2027-02-28 12:00:00')
+TIMESTAMPDIFF(YEAR, ts, us)
+
+-- times-and-text
+DATE_FORMAT(ts, 'yyyy-MM-dd')
+DATE_FORMAT(us, 'EEE d MMM yy, HH:mm:ss.SSSSSS')
+DATE_FORMAT(lt, 'yyyyMMdd HH:mm')
+DATE_FORMAT(dt, 'dd/MM/yyyy')
+TO_DATE(dt)
+TO_DATE(DATE_FORMAT(ts, 'dd/MM/yyyy'), 'dd/MM/yyyy')
+TO_TIMESTAMP(dt)
+TO_TIMESTAMP(dt, 'yyyy-MM-dd HH:mm:ss')
+TO_TIMESTAMP(DATE_FORMAT(ts, 'yyyyMMddHH'), 'yyyyMMddHH')
+TO_TIMESTAMP_LTZ(l, 3)
+TO_TIMESTAMP_LTZ(l, 0)
+TO_TIMESTAMP_LTZ(p, 0)
+FROM_UNIXTIME(MOD(l, 4000000000))
+FROM_UNIXTIME(i, 'yyyy HH:mm')
+UNIX_TIMESTAMP(dt)
+UNIX_TIMESTAMP(dt || ' +0800', 'yyyy-MM-dd HH:mm:ss X')
+CONVERT_TZ(dt, 'UTC', 'America/New_York')
+
+-- collections
+a[1]
+a[i]
+m['a']
+r.y
+CARDINALITY(a)
+CARDINALITY(m)
+ARRAY[i, si]
+MAP['k', s]
+ARRAY_CONTAINS(a, i)
+ARRAY_POSITION(a, 2)
+ARRAY_APPEND(a, i)
+ARRAY_PREPEND(a, i)
+ARRAY_CONCAT(a, a)
+ARRAY_DISTINCT(a)
+ARRAY_UNION(a, ARRAY[i])
+ARRAY_REMOVE(a, 2)
+ARRAY_REVERSE(a)
+ARRAY_SLICE(a, i)
+ARRAY_SLICE(a, 2, i)
+ARRAY_JOIN(ARRAY[s, CAST(b AS STRING)], '+')
+ARRAY_JOIN(ARRAY[s, CAST(b AS STRING)], '+', '?')
+MAP_KEYS(m)
+MAP_VALUES(m)
