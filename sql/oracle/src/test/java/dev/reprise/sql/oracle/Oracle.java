@@ -14,7 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Asks Flink and Reprise the same questions, and compares their final tables. */
-final class Oracle implements AutoCloseable {
+final class Oracle  {
   private static final String USAGE = "usage: run corpus [REGEX] | nexmark CHECKOUT [REGEX] | random FIRST_SEED COUNT";
 
   /** How a comparison ended. */
@@ -31,13 +31,13 @@ final class Oracle implements AutoCloseable {
   /** {@code detail} says what differed or failed. */
   record Finding(Outcome outcome, String detail) {}
 
-  private final Path dir;
-  private final RepriseRunner reprise;
-
-  Oracle(Path dir) throws IOException {
-    this.dir = dir;
-    this.reprise = new RepriseRunner(dir.resolve("cluster"));
+  /** A way to run a script on Reprise. */
+  @FunctionalInterface
+  interface Engine {
+    FinalTable run(CompiledScript script) throws Exception;
   }
+
+  private Oracle() {}
 
   public static void main(String[] args) throws Exception {
     Path dir = Path.of(System.getProperty("oracle.dir"));
@@ -56,18 +56,17 @@ final class Oracle implements AutoCloseable {
       }
     }
     Map<Outcome, Integer> counts = new TreeMap<>();
-    try (Oracle oracle = new Oracle(dir);
+    try (RepriseRunner reprise = new RepriseRunner(dir.resolve("cluster"));
         ExecutorService threads = Executors.newFixedThreadPool(Math.min(2 * Runtime.getRuntime().availableProcessors(), 16))) {
-      for (Future<Outcome> outcome : threads.invokeAll(questions.stream().<Callable<Outcome>>map(it -> () -> oracle.report(it)).toList())) {
+      for (Future<Outcome> outcome : threads.invokeAll(questions.stream().<Callable<Outcome>>map(it -> () -> report(it, dir, reprise)).toList())) {
         counts.merge(outcome.get(), 1, Integer::sum);
       }
-      System.out.println(counts + "; " + oracle.reprise.summary());
+      System.out.println(counts + "; " + reprise.summary());
     }
     System.exit(counts.containsKey(Outcome.DIFFERENT) || counts.containsKey(Outcome.FAILED) ? 1 : 0);
   }
 
-  Finding compare(Question question) throws IOException {
-    Path own = Files.createDirectories(dir.resolve("answers").resolve(question.name()));
+  static Finding compare(Question question, Path own, Engine reprise) {
     String columns;
     FinalTable ours;
     try {
@@ -76,7 +75,7 @@ final class Oracle implements AutoCloseable {
       return new Finding(Outcome.FLINK_FAILED, reason(e));
     }
     try {
-      ours = reprise.run(question, columns, own);
+      ours = reprise.run(RepriseRunner.compile(question, columns, own));
     } catch (Exception | AssertionError e) {
       return new Finding(Outcome.FAILED, e + "\n  " + reason(e));
     }
@@ -91,8 +90,9 @@ final class Oracle implements AutoCloseable {
     return streaming.outcome == Outcome.FLINK_FAILED && batch.outcome == Outcome.DIFFERENT ? batch : streaming;
   }
 
-  private Outcome report(Question question) throws IOException {
-    Finding finding = compare(question);
+  private static Outcome report(Question question, Path dir, RepriseRunner reprise) throws IOException {
+Path own = Files.createDirectories(dir.resolve("answers").resolve(question.name()));
+Finding finding = compare(question, own, script -> Boolean.getBoolean("oracle.quick") ? RepriseRunner.inTestKit(script, 1) : reprise.run(question.name(), script));
     System.out.println(finding.outcome + " " + question.name() + (finding.detail.isEmpty() ? "" : ": " + finding.detail + "\n  query: " + question.query().replace('\n', ' ')));
     return finding.outcome;
   }
@@ -115,8 +115,4 @@ final class Oracle implements AutoCloseable {
     return failure.getCause() != null ? reason(failure.getCause()) : failure.toString().lines().findFirst().orElseThrow() + " at " + Stream.of(failure.getStackTrace()).limit(3).toList();
   }
 
-  @Override
-  public void close() {
-    reprise.close();
-  }
 }

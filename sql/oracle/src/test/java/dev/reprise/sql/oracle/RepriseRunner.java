@@ -47,7 +47,9 @@ final class RepriseRunner implements AutoCloseable {
     List<String> statements = new ArrayList<>(question.before());
     statements.add(Question.sink(columns, dir.resolve("reprise")));
     statements.add("INSERT INTO answer " + question.query());
-    return SqlCompiler.compile(Files.writeString(dir.resolve("query.sql"), String.join(";\n", statements) + ";\n"), dir.resolve("query.jar"));
+    String script = String.join(";\n", statements) + ";\n";
+Files.writeString(dir.resolve("query.sql"), script);
+return SqlCompiler.compile(script, dir.resolve("query.jar"));
   }
 
   /** Runs in the test kit alone, which does the same every time. */
@@ -61,11 +63,10 @@ final class RepriseRunner implements AutoCloseable {
     }
   }
 
-  FinalTable run(Question question, String columns, Path dir) throws Exception {
-    CompiledScript script = compile(question, columns, dir);
-    FinalTable stepped = inTestKit(script, question.name().hashCode());
-    onTheNode(question.name(), script);
-    FinalTable published = FinalTable.in(dir.resolve("reprise"));
+  FinalTable run(String name, CompiledScript script) throws Exception {
+    FinalTable stepped = inTestKit(script, name.hashCode());
+    onTheNode(name, script);
+    FinalTable published = FinalTable.in(Path.of(script.outputs().get("answer")));
     assertThat(published).as("the node's table, against the test kit's").isEqualTo(stepped);
     return published;
   }

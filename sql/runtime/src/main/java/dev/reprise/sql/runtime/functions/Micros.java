@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.functions;
 
+import java.time.temporal.ChronoField;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 
@@ -16,7 +17,7 @@ public final class Micros {
   private Micros() {}
 
   public static long of(LocalDateTime time) {
-    return Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), SECOND) + time.getNano() / 1000;
+    return Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), SECOND) + time.get(ChronoField.MICRO_OF_SECOND);
   }
 
   public static LocalDateTime toDateTime(long micros) {
