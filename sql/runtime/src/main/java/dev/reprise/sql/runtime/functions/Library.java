@@ -14,7 +14,7 @@ public final class Library {
           TimeFunctions.class,
           TimeText.class,
           Zones.class,
-          CollectionFunctions.class);
+          JsonFunctions.class, CollectionFunctions.class);
 
   private Library() {}
 }

@@ -1,0 +1,39 @@
+package dev.reprise.sql.runtime.functions;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A path of members and indexes into JSON, such as {@code $.stops[0]['hops left']}. */
+public final class JsonPath {
+  private static final Pattern ROOT = Pattern.compile("(?i)\\s*(?:(?:lax|strict)\\s+)?\\$");
+  private static final Pattern STEP = Pattern.compile("\\.([^.\\[*(\\s]+)|\\.?\\['([^'\\\\]*)']|\\.?\\[(\\d{1,9})]");
+
+  /** A member's name is a String, and an index is an Integer. */
+  private final List<Object> steps;
+
+  private JsonPath(List<Object> steps) {
+    this.steps = steps;
+  }
+
+  public static JsonPath of(String path) {
+    List<Object> steps = new ArrayList<>();
+    Matcher matcher = ROOT.matcher(path);
+    boolean valid = matcher.lookingAt();
+    while (valid && matcher.end() < path.length()) {
+      valid = matcher.region(matcher.end(), path.length()).usePattern(STEP).lookingAt();
+      if (valid) {
+        steps.add(matcher.group(3) != null ? Integer.valueOf(matcher.group(3)) : matcher.group(matcher.group(1) != null ? 1 : 2));
+      }
+    }
+    if (!valid) {
+      throw new IllegalArgumentException("the JSON path '" + path + "' may only have .name, ['name'] and [index] after its $");
+    }
+    return new JsonPath(List.copyOf(steps));
+  }
+
+  List<Object> steps() {
+    return steps;
+  }
+}
