@@ -41,6 +41,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>cluster</module>
+    <module>sql/oracle</module>
     <module>console</module>
     <module>examples/parcel-eta</module>
     <module>examples/parcel-eta-bug</module>

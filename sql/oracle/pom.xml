@@ -17,9 +17,16 @@
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-sql-compile</artifactId>
+      <artifactId>reprise-sql</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
+      <exclusions>
+        <!-- Flink's runtime has its own copy, under the same names. -->
+        <exclusion>
+          <groupId>org.codehaus.janino</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>

@@ -158,9 +158,10 @@ record StatelessSteps(Translation translation) {
     WindowSpec window = inputs.getFirst().window();
     RowFlow merged = null;
     for (RowFlow in : inputs) {
-      roles.entrySet().retainAll(in.roles().entrySet());
-      if (!Objects.equals(window, in.window())) {
-        roles.values().removeAll(List.of(TimeRole.WINDOW_START, TimeRole.WINDOW_END));
+      for (int column : all) {
+        roles.computeIfPresent(
+            column,
+            (_, role) -> role.united(in.roles().get(column), Objects.equals(window, in.window())));
       }
       String mapped =
           "%s.map(%s, r -> %s)"

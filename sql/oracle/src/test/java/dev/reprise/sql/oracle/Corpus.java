@@ -1,18 +1,22 @@
 package dev.reprise.sql.oracle;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-/** The written queries and expressions. In both files, a block begins with a comment that names it. */
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The written queries and expressions. In both files, a block begins with a comment that names it.
+ */
 final class Corpus {
-  private static final String VALUES = """
+  private static final String VALUES =
+      """
       CREATE TABLE v (id INT, b BOOLEAN, ti TINYINT, si SMALLINT, i INT, l BIGINT, f FLOAT, x DOUBLE,
         p DECIMAL(10, 2), q DECIMAL(38, 10), s STRING, w STRING, num STRING, d DATE, tm TIME,
         ts TIMESTAMP(3), us TIMESTAMP(6), lt TIMESTAMP_LTZ(3), dt STRING, a ARRAY<INT>,
@@ -25,18 +29,25 @@ final class Corpus {
   static List<Question> questions(Path dir) throws IOException {
     List<Question> questions = new ArrayList<>();
     Path values = SampleTables.folderOf(dir.resolve("v"), read("values.jsonl").lines().toList());
-    List<String> setup = List.of("SET 'table.local-time-zone' = 'Europe/Paris'", VALUES + SampleTables.options(values));
-    blocks("expressions.sql").forEach((name, text) ->
-        questions.add(new Question(name, setup, text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v")))));
+    List<String> setup =
+        List.of(
+            "SET 'table.local-time-zone' = 'Europe/Paris'", VALUES + SampleTables.options(values));
+    blocks("expressions.sql")
+        .forEach((name, text) ->
+            questions.add(
+                new Question(
+                    name, setup, text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v")))));
 
     List<String> tables = SampleTables.write(dir, 1);
-    blocks("queries.sql").forEach((name, text) -> {
-      List<String> versions = List.of(text.split("\n-- Flink is asked:\n"));
-      List<String> before = new ArrayList<>(tables);
-      before.addAll(List.of(versions.getFirst().split(";\n")));
-      String query = before.removeLast();
-      questions.add(new Question(name, before, query, versions.size() == 1 ? query : versions.getLast()));
-    });
+    blocks("queries.sql")
+        .forEach((name, text) -> {
+          List<String> versions = List.of(text.split("\n-- Flink is asked:\n"));
+          List<String> before = new ArrayList<>(tables);
+          before.addAll(List.of(versions.getFirst().split(";\n")));
+          String query = before.removeLast();
+          questions.add(
+              new Question(name, before, query, versions.size() == 1 ? query : versions.getLast()));
+        });
     return questions;
   }
 

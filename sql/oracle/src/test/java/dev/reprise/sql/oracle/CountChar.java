@@ -1,6 +1,5 @@
 package dev.reprise.sql.oracle;
 
-
 import org.apache.flink.table.functions.ScalarFunction;
 
 /** The function that Nexmark's q14 calls. */

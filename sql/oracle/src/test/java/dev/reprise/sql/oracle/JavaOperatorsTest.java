@@ -1,26 +1,27 @@
 package dev.reprise.sql.oracle;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.reprise.sql.runtime.operators.Deduplication;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.reprise.api.KeyedFlow;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
-import java.util.Random;
-import dev.reprise.sql.runtime.RowKind;
-import dev.reprise.sql.runtime.operators.TemporalJoins;
-import org.junit.jupiter.api.Test;
-import dev.reprise.sql.runtime.operators.TopN;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.junit.TestPipeline;
+import dev.reprise.sql.runtime.RowKind;
+import dev.reprise.sql.runtime.operators.Deduplication;
+import dev.reprise.sql.runtime.operators.TemporalJoins;
+import dev.reprise.sql.runtime.operators.TopN;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operators that Java pipelines may call, each against a plain model. */
 class JavaOperatorsTest {
@@ -34,22 +35,32 @@ class JavaOperatorsTest {
   @ValueSource(longs = {1, 2, 3})
   void topNGivesTiesToTheEarlierArrivalAndNeverShowsARankTwice(long seed) {
     List<Bid> bids = bids(seed);
-    PipelineDefinition top = pipeline -> new TopN<>(Bid.class, (bid, key) -> key.descending(bid.price()), 3)
-        .ranked(keyed(pipeline, "bids"), "top", Placed.class, Placed::new).writeTo("out");
+    PipelineDefinition top =
+        pipeline ->
+            new TopN<>(Bid.class, (bid, key) -> key.descending(bid.price()), 3)
+                .ranked(keyed(pipeline, "bids"), "top", Placed.class, Placed::new)
+                .writeTo("out");
 
     Map<String, Bid> shown = new HashMap<>();
     try (var test = TestPipeline.of(() -> top).seed(seed)) {
       for (Placed change : test.send("bids", 0, bids).finish().output("out", Placed.class)) {
         String place = change.bid.item + change.rank;
-        assertThat(change.kind.weight() > 0 ? shown.put(place, change.bid) == null : shown.remove(place, change.bid)).isTrue();
+        assertThat(
+                change.kind.weight() > 0
+                    ? shown.put(place, change.bid) == null
+                    : shown.remove(place, change.bid))
+            .isTrue();
       }
     }
 
     Map<String, Bid> expected = new HashMap<>();
-    bids.stream().collect(Collectors.groupingBy(Bid::item)).forEach((item, own) -> {
-      List<Bid> sorted = own.stream().sorted(Comparator.comparing(Bid::price).reversed()).toList();
-      IntStream.range(0, 3).forEach(i -> expected.put(item + (i + 1), sorted.get(i)));
-    });
+    bids.stream()
+        .collect(Collectors.groupingBy(Bid::item))
+        .forEach((item, own) -> {
+          List<Bid> sorted =
+              own.stream().sorted(Comparator.comparing(Bid::price).reversed()).toList();
+          IntStream.range(0, 3).forEach(i -> expected.put(item + (i + 1), sorted.get(i)));
+        });
     assertThat(shown).isEqualTo(expected);
   }
 
@@ -58,27 +69,44 @@ class JavaOperatorsTest {
   void aTemporalJoinSeesTheLatestVersionAtEachTime(long seed) {
     List<Bid> bids = bids(seed);
     List<Bid> asks = bids(-seed);
-    PipelineDefinition join = pipeline -> TemporalJoins.asOf(
-        new TemporalJoins.Timed<>(keyed(pipeline, "bids"), Bid.class, Bid::ts),
-        new TemporalJoins.Timed<>(keyed(pipeline, "asks"), Bid.class, Bid::ts),
-        "price", Priced.class, Priced::new).writeTo("out");
+    PipelineDefinition join =
+        pipeline ->
+            TemporalJoins.asOf(
+                    new TemporalJoins.Timed<>(keyed(pipeline, "bids"), Bid.class, Bid::ts),
+                    new TemporalJoins.Timed<>(keyed(pipeline, "asks"), Bid.class, Bid::ts),
+                    "price",
+                    Priced.class,
+                    Priced::new)
+                .writeTo("out");
 
-    List<Priced> expected = bids.stream().map(bid -> new Priced(bid,
-        asks.stream().filter(ask -> ask.item.equals(bid.item) && ask.ts <= bid.ts).reduce((a, b) -> b.ts >= a.ts ? b : a).orElse(null))).toList();
+    List<Priced> expected =
+        bids.stream()
+            .map(bid ->
+                new Priced(
+                    bid,
+                    asks.stream()
+                        .filter(ask -> ask.item.equals(bid.item) && ask.ts <= bid.ts)
+                        .reduce((a, b) -> b.ts >= a.ts ? b : a)
+                        .orElse(null)))
+            .toList();
     try (var test = TestPipeline.of(() -> join).seed(seed)) {
-      assertThat(test.send("bids", 0, bids).send("asks", 0, asks).finish().output("out", Priced.class)).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(
+              test.send("bids", 0, bids).send("asks", 0, asks).finish().output("out", Priced.class))
+          .containsExactlyInAnyOrderElementsOf(expected);
     }
   }
 
   @Test
   void deduplicationKeepsTheFirstArrivalOrTheEarliestThatIsNotLate() {
-    PipelineDefinition both = pipeline -> {
-      KeyedFlow<String, Bid> bids = keyed(pipeline, "bids");
-      Deduplication.first(bids, "by-arrival", Bid.class).writeTo("first");
-      Deduplication.earliest(bids, "by-time", Bid.class, Bid::ts).writeTo("earliest");
-    };
+    PipelineDefinition both =
+        pipeline -> {
+          KeyedFlow<String, Bid> bids = keyed(pipeline, "bids");
+          Deduplication.first(bids, "by-arrival", Bid.class).writeTo("first");
+          Deduplication.earliest(bids, "by-time", Bid.class, Bid::ts).writeTo("earliest");
+        };
     try (var test = TestPipeline.of(() -> both)) {
-      test.send("bids", new Bid("a", 1, 105), new Bid("a", 2, 101), new Bid("a", 3, 101)).advanceWatermark("bids", 200);
+      test.send("bids", new Bid("a", 1, 105), new Bid("a", 2, 101), new Bid("a", 3, 101))
+          .advanceWatermark("bids", 200);
       test.send("bids", new Bid("a", 4, 90), new Bid("a", 5, 300)).finish();
 
       assertThat(test.output("first", Bid.class)).containsExactly(new Bid("a", 1, 105));
@@ -87,11 +115,17 @@ class JavaOperatorsTest {
   }
 
   private static KeyedFlow<String, Bid> keyed(Pipeline pipeline, String input) {
-    return pipeline.read(input, Bid.class).eventTime(Bid::ts, Duration.ofMillis(10)).keyBy(Bid::item);
+    return pipeline
+        .read(input, Bid.class)
+        .eventTime(Bid::ts, Duration.ofMillis(10))
+        .keyBy(Bid::item);
   }
 
   private static List<Bid> bids(long seed) {
     Random random = new Random(seed);
-    return IntStream.range(0, 400).mapToObj(i -> new Bid("item" + random.nextInt(5), random.nextInt(30), i + random.nextInt(10))).toList();
+    return IntStream.range(0, 400)
+        .mapToObj(
+            i -> new Bid("item" + random.nextInt(5), random.nextInt(30), i + random.nextInt(10)))
+        .toList();
   }
 }

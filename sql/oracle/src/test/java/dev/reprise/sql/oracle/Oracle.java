@@ -1,21 +1,23 @@
 package dev.reprise.sql.oracle;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
+import dev.reprise.sql.compile.CompiledScript;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** Asks Flink and Reprise the same questions, and compares their final tables. */
-final class Oracle  {
-  private static final String USAGE = "usage: run corpus [REGEX] | nexmark CHECKOUT [REGEX] | random FIRST_SEED COUNT";
+final class Oracle {
+  private static final String USAGE =
+      "usage: run corpus [REGEX] | nexmark CHECKOUT [REGEX] | random FIRST_SEED COUNT";
 
   /** How a comparison ended. */
   enum Outcome {
@@ -44,7 +46,8 @@ final class Oracle  {
     List<Question> questions = new ArrayList<>();
     switch (args.length == 0 ? "" : args[0] + args.length) {
       case "corpus1", "corpus2" -> questions.addAll(named(Corpus.questions(dir), args, 1));
-      case "nexmark2", "nexmark3" -> questions.addAll(named(NexmarkQueries.questions(Path.of(args[1]), dir), args, 2));
+      case "nexmark2", "nexmark3" ->
+          questions.addAll(named(NexmarkQueries.questions(Path.of(args[1]), dir), args, 2));
       case "random3" -> {
         for (int i = 0; i < Integer.parseInt(args[2]); i++) {
           questions.add(RandomQuery.draw(dir, Long.parseLong(args[1]) + i));
@@ -57,13 +60,20 @@ final class Oracle  {
     }
     Map<Outcome, Integer> counts = new TreeMap<>();
     try (RepriseRunner reprise = new RepriseRunner(dir.resolve("cluster"));
-        ExecutorService threads = Executors.newFixedThreadPool(Math.min(2 * Runtime.getRuntime().availableProcessors(), 16))) {
-      for (Future<Outcome> outcome : threads.invokeAll(questions.stream().<Callable<Outcome>>map(it -> () -> report(it, dir, reprise)).toList())) {
+        ExecutorService threads =
+            Executors.newFixedThreadPool(
+                Math.min(2 * Runtime.getRuntime().availableProcessors(), 16))) {
+      for (Future<Outcome> outcome :
+          threads.invokeAll(
+              questions.stream()
+                  .<Callable<Outcome>>map(it -> () -> report(it, dir, reprise))
+                  .toList())) {
         counts.merge(outcome.get(), 1, Integer::sum);
       }
       System.out.println(counts + "; " + reprise.summary());
     }
-    System.exit(counts.containsKey(Outcome.DIFFERENT) || counts.containsKey(Outcome.FAILED) ? 1 : 0);
+    System.exit(
+        counts.containsKey(Outcome.DIFFERENT) || counts.containsKey(Outcome.FAILED) ? 1 : 0);
   }
 
   static Finding compare(Question question, Path own, Engine reprise) {
@@ -79,21 +89,39 @@ final class Oracle  {
     } catch (Exception | AssertionError e) {
       return new Finding(Outcome.FAILED, e + "\n  " + reason(e));
     }
-    Finding streaming = against(ours, () -> FlinkRunner.run(question, columns, false, own.resolve("streaming")));
+    Finding streaming =
+        against(ours, () -> FlinkRunner.run(question, columns, false, own.resolve("streaming")));
     if (streaming.outcome == Outcome.SAME) {
       return ours.rows().isEmpty() ? new Finding(Outcome.SAME_BUT_EMPTY, "") : streaming;
     }
-    Finding batch = against(ours, () -> FlinkRunner.run(question, columns, true, own.resolve("batch")));
+    Finding batch =
+        against(ours, () -> FlinkRunner.run(question, columns, true, own.resolve("batch")));
     if (batch.outcome == Outcome.SAME) {
       return new Finding(Outcome.SAME_AS_BATCH, streaming.detail);
     }
-    return streaming.outcome == Outcome.FLINK_FAILED && batch.outcome == Outcome.DIFFERENT ? batch : streaming;
+    return streaming.outcome == Outcome.FLINK_FAILED && batch.outcome == Outcome.DIFFERENT
+        ? batch
+        : streaming;
   }
 
-  private static Outcome report(Question question, Path dir, RepriseRunner reprise) throws IOException {
-Path own = Files.createDirectories(dir.resolve("answers").resolve(question.name()));
-Finding finding = compare(question, own, script -> Boolean.getBoolean("oracle.quick") ? RepriseRunner.inTestKit(script, 1) : reprise.run(question.name(), script));
-    System.out.println(finding.outcome + " " + question.name() + (finding.detail.isEmpty() ? "" : ": " + finding.detail + "\n  query: " + question.query().replace('\n', ' ')));
+  private static Outcome report(Question question, Path dir, RepriseRunner reprise)
+      throws IOException {
+    Path own = Files.createDirectories(dir.resolve("answers").resolve(question.name()));
+    Finding finding =
+        compare(
+            question,
+            own,
+            script ->
+                Boolean.getBoolean("oracle.quick")
+                    ? RepriseRunner.inTestKit(script, 1)
+                    : reprise.run(question.name(), script));
+    System.out.println(
+        finding.outcome
+            + " "
+            + question.name()
+            + (finding.detail.isEmpty()
+                ? ""
+                : ": " + finding.detail + "\n  query: " + question.query().replace('\n', ' ')));
     return finding.outcome;
   }
 
@@ -104,15 +132,22 @@ Finding finding = compare(question, own, script -> Boolean.getBoolean("oracle.qu
     } catch (Exception | AssertionError e) {
       return new Finding(Outcome.FLINK_FAILED, reason(e));
     }
-    return ours.equals(theirs) ? new Finding(Outcome.SAME, "") : new Finding(Outcome.DIFFERENT, ours.differenceFrom(theirs));
+    return ours.equals(theirs)
+        ? new Finding(Outcome.SAME, "")
+        : new Finding(Outcome.DIFFERENT, ours.differenceFrom(theirs));
   }
 
   private static List<Question> named(List<Question> all, String[] args, int index) {
-    return all.stream().filter(it -> index == args.length || it.name().matches(args[index])).toList();
+    return all.stream()
+        .filter(it -> index == args.length || it.name().matches(args[index]))
+        .toList();
   }
 
   private static String reason(Throwable failure) {
-    return failure.getCause() != null ? reason(failure.getCause()) : failure.toString().lines().findFirst().orElseThrow() + " at " + Stream.of(failure.getStackTrace()).limit(3).toList();
+    return failure.getCause() != null
+        ? reason(failure.getCause())
+        : failure.toString().lines().findFirst().orElseThrow()
+            + " at "
+            + Stream.of(failure.getStackTrace()).limit(3).toList();
   }
-
 }

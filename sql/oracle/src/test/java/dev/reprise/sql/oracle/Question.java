@@ -1,7 +1,7 @@
 package dev.reprise.sql.oracle;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * One query for both engines.
@@ -16,6 +16,7 @@ record Question(String name, List<String> before, String query, String forFlink)
 
   /** A table that takes any changes, and writes them to a folder. */
   static String sink(String columns, Path folder) {
-    return "CREATE TABLE answer (%s) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'debezium-json')".formatted(columns, folder);
+    return "CREATE TABLE answer (%s) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'debezium-json')"
+        .formatted(columns, folder);
   }
 }

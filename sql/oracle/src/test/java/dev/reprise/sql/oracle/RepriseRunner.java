@@ -1,16 +1,8 @@
 package dev.reprise.sql.oracle;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.reprise.api.PipelineDefinition;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.cluster.node.Node;
@@ -18,16 +10,28 @@ import dev.reprise.incident.audit.Auditor;
 import dev.reprise.junit.TestPipeline;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.PipelineStatus.State;
+import dev.reprise.sql.compile.CompiledScript;
+import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Runs each query twice. The test kit shuffles its channels and restores its tasks by a seed. A real
- * node rescales and restarts it part of the way through, and then all of its captures are audited.
+ * Runs each query twice. The test kit shuffles its channels and restores its tasks by a seed. A
+ * real node rescales and restarts it part of the way through, and then all of its captures are
+ * audited.
  */
 final class RepriseRunner implements AutoCloseable {
   private static final Duration EPOCH = Duration.ofSeconds(1);
@@ -48,14 +52,19 @@ final class RepriseRunner implements AutoCloseable {
     statements.add(Question.sink(columns, dir.resolve("reprise")));
     statements.add("INSERT INTO answer " + question.query());
     String script = String.join(";\n", statements) + ";\n";
-Files.writeString(dir.resolve("query.sql"), script);
-return SqlCompiler.compile(script, dir.resolve("query.jar"));
+    Files.writeString(dir.resolve("query.sql"), script);
+    return SqlCompiler.compile(script, dir.resolve("query.jar"));
   }
 
   /** Runs in the test kit alone, which does the same every time. */
   static FinalTable inTestKit(CompiledScript script, long seed) throws IOException {
-    try (var loader = new URLClassLoader(new URL[] {script.jar().toUri().toURL()}, RepriseRunner.class.getClassLoader());
-        var test = TestPipeline.of(() -> ServiceLoader.load(PipelineDefinition.class, loader).findFirst().orElseThrow()).seed(seed)) {
+    try (var loader =
+            new URLClassLoader(
+                new URL[] {script.jar().toUri().toURL()}, RepriseRunner.class.getClassLoader());
+        var test =
+            TestPipeline.of(() ->
+                    ServiceLoader.load(PipelineDefinition.class, loader).findFirst().orElseThrow())
+                .seed(seed)) {
       for (Map.Entry<String, String> input : new TreeMap<>(script.inputs()).entrySet()) {
         test.sendFile(input.getKey(), Files.readAllBytes(file(input.getValue())));
       }
@@ -72,7 +81,8 @@ return SqlCompiler.compile(script, dir.resolve("query.jar"));
   }
 
   String summary() {
-    return "%s rescales and restarts before the end of input; %s captured tasks replayed identically".formatted(restarts, audited);
+    return "%s rescales and restarts before the end of input; %s captured tasks replayed identically"
+        .formatted(restarts, audited);
   }
 
   private void onTheNode(String name, CompiledScript script) throws Exception {
@@ -81,12 +91,15 @@ return SqlCompiler.compile(script, dir.resolve("query.jar"));
     for (Map.Entry<String, String> input : script.inputs().entrySet()) {
       Path file = file(input.getValue());
       int count = Files.readAllLines(file).size();
-      inputs.put(input.getKey(), file.getParent() + "?rate=" + Math.ceilDiv(count, SECONDS_OF_INPUT));
+      inputs.put(
+          input.getKey(), file.getParent() + "?rate=" + Math.ceilDiv(count, SECONDS_OF_INPUT));
       lines += count;
     }
     int parallelism = 1 + Math.floorMod(name.hashCode(), 3);
     try (ClusterClient client = ClusterClient.connect(store)) {
-      client.submitPatiently(new Job(name, script.jar(), Map.of(), inputs, script.outputs(), parallelism, EPOCH, null));
+      client.submitPatiently(
+          new Job(
+              name, script.jar(), Map.of(), inputs, script.outputs(), parallelism, EPOCH, null));
       PipelineStatus status = awaitMoreThan(0, client, name);
       for (boolean rescale : List.of(true, false)) {
         try {
@@ -105,7 +118,9 @@ return SqlCompiler.compile(script, dir.resolve("query.jar"));
         restarts.addAndGet(status.sourceRecords() < lines ? 1 : 0);
         status = awaitMoreThan(status.sourceRecords(), client, name);
       }
-      assertThat(awaitMoreThan(Long.MAX_VALUE, client, name).lateRecords()).as("late rows").isZero();
+      assertThat(awaitMoreThan(Long.MAX_VALUE, client, name).lateRecords())
+          .as("late rows")
+          .isZero();
     }
     Auditor.Summary audit = Auditor.audit(store, name, _ -> {});
     assertThat(audit.exitCode()).as("%s", audit).isZero();
@@ -113,7 +128,8 @@ return SqlCompiler.compile(script, dir.resolve("query.jar"));
   }
 
   /** Waits until more lines than these are committed, or the pipeline has finished. */
-  private static PipelineStatus awaitMoreThan(long lines, ClusterClient client, String name) throws Exception {
+  private static PipelineStatus awaitMoreThan(long lines, ClusterClient client, String name)
+      throws Exception {
     while (true) {
       PipelineStatus status = client.status(name);
       if (status.crash() != null || status.state() == State.BROKEN) {

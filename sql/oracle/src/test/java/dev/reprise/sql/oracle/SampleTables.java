@@ -1,34 +1,36 @@
 package dev.reprise.sql.oracle;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.time.format.DateTimeFormatter;
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.List;
-import java.time.LocalDateTime;
-import java.util.Locale;
-import java.nio.file.Path;
-import java.util.Random;
 
 /**
  * Writes seeded tables with NULLs, repeats and tied times. Rows are out of order but never late, so
  * that no answer depends on when a watermark comes.
  *
  * <p>All have the same columns. {@code t} and {@code u} append and have watermarks. {@code c} and
- * {@code d} have updates and deletions. {@code e} is {@code c} with a watermark, {@code f} is {@code
- * u} with none, and {@code clocked} is {@code t} with processing time. {@code r} has versions by
- * {@code k}, and {@code z} has instants around two changes of Europe's clocks.
+ * {@code d} have updates and deletions. {@code e} is {@code c} with a watermark, {@code f} is
+ * {@code u} with none, and {@code clocked} is {@code t} with processing time. {@code r} has
+ * versions by {@code k}, and {@code z} has instants around two changes of Europe's clocks.
  */
 final class SampleTables {
   static final int ROWS = 150;
 
-  private static final String COLUMNS = "id BIGINT, k INT, n BIGINT, s STRING, p DECIMAL(10, 2), ts TIMESTAMP(3)";
+  private static final String COLUMNS =
+      "id BIGINT, k INT, n BIGINT, s STRING, p DECIMAL(10, 2), ts TIMESTAMP(3)";
   private static final String WATERMARK = ", WATERMARK FOR ts AS ts - INTERVAL '5' SECOND";
-  private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT);
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT);
   private static final LocalDateTime START = LocalDateTime.of(2021, 3, 26, 23, 59);
 
   private final Path dir;
@@ -45,7 +47,13 @@ final class SampleTables {
     tables.appending("t", id -> tables.row(id, tables.key(), tables.time(id)));
     tables.appending("u", id -> tables.row(id, tables.key(), tables.time(id)));
     tables.appending("r", id -> tables.row(id, tables.random.nextInt(4), tables.time(id + 9)));
-    tables.appending("z", id -> tables.row(id, tables.key(), TIME.format(START.plusMinutes(37L * id).plusDays(id < ROWS / 2 ? 0 : 215)) + "Z"));
+    tables.appending(
+        "z",
+        id ->
+            tables.row(
+                id,
+                tables.key(),
+                TIME.format(START.plusMinutes(37L * id).plusDays(id < ROWS / 2 ? 0 : 215)) + "Z"));
     tables.changing("c");
     tables.changing("d");
     return List.of(
@@ -66,7 +74,8 @@ final class SampleTables {
   }
 
   static String options(Path folder) {
-    return "WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = '%s')".formatted(folder, folder.toString().endsWith("-changes") ? "debezium-json" : "json");
+    return "WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = '%s')"
+        .formatted(folder, folder.toString().endsWith("-changes") ? "debezium-json" : "json");
   }
 
   static Path folderOf(Path folder, Iterable<String> lines) throws IOException {
@@ -99,8 +108,14 @@ final class SampleTables {
   }
 
   private String row(int id, Object key, String time) {
-    return "{\"id\":%d,\"k\":%s,\"n\":%s,\"s\":%s,\"p\":%s,\"ts\":\"%s\"}".formatted(id, key, orNull(random.nextInt(12) - 2),
-        orNull('"' + List.of("a", "ab", "B", "", "é").get(random.nextInt(5)) + '"'), orNull(BigDecimal.valueOf(25L * (random.nextInt(60) - 12), 2)), time);
+    return "{\"id\":%d,\"k\":%s,\"n\":%s,\"s\":%s,\"p\":%s,\"ts\":\"%s\"}"
+        .formatted(
+            id,
+            key,
+            orNull(random.nextInt(12) - 2),
+            orNull('"' + List.of("a", "ab", "B", "", "é").get(random.nextInt(5)) + '"'),
+            orNull(BigDecimal.valueOf(25L * (random.nextInt(60) - 12), 2)),
+            time);
   }
 
   private Object key() {

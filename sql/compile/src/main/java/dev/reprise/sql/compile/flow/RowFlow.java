@@ -2,7 +2,10 @@ package dev.reprise.sql.compile.flow;
 
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.steps.WindowSpec;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,31 @@ public record RowFlow(
   }
 
   public boolean has(int column, TimeRole role) {
-    return roles.get(column) == role;
+    return roles.get(column) instanceof TimeRole own && own.servesAs(role);
+  }
+
+  /** The role of a column that has one. */
+  public TimeRole role(int column) {
+    return Objects.requireNonNull(roles.get(column));
+  }
+
+  /** A Java function from a row to the watermark by which all rows up to its time have come. */
+  public String dueAt(int time) {
+    return "r -> Micros.toMillis(%s) + %dL".formatted(row.get("r", time), role(time).delayMillis());
+  }
+
+  /** The roles in rows that an operator holds until they are {@linkplain #dueAt due}. */
+  public Map<Integer, TimeRole> rolesWhenDue(int time) {
+    long delay = role(time).delayMillis();
+    return Map.of(time, TimeRole.EVENT_TIME.behind(delay, delay == 0));
+  }
+
+  /** The refusal of a construct that needs a time, and was given this column. */
+  public SqlRefused noTime(String construct, int column) {
+    return new SqlRefused(
+        Place.UNKNOWN,
+        "%s needs a time column, and %s is none. That is a table's WATERMARK column, a window_time or PROCTIME(), which no expression, GROUP BY, top-N or join without time bounds has passed through"
+            .formatted(construct, row.fields().get(column).name()));
   }
 
   public RowFlow withRoles(Map<Integer, TimeRole> newRoles, @Nullable WindowSpec newWindow) {

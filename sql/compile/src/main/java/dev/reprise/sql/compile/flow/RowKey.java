@@ -24,13 +24,17 @@ public final class RowKey {
 
   /** The code of a {@code KeyedFlow} whose keys are of a class that another flow may share. */
   public static String keyBy(RowFlow flow, List<Integer> columns, RowClass key) {
-    List<JavaValue> values =
-        columns.stream().map(it -> canonical(key.source(), flow.row().get("r", it))).toList();
-    return "%s.keyBy(%s, r -> %s)".formatted(flow, key.token(), key.create(values));
+    return "%s.keyBy(%s, r -> %s)".formatted(flow, key.token(), of(flow.row(), columns, key));
+  }
+
+  /** The code for the key of the row in the variable {@code r}. */
+  public static String of(RowClass row, List<Integer> columns, RowClass key) {
+    return key.create(
+        columns.stream().map(it -> canonical(key.source(), row.get("r", it))).toList());
   }
 
   /** Keys are compared by their bytes, so -0.0 must become 0.0. */
-  private static JavaValue canonical(JavaSource source, JavaValue value) {
+  public static JavaValue canonical(JavaSource source, JavaValue value) {
     return SqlTypeUtil.isApproximateNumeric(value.type())
         ? source.strict(value, it -> new JavaValue(it + " + 0", it.type()))
         : value;

@@ -3,20 +3,30 @@ package dev.reprise.sql.compile.stateful;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Step;
-import dev.reprise.sql.plan.steps.StepText;
-import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.steps.UniqueKey;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the translation of a step that keeps state. */
+/** Translates the steps that keep state into calls of the runtime's operators. */
 public final class StatefulSteps {
   private StatefulSteps() {}
 
   /**
    * {@code upsertKey} is as for {@link Translation#upserts}, or null if every retraction is needed.
    */
-  public static RowFlow translate(
-      Step step, @Nullable Set<Integer> upsertKey, Translation translation) {
-    throw SqlRefused.unsupported(step.origin().place(), StepText.named(step));
+  public static RowFlow translate(Step step, @Nullable Set<Integer> upsertKey, Translation t) {
+    boolean upserts = upsertKey != null && upsertKey.equals(UniqueKey.of(step));
+    return switch (step) {
+      case Step.Aggregate it -> GroupTranslator.translate(it, upserts, t);
+      case Step.Window it ->
+          new WindowTranslator(t, t.translate(it.input()), it.window(), it.time()).assign(it);
+      case Step.WindowAggregate it ->
+          new WindowTranslator(t, t.translate(it.input()), it.window(), it.time()).aggregate(it);
+      case Step.Rank it -> new RankTranslator(t, it, t.translate(it.input()), upserts).translate();
+      case Step.Over it -> OverTranslator.translate(it, t);
+      case Step.Join it -> JoinTranslator.translate(it, t);
+      case Step.TemporalJoin it -> TemporalJoinTranslator.translate(it, t);
+      default -> throw new IllegalArgumentException(step + " keeps no state");
+    };
   }
 }

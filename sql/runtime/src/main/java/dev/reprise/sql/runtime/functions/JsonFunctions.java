@@ -4,12 +4,14 @@ import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads values out of JSON text, in one pass that builds only the value which is asked for. */
 public final class JsonFunctions {
-  private static final Pattern ATOM = Pattern.compile("true|false|null|-?(?:0|[1-9]\\d{0,999})(?:\\.\\d{1,1000})?(?:[eE][+-]?\\d{1,9})?");
+  private static final Pattern ATOM =
+      Pattern.compile(
+          "true|false|null|-?(?:0|[1-9]\\d{0,999})(?:\\.\\d{1,1000})?(?:[eE][+-]?\\d{1,9})?");
   private static final int MAX_DEPTH = 1000;
 
   private final String text;
@@ -64,7 +66,10 @@ public final class JsonFunctions {
       Matcher atom = ATOM.matcher(text).region(at, text.length());
       check(atom.lookingAt());
       isNull = text.charAt(at) == 'n';
-      read = Character.isLetter(text.charAt(at)) ? atom.group() : new BigDecimal(atom.group()).toString();
+      read =
+          Character.isLetter(text.charAt(at))
+              ? atom.group()
+              : new BigDecimal(atom.group()).toString();
       at = atom.end();
     }
     if (onPath && depth == path.size()) {

@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /** A path of members and indexes into JSON, such as {@code $.stops[0]['hops left']}. */
 public final class JsonPath {
   private static final Pattern ROOT = Pattern.compile("(?i)\\s*(?:(?:lax|strict)\\s+)?\\$");
-  private static final Pattern STEP = Pattern.compile("\\.([^.\\[*(\\s]+)|\\.?\\['([^'\\\\]*)']|\\.?\\[(\\d{1,9})]");
+  private static final Pattern STEP =
+      Pattern.compile("\\.([^.\\[*(\\s]+)|\\.?\\['([^'\\\\]*)']|\\.?\\[(\\d{1,9})]");
 
   /** A member's name is a String, and an index is an Integer. */
   private final List<Object> steps;
@@ -24,11 +25,15 @@ public final class JsonPath {
     while (valid && matcher.end() < path.length()) {
       valid = matcher.region(matcher.end(), path.length()).usePattern(STEP).lookingAt();
       if (valid) {
-        steps.add(matcher.group(3) != null ? Integer.valueOf(matcher.group(3)) : matcher.group(matcher.group(1) != null ? 1 : 2));
+        steps.add(
+            matcher.group(3) != null
+                ? Integer.valueOf(matcher.group(3))
+                : matcher.group(matcher.group(1) != null ? 1 : 2));
       }
     }
     if (!valid) {
-      throw new IllegalArgumentException("the JSON path '" + path + "' may only have .name, ['name'] and [index] after its $");
+      throw new IllegalArgumentException(
+          "the JSON path '" + path + "' may only have .name, ['name'] and [index] after its $");
     }
     return new JsonPath(List.copyOf(steps));
   }

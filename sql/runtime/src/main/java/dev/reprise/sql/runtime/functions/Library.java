@@ -14,7 +14,8 @@ public final class Library {
           TimeFunctions.class,
           TimeText.class,
           Zones.class,
-          JsonFunctions.class, CollectionFunctions.class);
+          JsonFunctions.class,
+          CollectionFunctions.class);
 
   private Library() {}
 }

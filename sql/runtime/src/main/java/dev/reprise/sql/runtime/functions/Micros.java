@@ -1,8 +1,8 @@
 package dev.reprise.sql.runtime.functions;
 
-import java.time.temporal.ChronoField;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 
 /** Timestamps, which are microseconds since 1970 began: in UTC for TIMESTAMP_LTZ, else locally. */
 public final class Micros {
@@ -17,7 +17,8 @@ public final class Micros {
   private Micros() {}
 
   public static long of(LocalDateTime time) {
-    return Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), SECOND) + time.get(ChronoField.MICRO_OF_SECOND);
+    return Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), SECOND)
+        + time.get(ChronoField.MICRO_OF_SECOND);
   }
 
   public static LocalDateTime toDateTime(long micros) {

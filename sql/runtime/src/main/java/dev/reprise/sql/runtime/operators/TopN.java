@@ -19,8 +19,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the first {@code limit} records of each key in some order. 
- * If the records are {@link Weighted}, all of them are kept, since any may rise into the top.
+ * Keeps the first {@code limit} records of each key in some order. If the records are {@link
+ * Weighted}, all of them are kept, since any may rise into the top.
  */
 public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit, boolean laterWinsTies) {
   private static final Cutoff NO_RECORDS = new Cutoff(0, null);
@@ -187,7 +187,11 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit, boolean lat
       return;
     }
     Cutoff cutoff = state.orElse(NO_RECORDS);
-    byte[] place = sorting.keyOf(record).ascending(laterWinsTies ? -cutoff.arrivals() : cutoff.arrivals()).toBytes();
+    byte[] place =
+        sorting
+            .keyOf(record)
+            .ascending(laterWinsTies ? -cutoff.arrivals() : cutoff.arrivals())
+            .toBytes();
     boolean keepsAll = record instanceof Weighted<?>;
     if (!cutoff.admits(place)) {
       if (keepsAll) {

@@ -1,7 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.Aggregate;
-import dev.reprise.api.Windows;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
@@ -9,6 +8,7 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
+import dev.reprise.api.Windows;
 import dev.reprise.sql.runtime.functions.Micros;
 import dev.reprise.sql.runtime.functions.Zones;
 import java.time.zone.ZoneRules;
@@ -39,9 +39,24 @@ public final class WindowAggregates {
   record OpenWindow(long end, long start) {}
 
   /** The engine's own windows, for rows that only append. Their bounds are epoch milliseconds. */
-  public static <K, T, A, O> Flow<O> inPanes(KeyedFlow<K, T> rows, String name, Windows windows, Aggregator.Merging<T, A> aggregator, Class<O> resultType, Result<K, A, O> result) {
-    Aggregate<T, A> totals = new Aggregate<>(aggregator.type(), row -> aggregator.add(aggregator.empty(), row, 1, null), aggregator::merge);
-    return rows.window(windows).aggregate(name, resultType, totals, (key, window, total) -> result.of(key, window.start(), window.end(), total));
+  public static <K, T, A, O> Flow<O> inPanes(
+      KeyedFlow<K, T> rows,
+      String name,
+      Windows windows,
+      Aggregator.Merging<T, A> aggregator,
+      Class<O> resultType,
+      Result<K, A, O> result) {
+    Aggregate<T, A> totals =
+        new Aggregate<>(
+            aggregator.type(),
+            row -> aggregator.add(aggregator.empty(), row, 1, null),
+            aggregator::merge);
+    return rows.window(windows)
+        .aggregate(
+            name,
+            resultType,
+            totals,
+            (key, window, total) -> result.of(key, window.start(), window.end(), total));
   }
 
   /**
@@ -166,7 +181,9 @@ public final class WindowAggregates {
       String name,
       WindowCuts cuts,
       ZoneRules zone,
-      Function<T, K> keyOf, Aggregator<T, A> aggregator, Class<O> resultType,
+      Function<T, K> keyOf,
+      Aggregator<T, A> aggregator,
+      Class<O> resultType,
       Result<K, A, O> result) {
     StateField<SortedMapState<OpenWindow, A>> field =
         StateField.sortedMap("windows", OpenWindow.class, aggregator.type());

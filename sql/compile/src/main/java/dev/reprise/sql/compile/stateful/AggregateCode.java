@@ -1,0 +1,43 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.steps.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A generated {@code Aggregator}.
+ *
+ * @param code makes an instance
+ * @param results each call's result, from the totals in the variable {@code a}
+ */
+record AggregateCode(String code, List<JavaValue> results, boolean merges, boolean hasMaps) {
+  /** {@code retracts} says whether rows may be taken out of the totals again. */
+  static AggregateCode of(Translation t, RowFlow input, List<Step.Call> calls, boolean retracts) {
+    TotalsCode totals = new TotalsCode(t.source());
+    List<String> conditions = CountedRows.conditions(t, totals, input.row(), calls, retracts);
+    List<Function<RowClass, JavaValue>> results = new ArrayList<>();
+    for (int i = 0; i < calls.size(); i++) {
+      Step.Call call = calls.get(i);
+      List<JavaValue> arguments =
+          call.arguments().stream().map(t.expressions(input.row().values("r"))::value).toList();
+      results.add(
+          new AggregateFunctions(t, totals, call, i + 1, arguments, conditions.get(i), retracts)
+              .add());
+    }
+    return new AggregateCode(
+        totals.declare(input.row()),
+        results.stream().map(it -> it.apply(totals.type())).toList(),
+        totals.merges(),
+        totals.hasMaps());
+  }
+
+  @Override
+  public String toString() {
+    return code;
+  }
+}

@@ -1,0 +1,237 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.compile.stateful.TotalsCode.Slot;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import dev.reprise.sql.runtime.operators.Moments;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/**
+ * Writes what one aggregate function keeps, and how its result follows from that.
+ *
+ * @param number the call's position, which names its state
+ * @param counts the Java condition under which a row counts
+ */
+record AggregateFunctions(
+    Translation t,
+    TotalsCode totals,
+    Step.Call call,
+    int number,
+    List<JavaValue> arguments,
+    String counts,
+    boolean retracts) {
+  /** Adds the call to the totals. Returns what makes its result, once their record is known. */
+  Function<RowClass, JavaValue> add() {
+    return switch (call.function()) {
+      case "COUNT", "ROW_NUMBER" -> {
+        Slot count = count();
+        yield all -> in(all, count);
+      }
+      case "SUM", "$SUM0", "AVG" -> sum();
+      case "MIN", "MAX" -> extreme();
+      case "VAR_POP", "VAR_SAMP", "VARIANCE", "STDDEV_POP", "STDDEV_SAMP", "STDDEV" -> variance();
+      case "FIRST_VALUE" -> retracts ? listed("%s.getFirst()", type()) : kept(true);
+      case "LAST_VALUE" -> retracts ? listed("%s.getLast()", type()) : kept(false);
+      case "SINGLE_VALUE" -> listed("Accumulators.single(%s)", type());
+      case "ARRAY_AGG" -> listed("%s", listType());
+      case "LISTAGG" ->
+          listed(
+              "String.join("
+                  + (arguments.size() == 1 ? "\",\"" : JavaSource.quote(constant(1, String.class)))
+                      .replace("%", "%%")
+                  + ", %s)",
+              SqlTypes.of(SqlTypeName.VARCHAR));
+      case "LAG" -> lag();
+      // Calcite marks the rows of a subquery with it, and always with TRUE.
+      case "LITERAL_AGG" -> _ -> JavaValue.ofBoolean("true");
+      default -> throw SqlRefused.unsupported(call.place(), "the aggregate " + call.function());
+    };
+  }
+
+  private Slot count() {
+    return counts.equals("true") ? totals.rows() : totals.counter("count_" + number, counts);
+  }
+
+  private Function<RowClass, JavaValue> sum() {
+    needs(SqlTypeUtil.isNumeric(type()));
+    boolean decimal = SqlTypeUtil.isDecimal(type());
+    boolean average = call.function().equals("AVG");
+    RelDataType sumType =
+        SqlTypeUtil.isIntType(type())
+            ? SqlTypes.of(SqlTypeName.BIGINT)
+            : average && !decimal ? SqlTypes.of(SqlTypeName.DOUBLE) : type();
+    Slot count = count();
+    Slot sum =
+        totals.slot(
+            "sum_" + number,
+            sumType,
+            decimal ? "BigDecimal.ZERO" : "0",
+            decimal ? "%s.add(%s)" : "%s + %s");
+    totals.when(
+        counts,
+        (decimal
+                ? "%s = w > 0 ? %1$s.add(%s) : %1$s.subtract(%2$s)"
+                : "%s += w > 0 ? %s : -1L * %2$s")
+            .formatted(sum, value()));
+    RelDataType result = call.result().type();
+    return all -> {
+      JavaValue value;
+      if (!decimal) {
+        value =
+            t.casts()
+                .cast(
+                    average
+                        ? JavaValue.notNull(
+                            "(%s / %s)".formatted(in(all, sum), in(all, count)), sumType)
+                        : in(all, sum),
+                    result);
+      } else {
+        String exact =
+            average
+                ? "divide(%s, BigDecimal.valueOf(%s)".formatted(in(all, sum), in(all, count))
+                : "fit(" + in(all, sum);
+        value =
+            JavaValue.nullable(
+                "DecimalMath.%s, %d, %d)"
+                    .formatted(exact, result.getPrecision(), result.getScale()),
+                result);
+      }
+      return call.function().equals("$SUM0") ? value : nullIf(in(all, count) + " == 0", value);
+    };
+  }
+
+  private Function<RowClass, JavaValue> extreme() {
+    needs(SqlTypes.parts(type()).isEmpty() && !SqlTypeUtil.isBinary(type()));
+    boolean greatest = call.function().equals("MAX");
+    Slot best =
+        totals.slot(
+            (greatest ? "max_" : "min_") + number,
+            SqlTypes.nullable(type()),
+            "null",
+            "Accumulators.extreme(%s, %s, " + greatest + ")");
+    if (retracts) {
+      String values =
+          totals.map(
+              "sortedMap",
+              "values_" + number,
+              SqlTypeUtil.isCharacter(type()) ? "byte[]" : t.source().boxedType(type()),
+              "Long");
+      totals.when(
+          counts,
+          "%s = Accumulators.extreme(%s, %1$s, %s, w, %s)"
+              .formatted(best, values, value(), greatest));
+    } else {
+      totals.when(
+          counts, "%s = Accumulators.extreme(%1$s, %s, %s)".formatted(best, value(), greatest));
+    }
+    return all -> in(all, best);
+  }
+
+  private Function<RowClass, JavaValue> variance() {
+    needs(SqlTypeUtil.isNumeric(type()));
+    RelDataType real = SqlTypes.of(SqlTypeName.DOUBLE);
+    Slot moments =
+        totals.slot(
+            "moments_" + number,
+            SqlTypes.FACTORY.createJavaType(Moments.class),
+            "Moments.NONE",
+            null);
+    totals.when(counts, "%s = %1$s.add(%s, w)".formatted(moments, t.casts().cast(value(), real)));
+    String method =
+        (call.function().startsWith("VAR") ? ".variance(" : ".deviation(")
+            + !call.function().endsWith("_POP")
+            + ")";
+    return all ->
+        t.casts().cast(JavaValue.nullable(in(all, moments) + method, real), call.result().type());
+  }
+
+  private Function<RowClass, JavaValue> kept(boolean first) {
+    Slot kept =
+        totals.slot((first ? "first_" : "last_") + number, SqlTypes.nullable(type()), "null", null);
+    totals.when(first ? counts + " && " + kept + " == null" : counts, kept + " = " + value());
+    return all -> in(all, kept);
+  }
+
+  /**
+   * Keeps all values in order of arrival. The result is NULL if there are none, and else the
+   * format's.
+   */
+  private Function<RowClass, JavaValue> listed(String format, RelDataType result) {
+    needs(!retracts || !SqlTypeUtil.isBinary(type()));
+    Slot values = totals.slot("values_" + number, listType(), "List.of()", null);
+    totals.when(counts, "%s = Accumulators.listed(%1$s, %s, w)".formatted(values, value()));
+    return all ->
+        nullIf(
+            in(all, values) + ".isEmpty()",
+            JavaValue.nullable(format.formatted(in(all, values)), result));
+  }
+
+  private Function<RowClass, JavaValue> lag() {
+    int offset = arguments.size() == 1 ? 1 : constant(1, Integer.class);
+    if (retracts || call.ignoreNulls() || offset < 0) {
+      throw SqlRefused.unsupported(
+          call.place(), "LAG with a frame, a negative offset or IGNORE NULLS");
+    }
+    Slot values = totals.slot("values_" + number, listType(), "List.of()", null);
+    totals.statement(
+        "%s = Accumulators.recent(%1$s, %s, %d)".formatted(values, value(), offset + 1));
+    JavaValue otherwise =
+        arguments.size() < 3
+            ? t.source().nullOf(type())
+            : t.source().boxed(t.casts().cast(arguments.get(2), type()));
+    return all ->
+        t.casts()
+            .cast(
+                JavaValue.nullable(
+                    "(%s.size() > %d ? %1$s.getFirst() : %s)"
+                        .formatted(in(all, values), offset, otherwise),
+                    type()),
+                call.result().type());
+  }
+
+  private <T> T constant(int index, Class<T> type) {
+    if (call.arguments().get(index) instanceof RexLiteral literal
+        && literal.getValueAs(type) instanceof T value) {
+      return value;
+    }
+    throw new SqlRefused(
+        call.place(), "the second argument of " + call.function() + " must be a constant");
+  }
+
+  private JavaValue nullIf(String condition, JavaValue otherwise) {
+    return JavaValue.nullable(
+        "(%s ? null : %s)".formatted(condition, t.source().boxed(otherwise)), otherwise.type());
+  }
+
+  private void needs(boolean supported) {
+    if (!supported) {
+      throw SqlRefused.unsupported(call.place(), call.function() + " of " + SqlTypes.text(type()));
+    }
+  }
+
+  private JavaValue value() {
+    return arguments.getFirst();
+  }
+
+  private RelDataType type() {
+    return SqlTypes.nullable(value().type(), false);
+  }
+
+  private RelDataType listType() {
+    return SqlTypes.FACTORY.createArrayType(SqlTypes.nullable(type()), -1);
+  }
+
+  private static JavaValue in(RowClass all, Slot slot) {
+    return all.get("a", slot.index());
+  }
+}

@@ -1,0 +1,72 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Step;
+import java.util.List;
+
+/** Translates GROUP BY. One whose keys include a window's bounds gives each result only once. */
+final class GroupTranslator {
+  private GroupTranslator() {}
+
+  static RowFlow translate(Step.Aggregate step, boolean upserts, Translation t) {
+    RowFlow input = t.translate(step.input());
+    if (WindowColumns.among(input, step.keys()) instanceof WindowColumns window) {
+      return inWindows(t, window, step.keys(), step.calls(), step.fields());
+    }
+    AggregateCode totals = AggregateCode.of(t, input, step.calls(), input.updates());
+    boolean updates = input.updates() || !step.calls().isEmpty();
+    List<JavaValue> keys =
+        step.keys().stream()
+            .map(it -> RowKey.canonical(t.source(), input.row().get("r", it)))
+            .toList();
+    ResultRow result =
+        ResultRow.of(t.source(), step.fields(), Step.concat(keys, totals.results()), updates);
+    return t.flow(
+            result.type(),
+            "GroupAggregate.of(%s, %s, %s, %s, (r, a, kind) -> %s)"
+                .formatted(
+                    RowKey.keyBy(input, step.keys()),
+                    t.operator("group", state(totals, "group") + ", for good"),
+                    totals,
+                    result.token(),
+                    result.ofKind(upserts)))
+        .asUpserts(upserts && updates);
+  }
+
+  static RowFlow inWindows(
+      Translation t,
+      WindowColumns window,
+      List<Integer> keys,
+      List<Step.Call> calls,
+      List<Field> fields) {
+    RowFlow input = window.flow();
+    AggregateCode totals = AggregateCode.of(t, input, calls, input.updates());
+    ResultRow result =
+        ResultRow.of(
+            t.source(),
+            fields,
+            Step.concat(RowKey.type(input, keys).values("k"), totals.results()),
+            false);
+    return t.flow(
+            result.type(),
+            "WindowAggregates.assigned(%s, %s, %s, %s, %s, (k, a) -> %s)"
+                .formatted(
+                    RowKey.keyBy(input, keys),
+                    t.operator("window", state(totals, "open window")),
+                    window.closesAt(t),
+                    totals,
+                    result.token(),
+                    result.inserted()))
+        .withRoles(window.rolesAtClose(keys::indexOf, window.role().delayMillis()), input.window());
+  }
+
+  /** What an aggregate keeps, in words for EXPLAIN. */
+  static String state(AggregateCode totals, String each) {
+    return (totals.hasMaps() ? "the totals and distinct values of each " : "the totals of each ")
+        + each;
+  }
+}

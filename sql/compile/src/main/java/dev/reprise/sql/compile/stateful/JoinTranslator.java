@@ -1,0 +1,132 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.TimeRole;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Translates a join. If its condition bounds how long a row can find partners, it is kept no
+ * longer.
+ */
+record JoinTranslator(Translation t, Step.Join step, JoinSides sides) {
+  static RowFlow translate(Step.Join step, Translation t) {
+    JoinSides sides =
+        new JoinSides(t, t.translate(step.left()), t.translate(step.right()), step.condition());
+    return new JoinTranslator(t, step, sides).translate();
+  }
+
+  private RowFlow translate() {
+    if (sides.left().updates() || sides.right().updates()) {
+      return regular();
+    }
+    List<JoinSides.Equality> bounds =
+        sides.equalities().stream()
+            .filter(it ->
+                sides.left().roles().get(Rex.column(it.left())) instanceof TimeRole a
+                    && sides.right().roles().get(rightColumn(it)) instanceof TimeRole b
+                    && a.kind() == b.kind()
+                    && a.zoned() == b.zoned())
+            .toList();
+    WindowColumns left =
+        WindowColumns.among(
+            sides.left(), bounds.stream().map(it -> Rex.column(it.left())).toList());
+    WindowColumns right =
+        WindowColumns.among(sides.right(), bounds.stream().map(this::rightColumn).toList());
+    if (left != null && right != null) {
+      return window(left, right);
+    }
+    return TimeBounds.of(sides) instanceof TimeBounds interval ? interval(interval) : regular();
+  }
+
+  private RowFlow regular() {
+    boolean updates =
+        sides.left().updates() || sides.right().updates() || step.type().isOuterJoin();
+    if (updates && Rex.varying(step.condition()).isPresent()) {
+      throw SqlRefused.unsupported(
+          Place.UNKNOWN,
+          "a clock or a random value in the condition of a join whose results change");
+    }
+    return call(
+        "RegularJoin.of",
+        "all rows of both sides, for good",
+        updates,
+        sides.canPair(true),
+        sides.canPair(false));
+  }
+
+  private RowFlow window(WindowColumns left, WindowColumns right) {
+    long delay = Math.max(left.role().delayMillis(), right.role().delayMillis());
+    RowFlow joined =
+        call(
+            "TimedJoins.window",
+            "the rows of each open window",
+            false,
+            left.closesAt(t, delay),
+            right.closesAt(t, delay));
+    return joined.withRoles(
+        roles(left.rolesAtClose(it -> it, delay), right.rolesAtClose(it -> it, delay)),
+        sides.left().window());
+  }
+
+  /** The operator goes by each time plus its delay, so the bounds move by the difference. */
+  private RowFlow interval(TimeBounds bounds) {
+    long leftDelay = sides.left().role(bounds.leftTime()).delayMillis();
+    long rightDelay = sides.right().role(bounds.rightTime()).delayMillis();
+    long lower = bounds.lower() + rightDelay - leftDelay;
+    long upper = bounds.upper() + rightDelay - leftDelay;
+    RowFlow joined =
+        call(
+            "TimedJoins.interval",
+            "each row until no partner can come",
+            false,
+            sides.left().dueAt(bounds.leftTime()),
+            sides.right().dueAt(bounds.rightTime()),
+            lower + "L",
+            upper + "L");
+    return joined.withRoles(
+        roles(
+            Map.of(
+                bounds.leftTime(),
+                TimeRole.EVENT_TIME.behind(leftDelay + Math.max(upper, 0), false)),
+            Map.of(
+                bounds.rightTime(),
+                TimeRole.EVENT_TIME.behind(rightDelay + Math.max(-lower, 0), false))),
+        null);
+  }
+
+  private RowFlow call(String method, String state, boolean updates, String... more) {
+    ResultRow result = sides.result(step.fields(), step.type(), updates);
+    List<JoinSides.Equality> keys = sides.equalities();
+    return t.flow(
+        result.type(),
+        "%s(%s, %s, %s, %s, %s)"
+            .formatted(
+                method,
+                sides.keyed(keys, true),
+                sides.keyed(keys, false),
+                t.operator("join", state),
+                sides.pairing(step.type(), result),
+                String.join(", ", more)));
+  }
+
+  /** A side that may be padded with NULLs loses its times. */
+  private Map<Integer, TimeRole> roles(Map<Integer, TimeRole> left, Map<Integer, TimeRole> right) {
+    Map<Integer, TimeRole> roles =
+        new TreeMap<>(step.type().generatesNullsOnLeft() ? Map.of() : left);
+    if (!step.type().generatesNullsOnRight()) {
+      right.forEach((column, role) -> roles.put(column + sides.split(), role));
+    }
+    return roles;
+  }
+
+  private int rightColumn(JoinSides.Equality equality) {
+    return Rex.column(equality.right()) - sides.split();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.RowKey;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** Writes an ORDER BY. */
+final class OrderCode {
+  private OrderCode() {}
+
+  /** A {@code Sorting}. */
+  static String sorting(RowClass row, List<Step.Order> order) {
+    StringBuilder code = new StringBuilder("(r, key) -> {");
+    for (Step.Order term : order) {
+      JavaValue value = value(row, "r", term);
+      if (value.isNullable()) {
+        code.append(
+            " key.ascending(%s %s null); if (%1$s != null)"
+                .formatted(value, term.nullsLast() ? "==" : "!="));
+      }
+      code.append(" key.%s(%s);".formatted(term.descending() ? "descending" : "ascending", value));
+    }
+    return code + " }";
+  }
+
+  /**
+   * A {@code BiPredicate} for whether its first row comes before its second, or with {@code orTied}
+   * ties.
+   */
+  static String precedes(RowClass row, List<Step.Order> order, boolean orTied) {
+    StringBuilder code = new StringBuilder("(a, b) -> { int c;");
+    for (Step.Order term : order) {
+      JavaValue a = value(row, term.descending() ? "b" : "a", term);
+      JavaValue b = value(row, term.descending() ? "a" : "b", term);
+      String comparison =
+          (SqlTypeUtil.isCharacter(a.type())
+                  ? "StringFunctions.compare(%s, %s)"
+                  : SqlTypeUtil.isBinary(a.type())
+                      ? "Arrays.compareUnsigned(%s, %s)"
+                      : SqlTypeUtil.isDecimal(a.type())
+                          ? "%s.compareTo(%s)"
+                          : row.source().boxedType(a.type()) + ".compare(%s, %s)")
+              .formatted(a, b);
+      if (a.isNullable()) {
+        comparison =
+            "%s == null || %s == null ? Boolean.compare(%1$s %s null, %2$s %3$s null) : %s"
+                .formatted(a, b, term.nullsLast() == term.descending() ? "!=" : "==", comparison);
+      }
+      code.append(" c = %s; if (c != 0) return c < 0;".formatted(comparison));
+    }
+    return code + " return " + orTied + "; }";
+  }
+
+  static boolean isOrdered(RelDataType type) {
+    return SqlTypes.parts(type).isEmpty();
+  }
+
+  private static JavaValue value(RowClass row, String variable, Step.Order term) {
+    JavaValue value = row.get(variable, term.column());
+    if (!isOrdered(value.type())) {
+      throw SqlRefused.unsupported(
+          Place.UNKNOWN, "ORDER BY a value of the type " + SqlTypes.text(value.type()));
+    }
+    return RowKey.canonical(row.source(), value);
+  }
+}

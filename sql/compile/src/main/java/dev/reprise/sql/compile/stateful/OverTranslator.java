@@ -1,0 +1,68 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
+import dev.reprise.sql.compile.flow.TimeRole;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+
+/** Translates aggregates with OVER. */
+final class OverTranslator {
+  private OverTranslator() {}
+
+  static RowFlow translate(Step.Over step, Translation t) {
+    RowFlow input = t.translate(step.input());
+    if (input.updates()) {
+      throw SqlRefused.unsupported(
+          Place.UNKNOWN,
+          "OVER on rows that may be updated or deleted, other than ROW_NUMBER with an upper"
+              + " limit,");
+    } else if (step.order().size() != 1 || step.order().getFirst().descending()) {
+      throw new SqlRefused(
+          Place.UNKNOWN,
+          "OVER must be ordered by one time column, ascending, unless it is a ROW_NUMBER with an"
+              + " upper limit");
+    }
+    int time = step.order().getFirst().column();
+    boolean bounded = step.preceding() != null;
+    long unframed =
+        step.calls().stream().filter(it -> it.function().matches("LAG|ROW_NUMBER")).count();
+    boolean byRows = step.rows() || unframed == step.calls().size();
+    AggregateCode totals = AggregateCode.of(t, input, step.calls(), bounded);
+    ResultRow result =
+        ResultRow.of(
+            t.source(),
+            step.fields(),
+            Step.concat(input.row().values("r"), totals.results()),
+            false);
+    String frame =
+        "new OverAggregate<>(%s, %s, %s)"
+            .formatted(
+                totals, byRows, bounded ? step.preceding() + "L" : "OverAggregate.UNBOUNDED");
+    String keyed = RowKey.keyBy(input, step.partition());
+    String name =
+        t.operator(
+            "over",
+            GroupTranslator.state(totals, "partition")
+                + (bounded ? ", and the rows of its frame" : ", for good"));
+    if (input.has(time, TimeRole.EVENT_TIME)) {
+      return t.flow(
+              result.type(),
+              "%s.byTime(%s, %s, %s, %s, (r, a) -> %s)"
+                  .formatted(
+                      frame, keyed, name, input.dueAt(time), result.token(), result.inserted()))
+          .withRoles(input.rolesWhenDue(time), null);
+    } else if (!input.has(time, TimeRole.PROCESSING_TIME)) {
+      throw input.noTime("the ORDER BY of OVER", time);
+    } else if (bounded && !byRows) {
+      throw SqlRefused.unsupported(Place.UNKNOWN, "a RANGE of processing time");
+    }
+    return t.flow(
+            result.type(),
+            "%s.byArrival(%s, %s, %s, (r, a) -> %s)"
+                .formatted(frame, keyed, name, result.token(), result.inserted()))
+        .withRoles(input.roles(), input.window());
+  }
+}

@@ -1,0 +1,155 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
+import dev.reprise.sql.compile.flow.TimeRole;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/** Translates a filter on ROW_NUMBER into a deduplication, a top-N or a window's top-N. */
+record RankTranslator(Translation t, Step.Rank step, RowFlow input, boolean upserts) {
+  RowFlow translate() {
+    if (WindowColumns.among(input, step.partition()) instanceof WindowColumns window) {
+      ResultRow result = result("rank", false);
+      return t.flow(
+              result.type(),
+              "%s.atClose(%s, %s, %s, %s, (r, rank, kind) -> %s%s)"
+                  .formatted(
+                      topN(),
+                      keyed(),
+                      t.operator("top", kept() + " of each open window"),
+                      window.closesAt(t),
+                      result.token(),
+                      skipping(),
+                      result.inserted()))
+          .withRoles(
+              window.rolesAtClose(column -> column, window.role().delayMillis()), input.window());
+    } else if (step.last() == 1 && !input.updates()) {
+      return deduplicate();
+    }
+    ResultRow result = result("rank", true);
+    String call =
+        step.rankName() == null && step.last() > 1 && step.first() == 1
+            ? "%s.members(%s, %s, %s, (r, kind) -> %s%s)"
+            : "%s.ranked(%s, %s, %s, (r, rank, kind) -> %s%s)";
+    return t.flow(
+            result.type(),
+            call.formatted(
+                topN(),
+                keyed(),
+                t.operator("top", kept() + " of each partition, for good"),
+                result.token(),
+                skipping(),
+                result.ofKind(upserts)))
+        .asUpserts(upserts);
+  }
+
+  private RowFlow deduplicate() {
+    boolean ascending = step.order().stream().noneMatch(Step.Order::descending);
+    if (step.order().isEmpty() || (ascending && isBy(TimeRole.PROCESSING_TIME))) {
+      return numbered(
+              "Deduplication.first(%s, %s, %s)"
+                  .formatted(
+                      keyed(), t.operator("first", "each key, for good"), input.row().token()))
+          .withRoles(input.roles(), input.window());
+    } else if (ascending && isBy(TimeRole.EVENT_TIME)) {
+      int time = step.order().getFirst().column();
+      return numbered(
+              "Deduplication.earliest(%s, %s, %s, %s)"
+                  .formatted(
+                      keyed(),
+                      t.operator("first", "each key, for good"),
+                      input.row().token(),
+                      input.dueAt(time)))
+          .withRoles(input.rolesWhenDue(time), null);
+    }
+    ResultRow result = result("1L", true);
+    String replaces = OrderCode.precedes(input.row(), order(), laterWins());
+    return t.flow(
+            result.type(),
+            "Deduplication.best(%s, %s, %s, %s, %s, (r, kind) -> %s)"
+                .formatted(
+                    keyed(),
+                    t.operator("top", "one row of each partition, for good"),
+                    input.row().token(),
+                    replaces,
+                    result.token(),
+                    result.ofKind(upserts)))
+        .withRoles(laterWins() ? input.roles() : Map.of(), input.window())
+        .asUpserts(upserts);
+  }
+
+  /** Adds the rank, if it is wanted, to the rows of a flow that only has first ones. */
+  private RowFlow numbered(String code) {
+    ResultRow result = result("1L", false);
+    return t.flow(
+        result.type(),
+        result.type().name().equals(input.row().name())
+            ? code
+            : "%s.map(%s, r -> %s)".formatted(code, result.token(), result.inserted()));
+  }
+
+  private String topN() {
+    List<Step.Order> order = new ArrayList<>(order());
+    if (input.updates() && !isBy(TimeRole.PROCESSING_TIME) && !isBy(TimeRole.EVENT_TIME)) {
+      // A retraction searches the rows that tie with it, so the other columns keep those few.
+      List<Integer> settled =
+          Step.concat(step.partition(), order.stream().map(Step.Order::column).toList());
+      List<Field> fields = input.row().fields();
+      IntStream.range(0, fields.size())
+          .filter(i -> !settled.contains(i) && OrderCode.isOrdered(fields.get(i).type()))
+          .forEach(i -> order.add(new Step.Order(i, false, false)));
+    }
+    return "new TopN<%s>(%s, %s, %dL, %s)"
+        .formatted(
+            input.row().name(),
+            input.row().token(),
+            OrderCode.sorting(input.row(), order),
+            step.last(),
+            laterWins());
+  }
+
+  /** Processing time is the order of arrival, which breaks ties anyway. */
+  private List<Step.Order> order() {
+    return isBy(TimeRole.PROCESSING_TIME) ? List.of() : step.order();
+  }
+
+  /** As in Flink, of two rows with the latest time, the last is the one that arrived later. */
+  private boolean laterWins() {
+    return (isBy(TimeRole.PROCESSING_TIME) || isBy(TimeRole.EVENT_TIME))
+        && step.order().getFirst().descending();
+  }
+
+  private boolean isBy(TimeRole role) {
+    return step.order().size() == 1 && input.has(step.order().getFirst().column(), role);
+  }
+
+  private ResultRow result(String rank, boolean updates) {
+    List<JavaValue> added =
+        step.rankName() == null
+            ? List.of()
+            : List.of(JavaValue.notNull(rank, SqlTypes.of(SqlTypeName.BIGINT)));
+    return ResultRow.of(
+        t.source(), step.fields(), Step.concat(input.row().values("r"), added), updates);
+  }
+
+  private String skipping() {
+    return step.first() == 1 ? "" : "rank < " + step.first() + "L ? null : ";
+  }
+
+  private String kept() {
+    return input.updates() ? "all rows" : "the first " + step.last() + " rows";
+  }
+
+  private String keyed() {
+    return RowKey.keyBy(input, step.partition());
+  }
+}

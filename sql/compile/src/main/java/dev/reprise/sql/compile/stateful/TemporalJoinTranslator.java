@@ -1,0 +1,149 @@
+package dev.reprise.sql.compile.stateful;
+
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.TimeRole;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.UniqueKey;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Translates a join FOR SYSTEM_TIME AS OF: by event time with versions, and by processing time with
+ * a file.
+ */
+final class TemporalJoinTranslator {
+  private TemporalJoinTranslator() {}
+
+  static RowFlow translate(Step.TemporalJoin step, Translation t) {
+    RowFlow left = t.translate(step.left());
+    if (left.has(step.time(), TimeRole.PROCESSING_TIME)) {
+      return lookup(step, left, t);
+    } else if (!left.has(step.time(), TimeRole.EVENT_TIME)) {
+      throw left.noTime("FOR SYSTEM_TIME AS OF", step.time());
+    } else if (left.updates()) {
+      // A retraction comes after the version that its row was joined with has been forgotten.
+      throw SqlRefused.unsupported(
+          Place.UNKNOWN, "a temporal join of rows that may be updated or deleted");
+    }
+    Set<Integer> key = UniqueKey.of(step.right());
+    if (key == null) {
+      throw notVersioned();
+    }
+    RowFlow right = t.upserts(step.right(), key);
+    int rightTime =
+        Rex.range(0, right.row().fields().size()).stream()
+            .filter(it -> right.has(it, TimeRole.EVENT_TIME))
+            .findFirst()
+            .orElseThrow(TemporalJoinTranslator::notVersioned);
+    if (right.updates() && !right.upserts()) {
+      throw SqlRefused.unsupported(
+          Place.UNKNOWN, "a filter on a versioned table, other than in the join's ON,");
+    }
+    JoinSides sides = new JoinSides(t, left, right, step.condition());
+    List<JoinSides.Equality> keys =
+        key.stream()
+            .map(column ->
+                sides.equalities().stream()
+                    .filter(it -> UniqueKey.source(it.right()) == column + sides.split())
+                    .findFirst()
+                    .orElseThrow(() ->
+                        new SqlRefused(
+                            Place.UNKNOWN,
+                            "a temporal join must compare each column of the right table's key for"
+                                + " equality, and this one leaves out "
+                                + right.row().fields().get(column).name())))
+            .toList();
+    long delay =
+        Math.max(left.role(step.time()).delayMillis(), right.role(rightTime).delayMillis());
+    ResultRow result = sides.result(step.fields(), step.type(), false);
+    String joined =
+        "(a, b) -> { if (b == null || !(%s)) %s; return %s; }"
+            .formatted(
+                sides.expressions().isTrue(step.condition()),
+                step.type().isOuterJoin() ? "b = null" : "return null",
+                result.inserted());
+    return t.flow(
+            result.type(),
+            "TemporalJoins.asOf(%s, %s, %s, %s, %s)"
+                .formatted(
+                    timed(sides.keyed(keys, true), left, step.time(), delay),
+                    timed(sides.keyed(keys, false), right, rightTime, delay),
+                    t.operator(
+                        "join",
+                        "each key's latest version, and the rows that are ahead of the watermark"),
+                    result.token(),
+                    joined))
+        .withRoles(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0)), null);
+  }
+
+  private static RowFlow lookup(Step.TemporalJoin step, RowFlow left, Translation t) {
+    if (!isFixed(step.right())) {
+      throw SqlRefused.unsupported(
+          Place.UNKNOWN,
+          "a lookup in anything but a filesystem table that only appends, and has no WATERMARK or"
+              + " source.monitor-interval,");
+    } else if (!advances(step.left())) {
+      throw new SqlRefused(
+          Place.UNKNOWN,
+          "a lookup join waits for its table by the watermark, so each unbounded table on its left"
+              + " needs a WATERMARK");
+    }
+    JoinSides sides = new JoinSides(t, left, t.translate(step.right()), step.condition());
+    ResultRow result = sides.result(step.fields(), step.type(), left.updates());
+    Map<Integer, TimeRole> roles = new TreeMap<>(left.roles());
+    roles.replaceAll((_, role) -> role.behind(role.delayMillis(), false));
+    return t.flow(
+            result.type(),
+            "TemporalJoins.lookup(%s, %s, %s, %s)"
+                .formatted(
+                    sides.keyed(sides.equalities(), true),
+                    sides.keyed(sides.equalities(), false),
+                    t.operator("lookup", "the whole right table"),
+                    sides.pairing(step.type(), result)))
+        .withRoles(roles, left.window());
+  }
+
+  private static String timed(String keyed, RowFlow flow, int time, long delay) {
+    return "new TemporalJoins.Timed<>(%s, %s, r -> Micros.toMillis(%s) + %dL)"
+        .formatted(keyed, flow.row().token(), flow.row().get("r", time), delay);
+  }
+
+  private static SqlRefused notVersioned() {
+    return new SqlRefused(
+        Place.UNKNOWN,
+        "a temporal join needs a table with a PRIMARY KEY and a WATERMARK, or a view of each key's"
+            + " latest row and its time");
+  }
+
+  private static boolean isFixed(Step step) {
+    return switch (step) {
+      case Step.Calc it -> isFixed(it.input());
+      case Step.Scan it ->
+          isBoundedFile(it.table())
+              && it.table().watermark() == null
+              && it.table().changes() == Table.Changes.INSERTS;
+      default -> false;
+    };
+  }
+
+  /** Whether each table beneath the step either has a watermark or comes to an end. */
+  private static boolean advances(Step step) {
+    return step instanceof Step.Scan it
+        ? it.table().watermark() != null
+            || isBoundedFile(it.table())
+            || !it.table().options().get("number-of-rows", "").isEmpty()
+        : step.inputs().stream().allMatch(TemporalJoinTranslator::advances);
+  }
+
+  private static boolean isBoundedFile(Table table) {
+    return table.options().get("connector", "").equalsIgnoreCase("filesystem")
+        && table.options().get("source.monitor-interval", "").isEmpty();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.reprise.sql.compile.stateful;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the parts of one generated {@code Aggregator}. Its statements know the row as {@code r}
+ * and the weight as {@code w}.
+ */
+final class TotalsCode {
+  private static final RelDataType BIGINT = SqlTypes.of(SqlTypeName.BIGINT);
+
+  private final JavaSource source;
+  private final List<Slot> slots = new ArrayList<>();
+  private final List<String> fields = new ArrayList<>();
+  private final StringBuilder statements = new StringBuilder();
+
+  /** One component of the totals. {@code merge} is a format for the sum of two, if there is one. */
+  record Slot(int index, Field field, String empty, @Nullable String merge) {
+    /** The variable that the statements change. */
+    @Override
+    public String toString() {
+      return "v" + index;
+    }
+  }
+
+  TotalsCode(JavaSource source) {
+    this.source = source;
+    counter("rows", "true");
+  }
+
+  Slot rows() {
+    return slots.getFirst();
+  }
+
+  Slot slot(String name, RelDataType type, String empty, @Nullable String merge) {
+    slots.add(new Slot(slots.size(), new Field(name, type), empty, merge));
+    return slots.getLast();
+  }
+
+  /** Adds a slot that counts the rows for which the condition holds. */
+  Slot counter(String name, String condition) {
+    Slot count = slot(name, BIGINT, "0", "%s + %s");
+    when(condition, count + " += w");
+    return count;
+  }
+
+  /** Declares a map of the key's state, and returns the code that reaches it. */
+  String map(String factory, String name, String keyType, String valueType) {
+    String kind = factory.equals("map") ? "MapState" : "SortedMapState";
+    fields.add(
+        source.constant(
+            "StateField<%s<%s, %s>>".formatted(kind, keyType, valueType),
+            "StateField.%s(\"%s\", %s.class, %s.class)"
+                .formatted(factory, name, keyType, valueType)));
+    return "state.get(" + fields.getLast() + ")";
+  }
+
+  void statement(String code) {
+    statements.append("      ").append(code).append(";\n");
+  }
+
+  void when(String condition, String code) {
+    statement(condition.equals("true") ? code : "if (" + condition + ") " + code);
+  }
+
+  boolean hasMaps() {
+    return !fields.isEmpty();
+  }
+
+  boolean merges() {
+    return fields.isEmpty() && slots.stream().allMatch(it -> it.merge != null);
+  }
+
+  RowClass type() {
+    return source.record(slots.stream().map(Slot::field).toList(), false);
+  }
+
+  /** Writes the class, and returns the code that makes an instance. */
+  String declare(RowClass row) {
+    RowClass totals = type();
+    String merge =
+        !merges()
+            ? ""
+            : "public %s merge(%1$s a, %1$s b) { return %s; }"
+                .formatted(
+                    totals.name(),
+                    totals.create(
+                        slots.stream()
+                            .map(it ->
+                                Objects.requireNonNull(it.merge)
+                                    .formatted(
+                                        totals.get("a", it.index), totals.get("b", it.index)))
+                            .toList()));
+    String variables =
+        slots.stream()
+            .map(it ->
+                "%s %s = %s;"
+                    .formatted(source.type(it.field.type()), it, totals.get("a", it.index)))
+            .collect(joining(" "));
+    String text =
+        """
+        private final class # implements Aggregator%3$s<%1$s, %2$s> {
+            public Class<%1$s> rowType() { return %1$s.class; }
+            public Class<%2$s> type() { return %2$s.class; }
+            public List<StateField<? extends MapState<?, ?>>> fields() { return List.of(%4$s); }
+            public %2$s empty() { return %5$s; }
+            public long rows(%2$s a) { return %6$s; }
+            public %2$s add(%2$s a, %1$s r, int w, KeyState<?> state) {
+              %7$s
+        %8$s      return %9$s;
+            }
+            %10$s
+          }
+        """
+            .formatted(
+                row.name(),
+                totals.name(),
+                merges() ? ".Merging" : "",
+                JavaSource.list(fields),
+                totals.create(slots.stream().map(Slot::empty).toList()),
+                totals.get("a", 0),
+                variables,
+                statements,
+                totals.create(slots),
+                merge);
+    return "new " + source.member("Totals", text) + "()";
+  }
+}
