@@ -41,6 +41,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- It is packed apart, as reprise-sql.jar, so that nodes don't have Calcite. -->
+      <groupId>dev.reprise</groupId>
+      <artifactId>reprise-sql</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <!-- For Avro files that were compressed with it. Only nodes open those. -->
       <groupId>org.tukaani</groupId>
       <artifactId>xz</artifactId>
@@ -130,6 +137,26 @@
                   </manifestEntries>
                 </transformer>
               </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <version>3.3.1</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+              <resources>
+                <resource>
+                  <directory>../sql/compile/target/command</directory>
+                </resource>
+              </resources>
             </configuration>
           </execution>
         </executions>

@@ -90,29 +90,33 @@ package() {
 }
 
 build_reprise() {
-  local jar=$root/lib/reprise.jar
+  local name from=$root/lib
   if is_release; then
     echo "reprise: preparing to start quickly on this JDK, which is needed only once..."
   else
     package -pl cli,bench/runner,bench/profiles,bench/nexmark,examples/order-ledger
-    jar=$root/cli/target/reprise.jar
+    from=$root/cli/target
   fi
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
-  cp "$jar" "$build/reprise.jar.new"
-  mv "$build/reprise.jar.new" "$build/reprise.jar"
+  for name in reprise.jar reprise-sql.jar; do
+    cp "$from/$name" "$build/$name.new"
+    mv "$build/$name.new" "$build/$name"
+  done
+  cache_classes sql.aot -XX:+UseSerialGC &
   cache_classes aot -XX:+UseSerialGC &
   # With no profiles: code compiled for the rehearsal's pipeline would make others slower for good.
   cache_classes node.aot -XX:+UseParallelGC -XX:+UseCompactObjectHeaders \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining
-  wait $!
+  wait
 }
 
 # cache_classes SUFFIX JVM_OPTION...: makes a cache of loaded classes, for programs with those options to start from.
 cache_classes() (
-  local cache=$REPRISE_JAR.$1 scratch=$build/rehearsal.$1
+  local cache=$REPRISE_JAR.$1 scratch=$build/rehearsal.$1 jar=$REPRISE_JAR main=StartupTraining
+  [[ $1 != sql.aot ]] || jar=$build/reprise-sql.jar main=SqlStartupTraining
   rm -rf "$scratch" "$cache"
   mkdir "$scratch" && cd "$scratch" &&
-    timeout 120 "$java" "${@:2}" -XX:AOTCacheOutput=cache -cp "$REPRISE_JAR" dev.reprise.cli.StartupTraining \
+    timeout 120 "$java" "${@:2}" -XX:AOTCacheOutput=cache -cp "$jar" "dev.reprise.cli.$main" \
       "$root/examples/parcel-eta/target/parcel-eta.jar" >>"$build/maven.log" 2>&1 &&
     mv cache "$cache" && rm -rf "$scratch" ||
     echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log."

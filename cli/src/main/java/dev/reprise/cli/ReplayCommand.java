@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
@@ -48,7 +49,7 @@ final class ReplayCommand implements Callable<Integer> {
       names = "--code",
       paramLabel = "JAR",
       description =
-          "Run this code instead of production's, and show field by field what it changes.")
+          "Run this code or script instead of production's, and show field by field what it changes.")
   @Nullable Path code;
 
   @Option(
@@ -89,6 +90,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    code = PipelineFile.jarOf(code);
     boolean changed = code != null || !answers.parameters.isEmpty();
     if (diff && !changed) {
       throw new IllegalArgumentException("--diff needs --code JAR or --set KEY=VALUE");

@@ -28,6 +28,7 @@ import dev.reprise.cli.operate.StopCommand;
 import dev.reprise.cli.operate.SubmitCommand;
 import dev.reprise.cli.operate.UpgradeCommand;
 import dev.reprise.cli.operate.WaitCommand;
+import dev.reprise.cli.sql.SqlCommand;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cli.terminal.Units;
@@ -76,6 +77,7 @@ public final class Reprise {
           NodesCommand.class,
           DrainCommand.class,
           CheckCommand.class,
+          SqlCommand.class,
           SubmitCommand.class,
           StatusCommand.class,
           ConsoleCommand.class,

@@ -65,12 +65,12 @@ class LayeringTest {
   @ParameterizedTest
   @FieldSource("MODULES")
   void packagesAreNamedForTheirModuleAndDescribed(String module) throws IOException {
-    Path sources = Path.of("..", module, "src/main/java");
+    Path sources = Path.of("..", module.replace('.', '/'), "src/main/java");
     try (Stream<Path> files = Files.walk(sources)) {
       assertThat(files.filter(Files::isRegularFile).map(Path::getParent).distinct())
           .isNotEmpty()
           .allSatisfy(folder -> {
-            assertThat(folder).startsWith(sources.resolve("dev/reprise", module));
+            assertThat(folder).startsWith(sources.resolve("dev/reprise", module.replace('.', '/')));
             assertThat(folder.resolve("package-info.java")).exists();
           });
     }

@@ -1,5 +1,6 @@
 package dev.reprise.cli.incident;
 
+import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Pairs;
@@ -40,7 +41,7 @@ public final class KeepCommand implements Callable<Integer> {
   @Option(
       names = "--code",
       paramLabel = "FIXED.jar",
-      description = "The fixed code. Leave it out if --set is the whole fix.")
+      description = "The fixed code, or a script that is in the project. Leave it out if --set is the whole fix.")
   @Nullable Path code;
 
   @Option(
@@ -72,13 +73,25 @@ public final class KeepCommand implements Callable<Integer> {
     }
     Map<String, String> parameters = Pairs.of("--set", answers.parameters);
     Urls.refuseCredentials(parameters);
+    String script = code != null && PipelineFile.isScript(code) ? inProject(code) : null;
     Terminal.print(
         Keeper.keep(
             bundle,
-            code,
+            PipelineFile.jarOf(code),
             project,
-            new Keeper.Options(name, pseudonyms, answers.file, parameters),
+            new Keeper.Options(name, pseudonyms, answers.file, parameters, script),
             new ProgressNotes()));
+    if (script != null) {
+      Terminal.note("The test compiles " + script + ", so it needs dev.reprise:reprise-sql too.");
+    }
     return Exit.OK;
+  }
+
+  private String inProject(Path script) {
+    Path path = project.toAbsolutePath().normalize().relativize(script.toAbsolutePath().normalize());
+    if (path.startsWith("..")) {
+      throw new IllegalArgumentException("the test will read %s, so that must be inside %s".formatted(script, project));
+    }
+    return path.toString();
   }
 }

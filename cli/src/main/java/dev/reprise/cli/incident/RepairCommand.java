@@ -71,7 +71,7 @@ public final class RepairCommand extends PipelineCommand {
     History history = Archive.open(store, name).history();
     if (!history.ended() && range.in(history).first() > 1) {
       CapturedMeanings.check(
-          store, history, options.code, options.answers.read().parameters(), kept);
+          store, history, options.jar(), options.answers.read().parameters(), kept);
     }
     Repair repair =
         Repair.run(

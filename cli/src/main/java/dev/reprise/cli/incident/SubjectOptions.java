@@ -1,5 +1,6 @@
 package dev.reprise.cli.incident;
 
+import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.history.Trial;
 import java.io.IOException;
@@ -14,7 +15,7 @@ final class SubjectOptions {
   @Option(
       names = "--code",
       paramLabel = "JAR",
-      description = "The new code. Default: the jar that each epoch ran.")
+      description = "The new code, or a script. Default: the jar that each epoch ran.")
   @Nullable Path code;
 
   @Mixin AnswersOption answers;
@@ -30,7 +31,13 @@ final class SubjectOptions {
   @Option(names = "--from-epoch", paramLabel = "N", description = "The same, by its number.")
   @Nullable Long fromEpoch;
 
+  /** A script is compiled only once, since its jar then takes its place. */
+  @Nullable Path jar() throws IOException {
+    code = PipelineFile.jarOf(code);
+    return code;
+  }
+
   Trial.Subject subject() throws IOException {
-    return new Trial.Subject(code, answers.read());
+    return new Trial.Subject(jar(), answers.read());
   }
 }

@@ -87,7 +87,7 @@ public final class TryCommand extends PipelineCommand {
     var order =
         new TrialOrder(
             name,
-            options.code == null ? null : Files.readAllBytes(options.code),
+            options.jar() == null ? null : Files.readAllBytes(options.jar()),
             options.answers.file == null ? null : Files.readString(options.answers.file),
             options.answers.read().parameters(),
             range.in(Archive.open(store, name).history()),

@@ -1,5 +1,6 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Terminal;
@@ -30,7 +31,7 @@ public final class CheckCommand implements Callable<Integer> {
   private static final int FOUND = 1;
   private static final int SHOWN_AT_SUBMIT = 10;
 
-  @Parameters(paramLabel = "JAR", description = "The pipeline's jar.")
+  @Parameters(paramLabel = "JAR", description = "The pipeline's jar, or a script.")
   Path jar;
 
   @Option(
@@ -43,7 +44,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<Finding> findings = findings(jar, packages);
+    List<Finding> findings = findings(PipelineFile.of(jar).jar(), packages);
     findings.forEach(finding -> Terminal.print(format.of(finding)));
     Terminal.note(jar + ": " + Plurals.of(findings.size(), "finding"));
     return findings.isEmpty() ? Exit.OK : FOUND;

@@ -29,7 +29,7 @@ public final class ForkCommand extends ControlCommand {
       index = "2",
       arity = "0..1",
       paramLabel = "JAR",
-      description = "Its code. Default: the same.")
+      description = "Its code, or a script. Default: the same.")
   @Nullable Path jar;
 
   @Mixin UpgradeOptions options;

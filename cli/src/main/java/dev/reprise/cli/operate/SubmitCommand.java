@@ -2,6 +2,7 @@ package dev.reprise.cli.operate;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Pairs;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Parameters;
       "    --out estimates=out/estimates --out stalled=out/stalled --out lanes=out/lanes"
     })
 public final class SubmitCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "JAR", description = "The pipeline's code.")
+  @Parameters(paramLabel = "JAR", description = "The pipeline's code, or a script called *.sql.")
   Path jar;
 
   @Option(
@@ -130,22 +131,23 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    PipelineFile code = PipelineFile.of(jar);
     var job =
         new Job(
             name,
-            jar,
+            code.jar(),
             Pairs.of("--set", parameters),
-            Pairs.of("--in", inputs),
-            Pairs.of("--out", outputs),
-            parallelism,
-            requireNonNullElse(EpochTime.beside(freshness, epoch), Job.EPOCH_BY_WORK),
+            PipelineFile.overridden(code.inputs(), Pairs.of("--in", inputs)),
+            PipelineFile.overridden(code.outputs(), Pairs.of("--out", outputs)),
+            parallelism != 0 ? parallelism : code.parallelism(),
+            requireNonNullElse(EpochTime.beside(freshness, epoch), requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
             capture == null ? null : operators(capture),
             new Retention(retention.toMillis(), budget.bytes()),
             requireNonNullElse(freshness, Job.DEFAULT_FRESHNESS));
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       PipelineStatus submitted = waits ? client.submitPatiently(job) : client.submit(job);
-      CheckCommand.warn(jar);
+      CheckCommand.warn(code.jar());
       PipelineStatus status = waits ? WaitCommand.await(client, name) : submitted;
       Terminal.print(format.of(status));
       return waits ? WaitCommand.exitCodeOnceEnded(status) : Exit.OK;

@@ -33,7 +33,7 @@ public final class UpgradeCommand extends ControlCommand {
       index = "1",
       arity = "0..1",
       paramLabel = "JAR",
-      description = "The new code. Default: the same.")
+      description = "The new code, or a script. Default: the same.")
   @Nullable Path jar;
 
   @Mixin UpgradeOptions options;

@@ -1,5 +1,6 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.client.Upgrade;
 import dev.reprise.protocol.PipelineStatus;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -80,23 +82,25 @@ final class UpgradeOptions {
   }
 
   /** Sends the change, and then says what in a new jar could keep it from replaying. */
-  PipelineStatus send(@Nullable Path jar, Request request) throws IOException {
-    PipelineStatus status = request.send(change(jar));
-    if (jar != null) {
-      CheckCommand.warn(jar);
+  PipelineStatus send(@Nullable Path file, Request request) throws IOException {
+    PipelineFile code = file == null ? null : PipelineFile.of(file);
+    PipelineStatus status = request.send(change(code));
+    if (code != null) {
+      CheckCommand.warn(code.jar());
     }
     return status;
   }
 
-  private Upgrade change(@Nullable Path jar) {
+  /** A script's parallelism and epoch are not taken again, since commands may have changed them. */
+  private Upgrade change(@Nullable PipelineFile code) {
     if (fromEpoch != null && fromEpoch < 1) {
       throw new IllegalArgumentException("epochs are counted from 1");
     }
     return new Upgrade(
-        jar,
+        code == null ? null : code.jar(),
         Pairs.of("--set", parameters),
-        Pairs.of("--in", inputs),
-        Pairs.of("--out", outputs),
+        PipelineFile.overridden(code == null ? Map.of() : code.inputs(), Pairs.of("--in", inputs)),
+        PipelineFile.overridden(code == null ? Map.of() : code.outputs(), Pairs.of("--out", outputs)),
         parallelism,
         EpochTime.beside(freshness, epoch),
         was -> capture == null ? was : SubmitCommand.operators(capture),

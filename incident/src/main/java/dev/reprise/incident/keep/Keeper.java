@@ -99,12 +99,18 @@ public final class Keeper {
    * @param disguised the fields whose values get pseudonyms
    * @param answers a file of {@link Answers}, which is kept with the test
    * @param parameters those that the fix adds or changes
+   * @param script the path in the project of the script that the fix was compiled from, if it was
    */
   public record Options(
       @Nullable String name,
       List<String> disguised,
       @Nullable Path answers,
-      Map<String, String> parameters) {
+      Map<String, String> parameters,
+      @Nullable String script) {
+    public Options(@Nullable String name, List<String> disguised, @Nullable Path answers, Map<String, String> parameters) {
+      this(name, disguised, answers, parameters, null);
+    }
+
     public Options(@Nullable String name, List<String> disguised, @Nullable Path answers) {
       this(name, disguised, answers, Map.of());
     }
@@ -174,6 +180,7 @@ public final class Keeper {
             new TestSource(
                 name == null ? defaultName(small.contents()) : name,
                 PipelineChoice.resolve(fixed.get(), parametersOf(small, scratch)).getClass(),
+                options.script(),
                 small.contents(),
                 shrunk.byState(),
                 shrunk.causes(),

@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name has only letters, digits, '-' and '_'
  * @param definition the pipeline's class, in whose package the test goes
+ * @param script the path in the project of the script that the class was compiled from, if it was
  * @param causes the ids of the events just after which the state is approved
  */
 record TestSource(
     String name,
     Class<?> definition,
+    @Nullable String script,
     Contents contents,
     boolean byState,
     List<String> causes,
@@ -71,7 +73,7 @@ record TestSource(
     String inPackage = definition.getPackageName();
     return """
     %simport dev.reprise.junit.Incident;
-    import org.junit.jupiter.api.DisplayName;
+    %simport org.junit.jupiter.api.DisplayName;
     import org.junit.jupiter.api.Test;
 
     /** Replays a production incident. Run with -D%s=true to approve a change in its output. */
@@ -84,6 +86,7 @@ record TestSource(
     """
         .formatted(
             inPackage.isEmpty() ? "" : "package " + inPackage + ";\n\n",
+            script == null ? "" : "import dev.reprise.sql.compile.SqlScript;\n",
             Approval.FLAG,
             className(),
             literal(scope.substring(0, Math.min(scope.length(), 200))),
@@ -99,7 +102,7 @@ record TestSource(
   private String step(String bundle, List<String> watched, boolean withState, String approved) {
     return """
         Incident.resource(%s)%s%s%s
-            .replay(%s.class)
+            .replay(%s)
             .%s(%s);
     """
         .formatted(
@@ -113,7 +116,7 @@ record TestSource(
             watched.stream()
                 .map(id -> "\n        .withStateAfter(" + literal(id) + ")")
                 .collect(joining()),
-            definitionName(),
+            script == null ? definitionName() + ".class" : "SqlScript.read(" + literal(script) + ").type()",
             withState ? "assertMatchesApprovedWithState" : "assertMatchesApproved",
             literal(approved));
   }

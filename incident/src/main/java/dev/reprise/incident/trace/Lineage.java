@@ -1,5 +1,6 @@
 package dev.reprise.incident.trace;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
@@ -20,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param causes the event itself, then what caused it, and so on back to a source's line
  * @param consequences the events that its records became, if an event and not an output was named
  * @param notes where the trace stops short, and why
+ * @param script what each operator on the way does, and where, if the pipeline is a script
  */
 public record Lineage(
-    String id, List<Cause> causes, List<NarratedEvent> consequences, List<String> notes) {
+    String id, List<Cause> causes, List<NarratedEvent> consequences, List<String> notes, List<String> script) {
 
   /**
    * One event on the way.
@@ -81,7 +83,14 @@ public record Lineage(
                       Plurals.of(Narration.MOST_EVENTS, "event"), part.contents().operator()));
         }
       }
-      return new Tracer(narrations, bundle.contents()).trace(notes);
+      Lineage traced = new Tracer(narrations, bundle.contents()).trace(notes);
+      List<String> operators = parts.all().stream().map(it -> it.contents().operator()).toList();
+      List<String> script =
+          (code.get() instanceof Scripted scripted ? scripted.parts() : List.<Scripted.Part>of()).stream()
+              .filter(it -> !it.output() && operators.contains(it.name()))
+              .map(it -> it.name() + ": " + it.description())
+              .toList();
+      return new Lineage(traced.id, traced.causes, traced.consequences, traced.notes, script);
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
     }
@@ -116,6 +125,10 @@ public record Lineage(
     if (!consequences.isEmpty()) {
       lines.add("\n" + id + " led to");
       consequences.forEach(it -> lines.add(it.toString()));
+    }
+    if (!script.isEmpty()) {
+      lines.add("\nIn the script");
+      script.forEach(it -> lines.add("  " + it));
     }
     return String.join("\n", lines);
   }

@@ -77,7 +77,7 @@ final class Tracer {
       notes.add(NarratedEvent.STATES_UNKNOWN);
     }
     notes.addAll(Objects.requireNonNull(contents.chain()).limits());
-    return new Lineage(focus.id(), causes, consequences, notes);
+    return new Lineage(focus.id(), causes, consequences, notes, List.of());
   }
 
   private Lineage.Cause cause(int at, Lineage.@Nullable Link link, List<Integer> others)

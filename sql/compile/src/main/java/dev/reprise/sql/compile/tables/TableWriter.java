@@ -93,7 +93,7 @@ public final class TableWriter {
                 .map(it -> translation.casts().text(it, "null"))
                 .toList());
     translation.statement(
-        "%s.map(String.class, r -> %s + (%s > 0 ? \"+I\" : \"-D\") + List.of(%s)).writeTo(%s, Format.text())"
+        "%s.map(String.class, r -> PrintConnector.line(%s, %s, List.of(%s))).writeTo(%s, Format.text())"
             .formatted(
                 rows,
                 JavaSource.quote(identifier == null ? "" : identifier + "> "),

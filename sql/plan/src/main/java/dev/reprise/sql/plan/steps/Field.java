@@ -10,6 +10,12 @@ public record Field(String name, RelDataType type) {
     return row.getFieldList().stream().map(it -> new Field(it.getName(), it.getType())).toList();
   }
 
+  /** The column as CREATE TABLE would declare it. */
+  @Override
+  public String toString() {
+    return name + " " + SqlTypes.text(type) + (type.isNullable() ? "" : " NOT NULL");
+  }
+
   public Field nullable(boolean nullable) {
     return new Field(name, SqlTypes.nullable(type, nullable));
   }

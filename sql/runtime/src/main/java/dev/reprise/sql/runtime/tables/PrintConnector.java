@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.tables;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +20,11 @@ public final class PrintConnector implements Connector {
   private static final Pattern CONTROLS =
       Pattern.compile("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069]");
 
+  /** Control characters are spelt out, so that a row is one line and can't command a terminal. */
+  public static String line(String prefix, int weight, List<String> values) {
+    return CONTROLS.matcher(prefix + (weight > 0 ? "+I" : "-D") + values).replaceAll(it -> "\\\\u" + HexFormat.of().toHexDigits(it.group().charAt(0)));
+  }
+
   @Override
   public String scheme() {
     return "print";
@@ -32,14 +38,10 @@ public final class PrintConnector implements Connector {
   }
 
   private record Printing(OutputStream out) implements Sink, Sink.Writer {
-    /** Control characters are spelt out, so that a row is one line and can't command a terminal. */
+    
     @Override
     public void accept(String id, Message message) throws IOException {
-      String row = new String(requireNonNull(message.value()), UTF_8);
-      String line =
-          CONTROLS
-              .matcher(row)
-              .replaceAll(it -> "\\\\u" + HexFormat.of().toHexDigits(it.group().charAt(0)));
+      String line = new String(requireNonNull(message.value()), UTF_8);
       synchronized (Printing.class) {
         out.write((line + "\n").getBytes(UTF_8));
       }

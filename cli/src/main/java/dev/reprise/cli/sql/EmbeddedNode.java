@@ -1,0 +1,84 @@
+package dev.reprise.cli.sql;
+
+import dev.reprise.sql.compile.CompiledScript;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.cluster.node.Node;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.FileTrees;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+
+/** A cluster of one node within this process. Its store is a temporary folder, and it records nothing. */
+final class EmbeddedNode implements AutoCloseable {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+
+  private final Path dir = Files.createTempDirectory("reprise-sql-");
+  private final Store store;
+  private final Node node;
+  private int names;
+  private volatile boolean cancelled;
+  private boolean closed;
+
+  EmbeddedNode() throws IOException {
+    String url = dir.resolve("store").toString();
+    node = Node.start(Node.Options.local(url, dir.resolve("node")));
+    store = Stores.open(url);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** A name for a temporary file or folder. */
+  Path newPath() {
+    return dir.resolve("query-" + ++names);
+  }
+
+  /** Returns once the pipeline has finished, or {@link #cancel} is called, and throws if it fails. */
+  void run(CompiledScript script, Map<String, String> outputs) throws IOException, InterruptedException {
+    // An output folder takes each pipeline's name only once.
+    String name = "sql-" + UUID.randomUUID().toString().substring(0, 8);
+    Duration epoch = script.settings().epoch();
+    var job = new Job(name, script.jar(), Map.of(), script.inputs(), outputs, Math.max(1, script.settings().parallelism()),
+        epoch.isZero() ? Duration.ofSeconds(2) : epoch, List.of());
+    cancelled = false;
+    try (var client = ClusterClient.connect(store)) {
+      PipelineStatus status = client.submit(job);
+      while (status.state() != PipelineStatus.State.FINISHED) {
+        if (cancelled || status.problem() != null) {
+          client.cancel(name);
+          if (cancelled) {
+            return;
+          }
+          throw new IOException(status.problem() + (status.crash() == null ? "" : "\n  on " + status.crash().event()));
+        }
+        Thread.sleep(LOOK_EVERY);
+        status = client.status(name);
+      }
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      node.close();
+      try {
+        store.close();
+        FileTrees.delete(dir);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
