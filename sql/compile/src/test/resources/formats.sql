@@ -56,3 +56,31 @@ INSERT INTO o SELECT qty FROM orders;
 --> q> +I[2]
 --> q> +I[3]
 --> q> +I[0]
+
+CREATE TABLE t (a INT, s STRING, r ROW<b BOOLEAN, l ARRAY<STRING>>) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT * FROM t;
+-- in: {"a":1.9,"s":{"x": [1, "é\n"]},"r":{"b":"maybe","l":[1.50,true,null]}}
+-- in: {"data":{"a":2,"s":"inside"}}
+
+CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT * FROM t;
+-- in: {"a":"one"}
+
+CREATE TABLE t (a INT, ts TIMESTAMP(3), d DECIMAL(3, 1), m MAP<STRING, INT>)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json', 'json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"a":"one","ts":"2027-01-01 00:00:00","d":"x","m":{"k":"v"}}
+-- in: {"a":2,"ts":"noon","d":1e999999999}
+-- in: {"a":
+
+CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json',
+  'debezium-json.schema-include' = 'true', 'debezium-json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"schema":{},"payload":{"after":{"a":1},"op":"c"}}
+-- in: {"schema":{},"payload":{"op":"t"}}
+
+CREATE TABLE t (a INT, b STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: a,b
+-- in: 1
+-- in: 2,x,y

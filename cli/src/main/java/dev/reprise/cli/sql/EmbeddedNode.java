@@ -16,6 +16,7 @@ import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Crash;
 
 /** A cluster of one node within this process. Its store is a temporary folder, and it records nothing. */
 final class EmbeddedNode implements AutoCloseable {
@@ -52,11 +53,12 @@ final class EmbeddedNode implements AutoCloseable {
       PipelineStatus status = client.submit(job);
       while (status.state() != PipelineStatus.State.FINISHED) {
         if (cancelled || status.problem() != null) {
-          client.cancel(name);
-          if (cancelled) {
+          Crash crash = client.cancel(name).crash();
+          // A reader such as head closes the pipe once it has seen enough.
+          if (cancelled || String.valueOf(status.problem()).endsWith("IOException: Broken pipe")) {
             return;
           }
-          throw new IOException(status.problem() + (status.crash() == null ? "" : "\n  on " + status.crash().event()));
+          throw new IOException(status.problem() + (crash == null ? "" : "\n  on " + crash.event()));
         }
         Thread.sleep(LOOK_EVERY);
         status = client.status(name);

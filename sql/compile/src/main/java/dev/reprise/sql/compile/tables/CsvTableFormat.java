@@ -61,6 +61,9 @@ final class CsvTableFormat implements TableFormat {
         SqlTypeUtil.isCharacter(scalar)
             ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
             : wire;
+    if (texts.ignoresErrors()) {
+      cell = nullIf(cell, "CsvMender.MISSING");
+    }
     return texts.read(
         nullLiteral == null ? cell : nullIf(cell, JavaSource.quote(nullLiteral)), scalar);
   }
@@ -79,6 +82,11 @@ final class CsvTableFormat implements TableFormat {
         : new JavaValue(
             "Objects.requireNonNullElse(%s, %s)".formatted(cell, JavaSource.quote(nullLiteral)),
             cell.type());
+  }
+
+  @Override
+  public String reader(RowClass wire) {
+    return texts.ignoresErrors() ? "Format.mended(%s, new CsvMender((char) %s, %s))".formatted(writer(wire), (int) separator, wire.fields().size()) : writer(wire);
   }
 
   @Override

@@ -79,8 +79,11 @@ final class FormattedSource implements RecordSource {
   public String arguments() {
     RowClass value = envelope == null ? rows.row : envelope.row;
     String arguments = value.token() + ", " + rows.format.reader(value);
+    String corrupt = envelope != null && rows.format instanceof JsonTableFormat json && json.ignoresErrors()
+        ? " || TableChecks.fault(%s, %s, %s) != null".formatted(envelope.get("v", "op"), envelope.get("v", "before"), envelope.get("v", "after"))
+        : "";
     if (!whole) {
-      return arguments;
+      return corrupt.isEmpty() ? arguments : "%s, Format.messages(%s, (m, v) -> v == null%s ? null : v)".formatted(value.token(), arguments, corrupt);
     }
     String message =
         translation
@@ -101,7 +104,7 @@ final class FormattedSource implements RecordSource {
         .formatted(
             message,
             arguments,
-            table.changes() == Table.Changes.UPSERTS ? "" : "v == null ? null : ",
+            table.changes() == Table.Changes.UPSERTS ? "" : "v == null" + corrupt + " ? null : ",
             key,
             metadata.contains("headers") ? "KafkaMessages.headers(m)" : "null");
   }

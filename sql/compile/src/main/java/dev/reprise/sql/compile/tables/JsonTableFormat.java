@@ -1,5 +1,9 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
 import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -55,6 +59,25 @@ final class JsonTableFormat implements TableFormat {
   @Override
   public String writer(RowClass wire) {
     return "Format.json()";
+  }
+
+  @Override
+  public String reader(RowClass wire) {
+    return "Format.mended(Format.json(), %s.ofRecords(%s))".formatted(mender(WireRecord.rowOf(wire.fields()), wire.source()), ignoresErrors());
+  }
+
+  private static String mender(RelDataType type, JavaSource source) {
+    List<String> parts = SqlTypes.parts(type).stream().map(it -> mender(it, source)).toList();
+    return "JsonMender."
+        + switch (type.getSqlTypeName()) {
+          case ROW -> "row(%s)".formatted(JavaSource.list(Step.concat(List.of("List.of(" + JavaSource.list(type.getFieldNames().stream().map(JavaSource::quote).toList()) + ")"), parts)));
+          case ARRAY -> "array(" + parts.getLast() + ")";
+          case MAP -> "map(" + parts.getLast() + ")";
+          case CHAR, VARCHAR -> "text()";
+          case BINARY, VARBINARY -> "bytes()";
+          case DECIMAL -> "scalar(BigDecimal::new)";
+          default -> (SqlTypeUtil.isIntType(type) ? "whole(" : "scalar(") + source.boxedType(type) + "::valueOf)";
+        };
   }
 
   @Override

@@ -14,23 +14,20 @@ public final class TableChecks {
   }
 
   /** Whether Debezium's record of this operation retracts its row {@code before}. */
-  public static boolean retracts(
-      @Nullable String operation, @Nullable Object before, @Nullable Object after) {
-    boolean retracts =
-        switch (operation) {
-          case "c", "r" -> false;
-          case "u", "d" -> true;
-          case null, default ->
-              throw new IllegalArgumentException(
-                  "Debezium's \"op\" must be c, r, u or d, not " + operation);
-        };
-    if (retracts && before == null) {
-      throw new IllegalArgumentException(
-          "Debezium's record lacks \"before\"; on PostgreSQL, give the table REPLICA IDENTITY"
-              + " FULL");
-    } else if (after == null && !"d".equals(operation)) {
-      throw new IllegalArgumentException("Debezium's record lacks \"after\"");
+  public static boolean retracts(@Nullable String operation, @Nullable Object before, @Nullable Object after) {
+    if (fault(operation, before, after) instanceof String fault) {
+      throw new IllegalArgumentException("Debezium's record " + fault);
     }
-    return retracts;
+    return "u".equals(operation) || "d".equals(operation);
+  }
+
+  /** What is wrong with Debezium's record, if anything is. */
+  public static @Nullable String fault(@Nullable String operation, @Nullable Object before, @Nullable Object after) {
+    if (operation == null || operation.length() != 1 || !"crud".contains(operation)) {
+      return "must have c, r, u or d as its op, not " + operation;
+    } else if (before == null && "ud".contains(operation)) {
+      return "lacks its before; on PostgreSQL, give the table REPLICA IDENTITY FULL";
+    }
+    return after == null && !operation.equals("d") ? "lacks its after" : null;
   }
 }

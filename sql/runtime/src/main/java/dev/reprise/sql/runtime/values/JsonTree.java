@@ -1,0 +1,122 @@
+package dev.reprise.sql.runtime.values;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import static java.util.stream.Collectors.joining;
+/** JSON as objects: a map, a list, a string, an {@link Atom}, or null. */
+public final class JsonTree {
+  private static final Pattern ATOM = Pattern.compile("true|false|null|-?(?:0|[1-9]\\d{0,999})(?:\\.\\d{1,1000})?(?:[eE][+-]?\\d{1,9})?");
+  private static final String ESCAPED = "\"\\\b\f\n\r\t";
+  private static final String ESCAPES = "\"\\bfnrt";
+  private static final int MAX_DEPTH = 250;
+
+  /** A number or a boolean, as it was written. */
+  public record Atom(String text) {}
+
+  private final String text;
+  private int at;
+
+  private JsonTree(String text) {
+    this.text = text;
+  }
+
+  /**
+   * Reads the one value in a text.
+   *
+   * @throws IllegalArgumentException if the text is anything else
+   */
+  public static @Nullable Object parse(String text) {
+    var in = new JsonTree(text);
+    try {
+      Object value = in.value(0);
+      check(text.substring(in.at).isBlank());
+      return value;
+    } catch (IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException("not JSON", e);
+    }
+  }
+
+  public static String print(@Nullable Object value) {
+    return switch (value) {
+      case null -> "null";
+      case Atom atom -> atom.text;
+      case List<?> array -> array.stream().map(JsonTree::print).collect(joining(",", "[", "]"));
+      case Map<?, ?> object -> object.entrySet().stream().map(it -> print(it.getKey()) + ":" + print(it.getValue())).collect(joining(",", "{", "}"));
+      default -> value.toString().chars().mapToObj(JsonTree::escaped).collect(joining("", "\"", "\""));
+    };
+  }
+
+  private static String escaped(int c) {
+    int special = ESCAPED.indexOf(c);
+    return special >= 0 ? "\\" + ESCAPES.charAt(special) : c < ' ' ? "\\u" + HexFormat.of().withUpperCase().toHexDigits((char) c) : String.valueOf((char) c);
+  }
+
+  private @Nullable Object value(int depth) {
+    check(depth < MAX_DEPTH);
+    if (take('{')) {
+      Map<String, @Nullable Object> object = new LinkedHashMap<>();
+      for (boolean more = !take('}'); more; more = hasMore('}')) {
+        check(take('"'));
+        String name = restOfString();
+        check(take(':'));
+        object.put(name, value(depth + 1));
+      }
+      return object;
+    } else if (take('[')) {
+      List<@Nullable Object> array = new ArrayList<>();
+      for (boolean more = !take(']'); more; more = hasMore(']')) {
+        array.add(value(depth + 1));
+      }
+      return array;
+    } else if (take('"')) {
+      return restOfString();
+    }
+    Matcher atom = ATOM.matcher(text).region(at, text.length());
+    check(atom.lookingAt());
+    at = atom.end();
+    return atom.group().equals("null") ? null : new Atom(atom.group());
+  }
+
+  private String restOfString() {
+    var read = new StringBuilder();
+    for (char c = text.charAt(at++); c != '"'; c = text.charAt(at++)) {
+      if (c != '\\') {
+        read.append(c);
+      } else if (text.charAt(at) == 'u') {
+        read.append((char) HexFormat.fromHexDigits(text, at + 1, at + 5));
+        at += 5;
+      } else {
+        read.append((ESCAPED + "/").charAt((ESCAPES + "/").indexOf(text.charAt(at++))));
+      }
+    }
+    return read.toString();
+  }
+
+  private boolean hasMore(char closing) {
+    boolean more = take(',');
+    check(more || take(closing));
+    return more;
+  }
+
+  /** Skips white space, and then this character if it is next. */
+  private boolean take(char c) {
+    while (" \t\r\n".indexOf(text.charAt(at)) >= 0) {
+      at++;
+    }
+    boolean next = text.charAt(at) == c;
+    at += next ? 1 : 0;
+    return next;
+  }
+
+  private static void check(boolean valid) {
+    if (!valid) {
+      throw new IllegalArgumentException("not JSON");
+    }
+  }
+}
