@@ -61,10 +61,13 @@ CREATE TABLE t (a INT, s STRING, r ROW<b BOOLEAN, l ARRAY<STRING>>) WITH ('conne
 SELECT * FROM t;
 -- in: {"a":1.9,"s":{"x": [1, "é\n"]},"r":{"b":"maybe","l":[1.50,true,null]}}
 -- in: {"data":{"a":2,"s":"inside"}}
+--> [1, {"x":[1,"é\n"]}, (FALSE, [1.50, true, NULL])]
+--> [null, null, null]
 
 CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
 SELECT * FROM t;
 -- in: {"a":"one"}
+--> fails: field a: expected a whole number, but found "one"
 
 CREATE TABLE t (a INT, ts TIMESTAMP(3), d DECIMAL(3, 1), m MAP<STRING, INT>)
   WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json', 'json.ignore-parse-errors' = 'true');
@@ -72,15 +75,19 @@ SELECT * FROM t;
 -- in: {"a":"one","ts":"2027-01-01 00:00:00","d":"x","m":{"k":"v"}}
 -- in: {"a":2,"ts":"noon","d":1e999999999}
 -- in: {"a":
+--> fails: BigInteger would overflow supported range
 
 CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json',
   'debezium-json.schema-include' = 'true', 'debezium-json.ignore-parse-errors' = 'true');
 SELECT * FROM t;
 -- in: {"schema":{},"payload":{"after":{"a":1},"op":"c"}}
 -- in: {"schema":{},"payload":{"op":"t"}}
+--> [1]
 
 CREATE TABLE t (a INT, b STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
 SELECT * FROM t;
 -- in: a,b
 -- in: 1
 -- in: 2,x,y
+--> [1, null]
+--> [null, b]

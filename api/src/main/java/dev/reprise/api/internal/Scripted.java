@@ -1,10 +1,9 @@
 package dev.reprise.api.internal;
 
-import dev.reprise.api.PipelineDefinition;
 import java.util.List;
 
 /** A definition that was compiled from a script, and so can say what its state means. */
-public interface Scripted extends PipelineDefinition {
+public interface Scripted {
   /**
    * An operator with state, or an output that takes updates.
    *
