@@ -75,7 +75,8 @@ SELECT * FROM t;
 -- in: {"a":"one","ts":"2027-01-01 00:00:00","d":"x","m":{"k":"v"}}
 -- in: {"a":2,"ts":"noon","d":1e999999999}
 -- in: {"a":
---> fails: BigInteger would overflow supported range
+--> [2, null, null, null]
+--> [null, 2027-01-01 00:00:00.000, null, {k=NULL}]
 
 CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json',
   'debezium-json.schema-include' = 'true', 'debezium-json.ignore-parse-errors' = 'true');

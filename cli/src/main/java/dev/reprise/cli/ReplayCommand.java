@@ -49,7 +49,8 @@ final class ReplayCommand implements Callable<Integer> {
       names = "--code",
       paramLabel = "JAR",
       description =
-          "Run this code or script instead of production's, and show field by field what it changes.")
+          "Run this code or script instead of production's, and show field by field what it"
+              + " changes.")
   @Nullable Path code;
 
   @Option(

@@ -41,7 +41,9 @@ public final class KeepCommand implements Callable<Integer> {
   @Option(
       names = "--code",
       paramLabel = "FIXED.jar",
-      description = "The fixed code, or a script that is in the project. Leave it out if --set is the whole fix.")
+      description =
+          "The fixed code, or a script that is in the project. Leave it out if --set is the whole"
+              + " fix.")
   @Nullable Path code;
 
   @Option(
@@ -88,9 +90,11 @@ public final class KeepCommand implements Callable<Integer> {
   }
 
   private String inProject(Path script) {
-    Path path = project.toAbsolutePath().normalize().relativize(script.toAbsolutePath().normalize());
+    Path path =
+        project.toAbsolutePath().normalize().relativize(script.toAbsolutePath().normalize());
     if (path.startsWith("..")) {
-      throw new IllegalArgumentException("the test will read %s, so that must be inside %s".formatted(script, project));
+      throw new IllegalArgumentException(
+          "the test will read %s, so that must be inside %s".formatted(script, project));
     }
     return path.toString();
   }

@@ -140,7 +140,9 @@ public final class SubmitCommand implements Callable<Integer> {
             PipelineFile.overridden(code.inputs(), Pairs.of("--in", inputs)),
             PipelineFile.overridden(code.outputs(), Pairs.of("--out", outputs)),
             parallelism != 0 ? parallelism : code.parallelism(),
-            requireNonNullElse(EpochTime.beside(freshness, epoch), requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
+            requireNonNullElse(
+                EpochTime.beside(freshness, epoch),
+                requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
             capture == null ? null : operators(capture),
             new Retention(retention.toMillis(), budget.bytes()),
             requireNonNullElse(freshness, Job.DEFAULT_FRESHNESS));

@@ -100,7 +100,8 @@ final class UpgradeOptions {
         code == null ? null : code.jar(),
         Pairs.of("--set", parameters),
         PipelineFile.overridden(code == null ? Map.of() : code.inputs(), Pairs.of("--in", inputs)),
-        PipelineFile.overridden(code == null ? Map.of() : code.outputs(), Pairs.of("--out", outputs)),
+        PipelineFile.overridden(
+            code == null ? Map.of() : code.outputs(), Pairs.of("--out", outputs)),
         parallelism,
         EpochTime.beside(freshness, epoch),
         was -> capture == null ? was : SubmitCommand.operators(capture),

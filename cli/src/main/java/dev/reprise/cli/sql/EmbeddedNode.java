@@ -1,6 +1,14 @@
 package dev.reprise.cli.sql;
 
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.cluster.node.Node;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.sql.compile.CompiledScript;
+import dev.reprise.store.FileTrees;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Crash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,16 +17,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import dev.reprise.client.ClusterClient;
-import dev.reprise.client.Job;
-import dev.reprise.cluster.node.Node;
-import dev.reprise.protocol.PipelineStatus;
-import dev.reprise.store.FileTrees;
-import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
-import dev.reprise.store.manifest.Crash;
 
-/** A cluster of one node within this process. Its store is a temporary folder, and it records nothing. */
+/**
+ * A cluster of one node within this process. Its store is a temporary folder, and it records
+ * nothing.
+ */
 final class EmbeddedNode implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
 
@@ -41,13 +44,24 @@ final class EmbeddedNode implements AutoCloseable {
     return dir.resolve("query-" + ++names);
   }
 
-  /** Returns once the pipeline has finished, or {@link #cancel} is called, and throws if it fails. */
-  void run(CompiledScript script, Map<String, String> outputs) throws IOException, InterruptedException {
+  /**
+   * Returns once the pipeline has finished, or {@link #cancel} is called, and throws if it fails.
+   */
+  void run(CompiledScript script, Map<String, String> outputs)
+      throws IOException, InterruptedException {
     // An output folder takes each pipeline's name only once.
     String name = "sql-" + UUID.randomUUID().toString().substring(0, 8);
     Duration epoch = script.settings().epoch();
-    var job = new Job(name, script.jar(), Map.of(), script.inputs(), outputs, Math.max(1, script.settings().parallelism()),
-        epoch.isZero() ? Duration.ofSeconds(2) : epoch, List.of());
+    var job =
+        new Job(
+            name,
+            script.jar(),
+            Map.of(),
+            script.inputs(),
+            outputs,
+            Math.max(1, script.settings().parallelism()),
+            epoch.isZero() ? Duration.ofSeconds(2) : epoch,
+            List.of());
     cancelled = false;
     try (var client = ClusterClient.connect(store)) {
       PipelineStatus status = client.submit(job);
@@ -58,7 +72,8 @@ final class EmbeddedNode implements AutoCloseable {
           if (cancelled || String.valueOf(status.problem()).endsWith("IOException: Broken pipe")) {
             return;
           }
-          throw new IOException(status.problem() + (crash == null ? "" : "\n  on " + crash.event()));
+          throw new IOException(
+              status.problem() + (crash == null ? "" : "\n  on " + crash.event()));
         }
         Thread.sleep(LOOK_EVERY);
         status = client.status(name);

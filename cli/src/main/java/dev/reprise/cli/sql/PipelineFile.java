@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A jar that a command was given, or one that was compiled from the script that it was given.
  *
@@ -14,13 +15,20 @@ import org.jspecify.annotations.Nullable;
  * @param parallelism zero unless a script sets it
  * @param epoch null unless a script sets it
  */
-public record PipelineFile(Path jar, Map<String, String> inputs, Map<String, String> outputs, int parallelism, @Nullable Duration epoch) {
+public record PipelineFile(
+    Path jar,
+    Map<String, String> inputs,
+    Map<String, String> outputs,
+    int parallelism,
+    @Nullable Duration epoch) {
   public static boolean isScript(Path file) {
     return file.toString().endsWith(".sql");
   }
 
   public static PipelineFile of(Path file) throws IOException {
-    return isScript(file) ? ScriptJars.compile(file) : new PipelineFile(file, Map.of(), Map.of(), 0, null);
+    return isScript(file)
+        ? ScriptJars.compile(file)
+        : new PipelineFile(file, Map.of(), Map.of(), 0, null);
   }
 
   /** The jar for an option that may have been left out. */
@@ -29,7 +37,8 @@ public record PipelineFile(Path jar, Map<String, String> inputs, Map<String, Str
   }
 
   /** A script's URLs, with those from the command line in their place. */
-  public static Map<String, String> overridden(Map<String, String> urls, Map<String, String> given) {
+  public static Map<String, String> overridden(
+      Map<String, String> urls, Map<String, String> given) {
     Map<String, String> all = new TreeMap<>(urls);
     all.putAll(given);
     return all;

@@ -1,5 +1,7 @@
 package dev.reprise.cli.sql;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.plan.syntax.Place;
@@ -8,7 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import static java.util.stream.Collectors.joining;
+
 /** Compiles scripts into jars that last as long as the command. */
 final class ScriptJars {
   private ScriptJars() {}
@@ -23,7 +25,12 @@ final class ScriptJars {
     try {
       CompiledScript compiled = SqlCompiler.compile(text, jar);
       Duration epoch = compiled.settings().epoch();
-      return new PipelineFile(jar, compiled.inputs(), compiled.outputs(), compiled.settings().parallelism(), epoch.isZero() ? null : epoch);
+      return new PipelineFile(
+          jar,
+          compiled.inputs(),
+          compiled.outputs(),
+          compiled.settings().parallelism(),
+          epoch.isZero() ? null : epoch);
     } catch (SqlRefused e) {
       throw quoting(script + ": ", text, e);
     }
@@ -40,8 +47,14 @@ final class ScriptJars {
   /** Adds the line of the script that is refused, with a mark under the place. */
   static IllegalArgumentException quoting(String prefix, String script, SqlRefused refusal) {
     Place place = refusal.place();
-    String quoted = script.lines().skip(Math.max(0, place.line() - 1)).limit(Math.min(1, place.line()))
-        .map(line -> "\n  " + line.replace('\t', ' ') + "\n " + " ".repeat(place.column()) + "^").collect(joining());
+    String quoted =
+        script
+            .lines()
+            .skip(Math.max(0, place.line() - 1))
+            .limit(Math.min(1, place.line()))
+            .map(
+                line -> "\n  " + line.replace('\t', ' ') + "\n " + " ".repeat(place.column()) + "^")
+            .collect(joining());
     return new IllegalArgumentException(prefix + refusal.getMessage() + quoted, refusal);
   }
 }

@@ -1,5 +1,8 @@
 package dev.reprise.cli.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.plan.InsertPlan;
@@ -8,6 +11,7 @@ import dev.reprise.sql.plan.functions.FunctionCatalog;
 import dev.reprise.sql.plan.syntax.ScriptParser;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.Statement;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +20,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.reprise.cli.terminal.Terminal;
-import java.io.Console;
 
 /** Runs statements one after another, in one session. */
 final class SqlShell implements AutoCloseable {
@@ -73,7 +74,11 @@ final class SqlShell implements AutoCloseable {
     try (var files = Files.newDirectoryStream(changes, "*.txt")) {
       for (Path file : files) {
         try (Stream<String> lines = Files.lines(file)) {
-          lines.forEach(line -> counts.merge(line.substring(2), line.startsWith("+") ? 1L : -1L, (a, b) -> a + b == 0 ? null : a + b));
+          lines.forEach(line ->
+              counts.merge(
+                  line.substring(2),
+                  line.startsWith("+") ? 1L : -1L,
+                  (a, b) -> a + b == 0 ? null : a + b));
         }
       }
     }
@@ -88,7 +93,8 @@ final class SqlShell implements AutoCloseable {
       return;
     }
     sun.misc.Signal.handle(new sun.misc.Signal("INT"), _ -> node.cancel());
-    Terminal.note("End each statement with a semicolon. Ctrl-C ends a query, and Ctrl-D the session.");
+    Terminal.note(
+        "End each statement with a semicolon. Ctrl-C ends a query, and Ctrl-D the session.");
     String typed = "";
     for (String line; (line = console.readLine(typed.isEmpty() ? "sql> " : "...> ")) != null; ) {
       typed += line + "\n";

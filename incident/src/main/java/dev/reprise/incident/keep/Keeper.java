@@ -107,7 +107,11 @@ public final class Keeper {
       @Nullable Path answers,
       Map<String, String> parameters,
       @Nullable String script) {
-    public Options(@Nullable String name, List<String> disguised, @Nullable Path answers, Map<String, String> parameters) {
+    public Options(
+        @Nullable String name,
+        List<String> disguised,
+        @Nullable Path answers,
+        Map<String, String> parameters) {
       this(name, disguised, answers, parameters, null);
     }
 

@@ -116,7 +116,9 @@ record TestSource(
             watched.stream()
                 .map(id -> "\n        .withStateAfter(" + literal(id) + ")")
                 .collect(joining()),
-            script == null ? definitionName() + ".class" : "SqlScript.read(" + literal(script) + ").type()",
+            script == null
+                ? definitionName() + ".class"
+                : "SqlScript.read(" + literal(script) + ").type()",
             withState ? "assertMatchesApprovedWithState" : "assertMatchesApproved",
             literal(approved));
   }

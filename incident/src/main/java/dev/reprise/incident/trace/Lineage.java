@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param script what each operator on the way does, and where, if the pipeline is a script
  */
 public record Lineage(
-    String id, List<Cause> causes, List<NarratedEvent> consequences, List<String> notes, List<String> script) {
+    String id,
+    List<Cause> causes,
+    List<NarratedEvent> consequences,
+    List<String> notes,
+    List<String> script) {
 
   /**
    * One event on the way.
@@ -86,10 +90,11 @@ public record Lineage(
       Lineage traced = new Tracer(narrations, bundle.contents()).trace(notes);
       List<String> operators = parts.all().stream().map(it -> it.contents().operator()).toList();
       List<String> script =
-          (code.get() instanceof Scripted scripted ? scripted.parts() : List.<Scripted.Part>of()).stream()
-              .filter(it -> !it.output() && operators.contains(it.name()))
-              .map(it -> it.name() + ": " + it.description())
-              .toList();
+          (code.get() instanceof Scripted scripted ? scripted.parts() : List.<Scripted.Part>of())
+              .stream()
+                  .filter(it -> !it.output() && operators.contains(it.name()))
+                  .map(it -> it.name() + ": " + it.description())
+                  .toList();
       return new Lineage(traced.id, traced.causes, traced.consequences, traced.notes, script);
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);

@@ -335,7 +335,7 @@ final class Translator implements Translation {
     import java.util.*;
     import org.jspecify.annotations.Nullable;
 
-    public final class Script implements Scripted {
+    public final class Script implements PipelineDefinition, Scripted {
       public void define(Pipeline pipeline) {
     %s  }
 

@@ -86,7 +86,10 @@ final class CsvTableFormat implements TableFormat {
 
   @Override
   public String reader(RowClass wire) {
-    return texts.ignoresErrors() ? "Format.mended(%s, new CsvMender((char) %s, %s))".formatted(writer(wire), (int) separator, wire.fields().size()) : writer(wire);
+    return texts.ignoresErrors()
+        ? "Format.mended(%s, new CsvMender((char) %s, %s))"
+            .formatted(writer(wire), (int) separator, wire.fields().size())
+        : writer(wire);
   }
 
   @Override

@@ -79,11 +79,19 @@ final class FormattedSource implements RecordSource {
   public String arguments() {
     RowClass value = envelope == null ? rows.row : envelope.row;
     String arguments = value.token() + ", " + rows.format.reader(value);
-    String corrupt = envelope != null && rows.format instanceof JsonTableFormat json && json.ignoresErrors()
-        ? " || TableChecks.fault(%s, %s, %s) != null".formatted(envelope.get("v", "op"), envelope.get("v", "before"), envelope.get("v", "after"))
-        : "";
+    String corrupt =
+        envelope != null && rows.format instanceof JsonTableFormat json && json.ignoresErrors()
+            ? " || TableChecks.fault(%s, %s, %s) != null"
+                .formatted(
+                    envelope.get("v", "op"),
+                    envelope.get("v", "before"),
+                    envelope.get("v", "after"))
+            : "";
     if (!whole) {
-      return corrupt.isEmpty() ? arguments : "%s, Format.messages(%s, (m, v) -> v == null%s ? null : v)".formatted(value.token(), arguments, corrupt);
+      return corrupt.isEmpty()
+          ? arguments
+          : "%s, Format.messages(%s, (m, v) -> v == null%s ? null : v)"
+              .formatted(value.token(), arguments, corrupt);
     }
     String message =
         translation

@@ -1,14 +1,14 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.code.JavaSource;
-import dev.reprise.sql.plan.steps.Step;
-import dev.reprise.sql.plan.types.SqlTypes;
-import java.util.List;
 import dev.reprise.sql.compile.code.CastCode;
+import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.TableOptions;
+import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
@@ -63,20 +63,36 @@ final class JsonTableFormat implements TableFormat {
 
   @Override
   public String reader(RowClass wire) {
-    return "Format.mended(Format.json(), %s.ofRecords(%s))".formatted(mender(WireRecord.rowOf(wire.fields()), wire.source()), ignoresErrors());
+    return "Format.mended(Format.json(), %s.ofRecords(%s))"
+        .formatted(mender(WireRecord.rowOf(wire.fields()), wire.source()), ignoresErrors());
   }
 
   private static String mender(RelDataType type, JavaSource source) {
     List<String> parts = SqlTypes.parts(type).stream().map(it -> mender(it, source)).toList();
     return "JsonMender."
         + switch (type.getSqlTypeName()) {
-          case ROW -> "row(%s)".formatted(JavaSource.list(Step.concat(List.of("List.of(" + JavaSource.list(type.getFieldNames().stream().map(JavaSource::quote).toList()) + ")"), parts)));
+          case ROW ->
+              "row(%s)"
+                  .formatted(
+                      JavaSource.list(
+                          Step.concat(
+                              List.of(
+                                  "List.of("
+                                      + JavaSource.list(
+                                          type.getFieldNames().stream()
+                                              .map(JavaSource::quote)
+                                              .toList())
+                                      + ")"),
+                              parts)));
           case ARRAY -> "array(" + parts.getLast() + ")";
           case MAP -> "map(" + parts.getLast() + ")";
           case CHAR, VARCHAR -> "text()";
           case BINARY, VARBINARY -> "bytes()";
           case DECIMAL -> "scalar(BigDecimal::new)";
-          default -> (SqlTypeUtil.isIntType(type) ? "whole(" : "scalar(") + source.boxedType(type) + "::valueOf)";
+          default ->
+              (SqlTypeUtil.isIntType(type) ? "whole(" : "scalar(")
+                  + source.boxedType(type)
+                  + "::valueOf)";
         };
   }
 

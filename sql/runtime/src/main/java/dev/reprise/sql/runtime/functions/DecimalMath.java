@@ -15,7 +15,13 @@ public final class DecimalMath {
     if (value == null) {
       return null;
     }
-    BigDecimal scaled = value.setScale(scale, RoundingMode.HALF_UP);
+    // Rescaling a number such as 1e99999999 from an input would take minutes.
+    long digits = value.signum() == 0 ? Long.MIN_VALUE : (long) value.precision() - value.scale();
+    if (digits > precision) {
+      return null;
+    }
+    BigDecimal scaled =
+        (digits < -scale ? BigDecimal.ZERO : value).setScale(scale, RoundingMode.HALF_UP);
     return scaled.precision() > precision ? null : scaled;
   }
 

@@ -1,5 +1,8 @@
 package dev.reprise.sql.runtime.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.sql.runtime.values.JsonTree;
 import java.math.BigDecimal;
 import java.util.Base64;
@@ -8,22 +11,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Rewrites JSON that Flink takes and Reprise's strict parser does not, such as an object for a
  * STRING. Each mender is for one type, and throws if a value can't be made to fit it.
  */
 @FunctionalInterface
 public interface JsonMender {
-  /** {@code value} is a {@link JsonTree}'s. With {@code ignoring}, parts of it that don't fit become null. */
+  /**
+   * {@code value} is a {@link JsonTree}'s. With {@code ignoring}, parts of it that don't fit become
+   * null.
+   */
   Object mend(Object value, boolean ignoring);
 
-  /** Mends whole records. One that can't be is left for the parser to refuse, or with {@code ignoring} passed over. */
+  /**
+   * Mends whole records. One that can't be is left for the parser to refuse, or with {@code
+   * ignoring} passed over.
+   */
   default Function<byte[], byte @Nullable []> ofRecords(boolean ignoring) {
     return bytes -> {
       try {
-        return JsonTree.print(mend(requireNonNull(JsonTree.parse(new String(bytes, UTF_8))), ignoring)).getBytes(UTF_8);
+        return JsonTree.print(
+                mend(requireNonNull(JsonTree.parse(new String(bytes, UTF_8))), ignoring))
+            .getBytes(UTF_8);
       } catch (RuntimeException _) {
         // Flink reads an array as many rows, so passing over one would lose them.
         return ignoring && !new String(bytes, UTF_8).matches("(?s)\\s*\\[\\s*\\{.*") ? null : bytes;
@@ -50,15 +60,22 @@ public interface JsonMender {
     return (value, _) -> textOf(value);
   }
 
-  /** For a type whose text {@code parser} reads, and whose {@code toString} gives that text again. */
+  /**
+   * For a type whose text {@code parser} reads, and whose {@code toString} gives that text again.
+   */
   static JsonMender scalar(Function<String, Object> parser) {
     return (value, _) -> parser.apply(textOf(value).trim()).toString();
   }
 
   /** A number loses its fraction, but text must have none. */
   static JsonMender whole(Function<String, Object> parser) {
-    return (value, ignoring) -> scalar(parser).mend(
-        value instanceof JsonTree.Atom(String number) && !number.matches("-?\\d+") ? BigDecimal.valueOf(Double.parseDouble(number)).toBigInteger().toString() : value, ignoring);
+    return (value, ignoring) ->
+        scalar(parser)
+            .mend(
+                value instanceof JsonTree.Atom(String number) && !number.matches("-?\\d+")
+                    ? BigDecimal.valueOf(Double.parseDouble(number)).toBigInteger().toString()
+                    : value,
+                ignoring);
   }
 
   static JsonMender bytes() {
@@ -66,7 +83,8 @@ public interface JsonMender {
   }
 
   static JsonMender array(JsonMender element) {
-    return (value, ignoring) -> ((List<?>) value).stream().map(it -> element.part(it, ignoring)).toList();
+    return (value, ignoring) ->
+        ((List<?>) value).stream().map(it -> element.part(it, ignoring)).toList();
   }
 
   static JsonMender map(JsonMender values) {

@@ -1,6 +1,5 @@
 package dev.reprise.sql.runtime.tables;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Prints each record as it is made, on {@code print://out} or {@code print://err} of its node. */
@@ -22,7 +22,9 @@ public final class PrintConnector implements Connector {
 
   /** Control characters are spelt out, so that a row is one line and can't command a terminal. */
   public static String line(String prefix, int weight, List<String> values) {
-    return CONTROLS.matcher(prefix + (weight > 0 ? "+I" : "-D") + values).replaceAll(it -> "\\\\u" + HexFormat.of().toHexDigits(it.group().charAt(0)));
+    return CONTROLS
+        .matcher(prefix + (weight > 0 ? "+I" : "-D") + values)
+        .replaceAll(it -> "\\\\u" + HexFormat.of().toHexDigits(it.group().charAt(0)));
   }
 
   @Override
@@ -38,7 +40,7 @@ public final class PrintConnector implements Connector {
   }
 
   private record Printing(OutputStream out) implements Sink, Sink.Writer {
-    
+
     @Override
     public void accept(String id, Message message) throws IOException {
       String line = new String(requireNonNull(message.value()), UTF_8);

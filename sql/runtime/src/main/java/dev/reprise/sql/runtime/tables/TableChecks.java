@@ -14,7 +14,8 @@ public final class TableChecks {
   }
 
   /** Whether Debezium's record of this operation retracts its row {@code before}. */
-  public static boolean retracts(@Nullable String operation, @Nullable Object before, @Nullable Object after) {
+  public static boolean retracts(
+      @Nullable String operation, @Nullable Object before, @Nullable Object after) {
     if (fault(operation, before, after) instanceof String fault) {
       throw new IllegalArgumentException("Debezium's record " + fault);
     }
@@ -22,7 +23,8 @@ public final class TableChecks {
   }
 
   /** What is wrong with Debezium's record, if anything is. */
-  public static @Nullable String fault(@Nullable String operation, @Nullable Object before, @Nullable Object after) {
+  public static @Nullable String fault(
+      @Nullable String operation, @Nullable Object before, @Nullable Object after) {
     if (operation == null || operation.length() != 1 || !"crud".contains(operation)) {
       return "must have c, r, u or d as its op, not " + operation;
     } else if (before == null && "ud".contains(operation)) {

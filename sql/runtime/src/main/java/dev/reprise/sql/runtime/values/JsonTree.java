@@ -1,5 +1,7 @@
 package dev.reprise.sql.runtime.values;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -8,10 +10,12 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static java.util.stream.Collectors.joining;
+
 /** JSON as objects: a map, a list, a string, an {@link Atom}, or null. */
 public final class JsonTree {
-  private static final Pattern ATOM = Pattern.compile("true|false|null|-?(?:0|[1-9]\\d{0,999})(?:\\.\\d{1,1000})?(?:[eE][+-]?\\d{1,9})?");
+  private static final Pattern ATOM =
+      Pattern.compile(
+          "true|false|null|-?(?:0|[1-9]\\d{0,999})(?:\\.\\d{1,1000})?(?:[eE][+-]?\\d{1,9})?");
   private static final String ESCAPED = "\"\\\b\f\n\r\t";
   private static final String ESCAPES = "\"\\bfnrt";
   private static final int MAX_DEPTH = 250;
@@ -47,14 +51,22 @@ public final class JsonTree {
       case null -> "null";
       case Atom atom -> atom.text;
       case List<?> array -> array.stream().map(JsonTree::print).collect(joining(",", "[", "]"));
-      case Map<?, ?> object -> object.entrySet().stream().map(it -> print(it.getKey()) + ":" + print(it.getValue())).collect(joining(",", "{", "}"));
-      default -> value.toString().chars().mapToObj(JsonTree::escaped).collect(joining("", "\"", "\""));
+      case Map<?, ?> object ->
+          object.entrySet().stream()
+              .map(it -> print(it.getKey()) + ":" + print(it.getValue()))
+              .collect(joining(",", "{", "}"));
+      default ->
+          value.toString().chars().mapToObj(JsonTree::escaped).collect(joining("", "\"", "\""));
     };
   }
 
   private static String escaped(int c) {
     int special = ESCAPED.indexOf(c);
-    return special >= 0 ? "\\" + ESCAPES.charAt(special) : c < ' ' ? "\\u" + HexFormat.of().withUpperCase().toHexDigits((char) c) : String.valueOf((char) c);
+    return special >= 0
+        ? "\\" + ESCAPES.charAt(special)
+        : c < ' '
+            ? "\\u" + HexFormat.of().withUpperCase().toHexDigits((char) c)
+            : String.valueOf((char) c);
   }
 
   private @Nullable Object value(int depth) {
