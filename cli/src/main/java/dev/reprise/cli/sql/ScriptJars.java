@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import java.nio.charset.CharacterCodingException;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.CompiledScript;
@@ -39,7 +40,7 @@ final class ScriptJars {
   static String read(Path script) throws IOException {
     try {
       return Files.readString(script);
-    } catch (java.nio.charset.CharacterCodingException e) {
+    } catch (CharacterCodingException e) {
       throw new IllegalArgumentException(script + " is not text in UTF-8", e);
     }
   }

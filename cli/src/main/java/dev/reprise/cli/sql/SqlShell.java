@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import sun.misc.Signal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.cli.terminal.Terminal;
@@ -92,7 +93,7 @@ final class SqlShell implements AutoCloseable {
       run("", new String(System.in.readAllBytes(), UTF_8));
       return;
     }
-    sun.misc.Signal.handle(new sun.misc.Signal("INT"), _ -> node.cancel());
+    Signal.handle(new Signal("INT"), _ -> node.cancel());
     Terminal.note(
         "End each statement with a semicolon. Ctrl-C ends a query, and Ctrl-D the session.");
     String typed = "";

@@ -1,5 +1,6 @@
 package dev.reprise.data.codec;
 
+import dev.reprise.api.internal.ShownAs;
 import dev.reprise.api.JsonName;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedElement;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Schemas {
   public static final String JSON_NAME = "jsonName";
   static final String JSON_NAMES = "jsonNames";
+  static final String SHOWN_AS = "shownAs";
   private static final Pattern BETWEEN_WORDS =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll}{2})");
   private static final Pattern NOT_IN_AVRO_NAMES = Pattern.compile("[^\\p{L}\\d_]|^(?=\\d)");
@@ -96,6 +98,10 @@ public final class Schemas {
       schema = ofGeneric(generic, where);
     } else if (annotated.getType() instanceof Class<?> type) {
       schema = ofClass(type, where);
+      if (annotated.getAnnotation(ShownAs.class) instanceof ShownAs shown) {
+        schema = Schema.create(schema.getType());
+        schema.addProp(SHOWN_AS, shown.value().name());
+      }
     } else {
       throw refusal(where, annotated.getType().getTypeName() + " is not one definite type");
     }

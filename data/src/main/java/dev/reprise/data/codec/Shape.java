@@ -1,5 +1,6 @@
 package dev.reprise.data.codec;
 
+import dev.reprise.api.internal.ShownAs;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.types.RulesInForce;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class Shape {
   private final List<Shape> parts = new ArrayList<>();
 
   private boolean unsigned;
+  private ShownAs.@Nullable Time shownAs;
 
   private Shape(Kind kind, String name, String fullName) {
     this.fullName = fullName;
@@ -47,6 +49,11 @@ public final class Shape {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** The kind of time that a whole number counts, if the tools are to print it as one. */
+  public ShownAs.@Nullable Time shownAs() {
+    return shownAs;
   }
 
   /** Whether a whole number stands for one that is never negative. */
@@ -197,7 +204,10 @@ public final class Shape {
           }
         }
       }
-      case BYTE, SHORT, INT, LONG -> shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
+      case BYTE, SHORT, INT, LONG -> {
+        shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
+        shape.shownAs = schema.getProp(Schemas.SHOWN_AS) instanceof String time ? ShownAs.Time.valueOf(time) : null;
+      }
       default -> {}
     }
     return shape;

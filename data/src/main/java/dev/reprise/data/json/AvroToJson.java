@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.api.internal.ShownAs;
 import static dev.reprise.data.codec.WriterGenerator.NUMBER_BYTES;
 import static dev.reprise.data.json.JsonOutput.writeAscii;
 import static dev.reprise.data.json.JsonOutput.writeString;
@@ -46,6 +47,8 @@ final class AvroToJson {
                 default -> Long.toUnsignedString((Long) value);
               },
               out);
+        } else if (shape.shownAs() instanceof ShownAs.Time time) {
+          writeAscii(ShownTimes.print(time, ((Number) value).longValue()), out);
         } else {
           printScalar(value, out);
         }

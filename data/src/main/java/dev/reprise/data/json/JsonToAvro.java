@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.api.internal.ShownAs;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
@@ -61,7 +62,20 @@ final class JsonToAvro {
         var names = new MemberNames(shape);
         yield (in, out, _) -> Scalars.writeIndex(JsonStrings.readMember(in, names), out);
       }
-      default -> (in, out, _) -> Scalars.write(shape.kind(), readScalar(shape.kind(), in), out);
+      default -> {
+        Step plain = (in, out, _) -> Scalars.write(shape.kind(), readScalar(shape.kind(), in), out);
+        yield shape.shownAs() instanceof ShownAs.Time time ? timeOr(plain, time) : plain;
+      }
+    };
+  }
+
+  private static Step timeOr(Step number, ShownAs.Time time) {
+    return (in, out, depth) -> {
+      if (in.peek() == '"') {
+        out.writeZigzag((Long) parse(in, ShownTimes.print(time, 0), text -> ShownTimes.parse(time, text)));
+      } else {
+        number.copy(in, out, depth);
+      }
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
@@ -22,12 +23,15 @@ public final class SchemaJson {
 
   /**
    * Encodes a value as a person would type it: JSON, where a value that is one string needs no
-   * quotes unless it starts with one.
+   * quotes unless it starts with one. A record of one field may be given as that field.
    *
    * @throws IllegalArgumentException naming the field, if the text doesn't fit the schema
    */
   public static byte[] encode(Schema schema, String text) {
     Shape shape = Shape.of(schema);
+    if (shape.kind() == Kind.RECORD && shape.memberCount() == 1 && !text.stripLeading().startsWith("{")) {
+      return encode(schema, asObject(shape.member(0), text));
+    }
     JsonToAvro.Step step = JsonToAvro.of(shape, FieldDefaults.NONE);
     var out = new ByteWriter();
     try {
@@ -43,5 +47,18 @@ public final class SchemaJson {
           "Can't read " + text + " as " + shape + ": " + e.getMessage(), e);
     }
     return out.toArray();
+  }
+
+  private static String asObject(Shape.Member field, String text) {
+    Shape held = field.shape().kind() == Kind.NULLABLE ? field.shape().element() : field.shape();
+    var json = new ByteWriter();
+    JsonOutput.writeString(field.jsonName(), json);
+    json.writeByte(':');
+    if ((JsonToAvro.isText(held) || held.shownAs() != null) && !QUOTED.matcher(text).matches()) {
+      JsonOutput.writeString(text, json);
+    } else {
+      Utf8.encode(text, json);
+    }
+    return "{" + Utf8.decode(json.array(), 0, json.size()) + "}";
   }
 }

@@ -1,0 +1,73 @@
+package dev.reprise.sql.compile;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.junit.TestPipeline;
+
+@Tag("slow")
+public class ScriptJarTest {
+  private static final String SCRIPT =
+      """
+      CREATE FUNCTION Describe_It AS 'dev.reprise.sql.compile.ScriptJarTest$Describe';
+      CREATE TABLE t (n INT, s STRING, d DATE) WITH ('connector' = 'kafka', 'topic' = 't', 'format' = 'json',
+        'scan.startup.mode' = 'latest-offset', 'properties.bootstrap.servers' = 'localhost:1',
+        'properties.sasl.password' = 'open&sesame');
+      SELECT describe_it(n), describe_it(s), describe_it(d), word
+      FROM t LEFT JOIN UNNEST(describe_it(s, ' ')) AS u (word) ON TRUE;
+      """;
+
+  @TempDir Path dir;
+
+  /** A user's function. */
+  public static final class Describe {
+    public long eval(long n) {
+      return n + 1;
+    }
+
+    public String eval(String text) throws IOException {
+      return text == null ? "none" : "text";
+    }
+
+    public LocalDateTime eval(LocalDate day) {
+      return day == null ? null : day.atTime(12, 0);
+    }
+
+    public List<String> eval(String text, String separator) {
+      return text == null ? null : List.of(text.split(separator, -1));
+    }
+  }
+
+  @Test
+  void theJarRunsAloneWithTheUsersFunctions() throws IOException {
+    try (var code = PipelineCode.load(compile("a.jar").jar());
+        var test = TestPipeline.of(code)) {
+      assertThat(test.sendLines("t", "{\"n\":1,\"s\":\"a b\",\"d\":\"2027-01-02\"}\n{}").lines("result"))
+          .containsExactly("+I[2, text, 2027-01-02 12:00:00.000000, a]", "+I[2, text, 2027-01-02 12:00:00.000000, b]", "+I[null, none, null, null]");
+    }
+  }
+
+  @Test
+  void oneScriptGivesOneJar() throws IOException {
+    assertThat(compile("a.jar").jar()).hasSameBinaryContentAs(compile("b.jar").jar());
+  }
+
+  @Test
+  void addressesStayOutOfTheJar() throws IOException {
+    CompiledScript compiled = compile("a.jar");
+    assertThat(compiled.inputs()).isEqualTo(Map.of("t", "kafka://localhost:1/t?idle=never&sasl.password=open%26sesame&start=latest"));
+    assertThat(SqlCompiler.compile(SCRIPT.replace("sesame", "barley"), dir.resolve("b.jar")).jar()).hasSameBinaryContentAs(compiled.jar());
+  }
+
+  private CompiledScript compile(String jar) throws IOException {
+    return SqlCompiler.compile(SCRIPT, dir.resolve(jar));
+  }
+}
