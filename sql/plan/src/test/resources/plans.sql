@@ -1,21 +1,21 @@
 SELECT auction, COUNT(*) AS n, AVG(price) AS mean, COUNT(DISTINCT bidder) FILTER (WHERE price > 5) AS rich, LISTAGG(url, ';') AS urls, LAST_VALUE(url) AS latest
 FROM bid GROUP BY auction HAVING COUNT(*) > 1;
 --> select auction, n, mean, rich, urls, latest where (n > 1)
--->   aggregate COUNT(*), AVG(price), COUNT(DISTINCT bidder) FILTER $f3, LISTAGG(url, ';'), LAST_VALUE(url) group by auction
+-->   aggregate COUNT(*), AVG(price), COUNT(DISTINCT bidder) FILTER IS TRUE((price > 5)), LISTAGG(url, ';'), LAST_VALUE(url) group by auction
 -->     select auction, price, bidder, IS TRUE((price > 5)), url
 -->       read bid (auction, bidder, price, url)
 
 SELECT window_end, auction, SUM(price * 2) AS s FROM TABLE(HOP(TABLE bid, DESCRIPTOR(ts), INTERVAL '100' SECOND, INTERVAL '1' HOUR))
 WHERE url <> '' GROUP BY window_start, window_end, auction;
 --> select window_end, auction, s
--->   aggregate SUM($f3) group by auction in HOP(ts, 3600000 ms, every 100000 ms)
--->     select auction, (price * 2), ts where (url <> CAST('' AS STRING))
+-->   aggregate SUM((price * 2)) group by auction in HOP(ts, 3600000 ms, every 100000 ms)
+-->     select auction, (price * 2), ts where (url <> '')
 -->       read bid (auction, price, url, ts)
 
 SELECT window_time, COUNT(*) AS n FROM CUMULATE(DATA => TABLE bid, TIMECOL => DESCRIPTOR(pt), SIZE => INTERVAL '1' DAY, STEP => INTERVAL '1' HOUR)
 GROUP BY window_start, window_end, window_time;
 --> select window_time, n
--->   aggregate COUNT(*) in CUMULATE(pt, 86400000 ms, every 3600000 ms)
+-->   aggregate COUNT(*) in CUMULATE(PROCTIME(), 86400000 ms, every 3600000 ms)
 -->     select PROCTIME()
 -->       read bid ()
 
@@ -52,7 +52,7 @@ SELECT url, n FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY auction ORDER BY p
 
 SELECT url FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY auction % 2 ORDER BY pt) AS n FROM bid) WHERE n = 1;
 --> select url
--->   rows 1 to 1 partition by $f6 order by pt
+-->   rows 1 to 1 partition by MOD(auction, 2) order by PROCTIME()
 -->     select url, PROCTIME(), MOD(auction, 2)
 -->       read bid (auction, url)
 
@@ -72,36 +72,36 @@ FROM bid WINDOW w AS (PARTITION BY bidder ORDER BY ts RANGE BETWEEN INTERVAL '1'
 --> select s, a, l
 -->   aggregate LAG(url, 2) over order by ts range unbounded preceding
 -->     select url, ts, s, a
--->       aggregate SUM(price), AVG($f6) over partition by bidder order by ts range 60000 ms preceding
+-->       aggregate SUM(price), AVG((price + 1)) over partition by bidder order by ts range 60000 ms preceding
 -->         select bidder, price, url, ts, (price + 1)
 -->           read bid (bidder, price, url, ts)
 
 SELECT name, price FROM auction A, bid B WHERE A.id = B.auction AND B.ts BETWEEN A.ts AND A.ts + INTERVAL '1' HOUR AND seller = 7;
 --> select name, price
--->   inner join on ((id0 = auction) AND (ts >= ts) AND (ts <= (ts + 3600000 ms)))
--->     select name, ts, CAST(id AS BIGINT) where (seller = CAST(7 AS BIGINT))
+-->   inner join on ((CAST(left.id AS BIGINT) = right.auction) AND (right.ts >= left.ts) AND (right.ts <= (left.ts + 3600000 ms)))
+-->     select name, ts, CAST(id AS BIGINT) where (seller = 7)
 -->       read auction (id, seller, name, ts)
 -->     read bid (auction, price, ts)
 
 SELECT name, price FROM bid LEFT JOIN auction ON id = auction AND name <> '' WHERE price > 1;
 --> select name, price
--->   left join on (id0 = auction)
+-->   left join on (CAST(right.id AS BIGINT) = left.auction)
 -->     select auction, price where (price > 1)
 -->       read bid (auction, price)
--->     select name, CAST(id AS BIGINT) where (name <> CAST('' AS STRING))
+-->     select name, CAST(id AS BIGINT) where (name <> '')
 -->       read auction (id, name)
 
 SELECT name, price FROM bid B LEFT JOIN auction FOR SYSTEM_TIME AS OF B.ts AS A ON MOD(B.price, 10) = A.id WHERE seller > 0;
 --> select name, price where (seller > 0)
--->   left join as of ts on (MOD(price, 10) = id)
+-->   left join as of left.ts on (MOD(left.price, 10) = right.id)
 -->     read bid (price, ts)
 -->     read auction (id, seller, name, ts)
 
 SELECT A.name, C.name FROM bid B JOIN auction FOR SYSTEM_TIME AS OF B.pt AS A ON B.price = A.id JOIN auction FOR SYSTEM_TIME AS OF B.pt AS C ON A.seller = C.id;
 --> select name, name
--->   inner join as of pt on (seller = CAST(id AS BIGINT))
+-->   inner join as of left.pt on (left.seller = CAST(right.id AS BIGINT))
 -->     select pt, seller, name
--->       inner join as of pt on (price = id)
+-->       inner join as of PROCTIME() on (left.price = right.id)
 -->         select price, PROCTIME()
 -->           read bid (price)
 -->         read auction (id, seller, name, ts)
@@ -109,14 +109,14 @@ SELECT A.name, C.name FROM bid B JOIN auction FOR SYSTEM_TIME AS OF B.pt AS A ON
 
 SELECT url FROM bid WHERE bidder IN (SELECT seller FROM auction);
 --> select url
--->   inner join on (bidder = seller)
+-->   inner join on (left.bidder = right.seller)
 -->     read bid (bidder, url)
 -->     aggregate group by seller
 -->       read auction (seller)
 
 SELECT url FROM bid WHERE price = (SELECT MAX(price) FROM bid);
 --> select url
--->   inner join on (price = EXPR$0)
+-->   inner join on (left.price = right.EXPR$0)
 -->     read bid (price, url)
 -->     aggregate MAX(price)
 -->       read bid (price)
@@ -126,5 +126,4 @@ SELECT DISTINCT bidder FROM bid UNION SELECT seller FROM auction;
 -->   union all
 -->     aggregate group by bidder
 -->       read bid (bidder)
--->     select seller
--->       read auction (seller)
+-->     read auction (seller)

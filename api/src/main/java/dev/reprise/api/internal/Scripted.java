@@ -10,9 +10,15 @@ public interface Scripted {
    * @param description what it does, and where the script asks for that
    * @param meaning equal in two versions just if the one can carry on with what the other has kept
    * @param updatedBy the operators that may retract rows which they have sent it
+   * @param updates equal in two versions just if those retractions match in both
    */
   record Part(
-      String name, boolean output, String description, String meaning, List<String> updatedBy) {}
+      String name,
+      boolean output,
+      String description,
+      String meaning,
+      List<String> updatedBy,
+      String updates) {}
 
   List<Part> parts();
 }

@@ -5,7 +5,10 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Has the tools print an {@code int} or a {@code long} as the time that it counts. It is stored as any other. */
+/**
+ * Has the tools print an {@code int} or a {@code long} as the time that it counts. It is stored as
+ * any other.
+ */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE_USE)
 public @interface ShownAs {

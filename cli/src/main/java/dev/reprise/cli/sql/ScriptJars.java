@@ -1,6 +1,5 @@
 package dev.reprise.cli.sql;
 
-import java.nio.charset.CharacterCodingException;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.CompiledScript;
@@ -8,6 +7,7 @@ import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.reprise.cli.sql;
 
-import sun.misc.Signal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.cli.terminal.Terminal;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import sun.misc.Signal;
 
 /** Runs statements one after another, in one session. */
 final class SqlShell implements AutoCloseable {

@@ -1,7 +1,7 @@
 package dev.reprise.data.codec;
 
-import dev.reprise.api.internal.ShownAs;
 import dev.reprise.api.JsonName;
+import dev.reprise.api.internal.ShownAs;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;

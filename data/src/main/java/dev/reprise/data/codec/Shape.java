@@ -206,7 +206,10 @@ public final class Shape {
       }
       case BYTE, SHORT, INT, LONG -> {
         shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
-        shape.shownAs = schema.getProp(Schemas.SHOWN_AS) instanceof String time ? ShownAs.Time.valueOf(time) : null;
+        shape.shownAs =
+            schema.getProp(Schemas.SHOWN_AS) instanceof String time
+                ? ShownAs.Time.valueOf(time)
+                : null;
       }
       default -> {}
     }

@@ -1,10 +1,10 @@
 package dev.reprise.data.json;
 
-import dev.reprise.api.internal.ShownAs;
 import static dev.reprise.data.codec.WriterGenerator.NUMBER_BYTES;
 import static dev.reprise.data.json.JsonOutput.writeAscii;
 import static dev.reprise.data.json.JsonOutput.writeString;
 
+import dev.reprise.api.internal.ShownAs;
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;

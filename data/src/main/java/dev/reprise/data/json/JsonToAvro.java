@@ -72,7 +72,8 @@ final class JsonToAvro {
   private static Step timeOr(Step number, ShownAs.Time time) {
     return (in, out, depth) -> {
       if (in.peek() == '"') {
-        out.writeZigzag((Long) parse(in, ShownTimes.print(time, 0), text -> ShownTimes.parse(time, text)));
+        out.writeZigzag(
+            (Long) parse(in, ShownTimes.print(time, 0), text -> ShownTimes.parse(time, text)));
       } else {
         number.copy(in, out, depth);
       }

@@ -1,9 +1,9 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.codec.Kind;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
 import java.util.regex.Pattern;
 import org.apache.avro.Schema;
@@ -29,7 +29,9 @@ public final class SchemaJson {
    */
   public static byte[] encode(Schema schema, String text) {
     Shape shape = Shape.of(schema);
-    if (shape.kind() == Kind.RECORD && shape.memberCount() == 1 && !text.stripLeading().startsWith("{")) {
+    if (shape.kind() == Kind.RECORD
+        && shape.memberCount() == 1
+        && !text.stripLeading().startsWith("{")) {
       return encode(schema, asObject(shape.member(0), text));
     }
     JsonToAvro.Step step = JsonToAvro.of(shape, FieldDefaults.NONE);

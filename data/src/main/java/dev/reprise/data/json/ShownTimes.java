@@ -33,7 +33,8 @@ final class ShownTimes {
           case TIMESTAMP -> text + "Z";
           case TIMESTAMP_LTZ -> text;
         };
-    return Duration.between(Instant.EPOCH, Instant.parse(instant.replace(' ', 'T'))).dividedBy(unit(kind).getDuration());
+    return Duration.between(Instant.EPOCH, Instant.parse(instant.replace(' ', 'T')))
+        .dividedBy(unit(kind).getDuration());
   }
 
   private static ChronoUnit unit(ShownAs.Time kind) {

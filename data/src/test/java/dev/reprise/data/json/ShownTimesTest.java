@@ -1,15 +1,16 @@
 package dev.reprise.data.json;
 
-import dev.reprise.api.internal.ShownAs;
-import java.util.List;
-import java.util.Random;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.internal.ShownAs;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class ShownTimesTest {
   record Times(
@@ -25,23 +26,32 @@ class ShownTimesTest {
   @Test
   void numbersArePrintedAsTimes() {
     assertThat(print(new Times(1, 1500, -1L, List.of(1_799_057_820_000_000L))))
-        .isEqualTo("""
-            {"day":"1970-01-02","time":"00:00:01.500","local":"1969-12-31 23:59:59.999999","instants":["2027-01-04 10:17:00Z"]}""");
+        .isEqualTo(
+            """
+            {"day":"1970-01-02","time":"00:00:01.500","local":"1969-12-31 23:59:59.999999","instants":["2027-01-04 10:17:00Z"]}\
+            """);
   }
 
   @Test
   void anyNumberIsReadBackAsItWas() {
     var random = new Random(1);
     for (int i = 0; i < 2000; i++) {
-      var times = new Times(random.nextInt() >> i, random.nextInt() >> i, random.nextLong() >> i, List.of(Long.MIN_VALUE, Long.MAX_VALUE));
-      assertThat(CODEC.read(new ByteReader(SchemaJson.encode(CODEC.schema(), print(times))))).isEqualTo(times);
+      var times =
+          new Times(
+              random.nextInt() >> i,
+              random.nextInt() >> i,
+              random.nextLong() >> i,
+              List.of(Long.MIN_VALUE, Long.MAX_VALUE));
+      assertThat(CODEC.read(new ByteReader(SchemaJson.encode(CODEC.schema(), print(times)))))
+          .isEqualTo(times);
     }
   }
 
   @Test
   void aRecordOfOneFieldMayBeTypedAsThatField() {
     Codec<Key> codec = Codecs.of(Key.class);
-    assertThat(codec.read(new ByteReader(SchemaJson.encode(codec.schema(), "york")))).isEqualTo(new Key("york"));
+    assertThat(codec.read(new ByteReader(SchemaJson.encode(codec.schema(), "york"))))
+        .isEqualTo(new Key("york"));
   }
 
   private static String print(Times times) {

@@ -117,7 +117,7 @@ public final class StateMeaningCheck {
         .forEach(carriedOn::add);
     this.scripts =
         is.definition.get() instanceof Scripted now && was.definition.get() instanceof Scripted old
-            ? new ScriptMeanings(old, now, carriedOn)
+            ? new ScriptMeanings(old, now, carriedOn, Set.copyOf(kept))
             : null;
   }
 

@@ -1,23 +1,24 @@
 package dev.reprise.faults.kafka;
 
-import java.net.InetAddress;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.net.InetSocketAddress;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.reprise.store.Json;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.sun.net.httpserver.HttpServer;
-import dev.reprise.store.Json;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Scripts on the connectors kafka and upsert-kafka. */
 class SqlIT {
@@ -37,7 +38,8 @@ class SqlIT {
   @Test
   void upsertsAreSummedThroughAKill() throws Exception {
     rig.topics("stock", 3);
-    submit("stock",
+    submit(
+        "stock",
         """
         CREATE TABLE stock (sku INT PRIMARY KEY NOT ENFORCED, shop STRING, units INT)
           WITH (BROKER, 'connector' = 'upsert-kafka', 'topic' = 'stock-in', 'key.format' = 'csv', 'value.format' = 'json',
@@ -53,7 +55,14 @@ class SqlIT {
     rig.restartNode();
     send("stock-in", "1", "{\"shop\":\"b\",\"units\":20}");
     send("stock-in", "2", null);
-    Rig.eventually(() -> latest("stock-out").equals(Map.of("{\"shop\":\"a\"}", "deleted", "{\"shop\":\"b\"}", "{\"shop\":\"b\",\"units\":21}")));
+    Rig.eventually(() ->
+        latest("stock-out")
+            .equals(
+                Map.of(
+                    "{\"shop\":\"a\"}",
+                    "deleted",
+                    "{\"shop\":\"b\"}",
+                    "{\"shop\":\"b\",\"units\":21}")));
     rig.client.stop("stock");
     assertThat(rig.cluster.cli().run("audit", "stock").out()).contains(" 0 diverged");
   }
@@ -65,7 +74,8 @@ class SqlIT {
     List<String> registered = new CopyOnWriteArrayList<>();
     HttpServer registry = startRegistry(registered);
     try {
-      submit("taps",
+      submit(
+          "taps",
           """
           CREATE TABLE taps (k_card STRING, fare DECIMAL(5, 2), tapped TIMESTAMP(3),
             sent TIMESTAMP_LTZ(3) METADATA FROM 'timestamp', headers MAP<STRING, BYTES> METADATA,
@@ -78,9 +88,12 @@ class SqlIT {
           CREATE TABLE copied WITH ('topic' = 'taps-out', 'key.format' = 'json', 'value.format' = 'csv') LIKE taps;
           INSERT INTO packed SELECT k_card, fare, tapped, sent, headers FROM taps;
           INSERT INTO copied SELECT k_card || '@' || topic, fare, tapped, sent, headers FROM packed;
-          """.formatted(registry.getAddress().getPort()));
+          """
+              .formatted(registry.getAddress().getPort()));
       long sent = System.currentTimeMillis() - 1234;
-      var tap = new ProducerRecord<>("taps-in", 0, sent, "c1", "{\"fare\":2.5,\"tapped\":\"2027-01-04 09:00:00.5\"}");
+      var tap =
+          new ProducerRecord<>(
+              "taps-in", 0, sent, "c1", "{\"fare\":2.5,\"tapped\":\"2027-01-04 09:00:00.5\"}");
       tap.headers().add("trace", new byte[] {7});
       rig.producer.send(tap).get();
       assertThat(rig.awaitOutput("taps", 1)).containsExactly("2.50,2027-01-04 09:00:00.5");
@@ -88,15 +101,24 @@ class SqlIT {
       assertThat(copy.key()).asString(UTF_8).isEqualTo("{\"card\":\"c1@taps-avro\"}");
       assertThat(copy.timestamp()).isEqualTo(sent);
       assertThat(copy.headers().lastHeader("trace").value()).containsExactly(7);
-      assertThat(registered.getFirst()).contains("timestamp-millis", "\"scale\":2").doesNotContain("card");
+      assertThat(registered.getFirst())
+          .contains("timestamp-millis", "\"scale\":2")
+          .doesNotContain("card");
     } finally {
       registry.stop(0);
     }
   }
 
   private static void submit(String name, String script) throws Exception {
-    Path file = Files.writeString(dir.resolve(name + ".sql"), script.replace("BROKER", "'properties.bootstrap.servers' = '" + rig.broker.address() + "'"));
-    rig.cluster.cli().run("submit", file, "--name", name, "--parallelism=2", "--epoch=200ms").orThrow();
+    Path file =
+        Files.writeString(
+            dir.resolve(name + ".sql"),
+            script.replace(
+                "BROKER", "'properties.bootstrap.servers' = '" + rig.broker.address() + "'"));
+    rig.cluster
+        .cli()
+        .run("submit", file, "--name", name, "--parallelism=2", "--epoch=200ms")
+        .orThrow();
   }
 
   private static void send(String topic, String key, String value) throws Exception {
@@ -105,22 +127,29 @@ class SqlIT {
 
   private static Map<String, String> latest(String topic) {
     Map<String, String> latest = new HashMap<>();
-    rig.kafka.records(topic).forEach(it -> latest.put(new String(it.key(), UTF_8), it.value() == null ? "deleted" : new String(it.value(), UTF_8)));
+    rig.kafka
+        .records(topic)
+        .forEach(it ->
+            latest.put(
+                new String(it.key(), UTF_8),
+                it.value() == null ? "deleted" : new String(it.value(), UTF_8)));
     return latest;
   }
 
   /** It takes one schema, under the subject that Flink would use. */
   private static HttpServer startRegistry(List<String> registered) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", call -> {
-      if (call.getRequestURI().getPath().startsWith("/subjects/taps-avro-value")) {
-        registered.add(Json.MAPPER.readTree(call.getRequestBody()).get("schema").asText());
-      }
-      byte[] reply = Json.bytes(Map.of("id", 1, "schema", registered.getFirst()));
-      call.sendResponseHeaders(200, reply.length);
-      call.getResponseBody().write(reply);
-      call.close();
-    });
+    server.createContext(
+        "/",
+        call -> {
+          if (call.getRequestURI().getPath().startsWith("/subjects/taps-avro-value")) {
+            registered.add(Json.MAPPER.readTree(call.getRequestBody()).get("schema").asText());
+          }
+          byte[] reply = Json.bytes(Map.of("id", 1, "schema", registered.getFirst()));
+          call.sendResponseHeaders(200, reply.length);
+          call.getResponseBody().write(reply);
+          call.close();
+        });
     server.start();
     return server;
   }

@@ -30,11 +30,22 @@ final class PipelineOutline {
   }
 
   void addOperator(
-      String name, Place place, String work, String state, List<Feed> feeds, String meaning) {
+      String name,
+      Place place,
+      String work,
+      String state,
+      List<Feed> feeds,
+      String meaning,
+      String updates) {
     parts.put(
         name,
         new Scripted.Part(
-            name, false, work + ", at " + place, Meanings.digest(meaning), updaters(feeds)));
+            name,
+            false,
+            work + ", at " + place,
+            Meanings.digest(meaning + updates),
+            updaters(feeds),
+            Meanings.digest(updates)));
     describe(
         "operator " + name,
         place,
@@ -59,14 +70,15 @@ final class PipelineOutline {
       parts.merge(
           "output " + name,
           new Scripted.Part(
-              name, true, "the INSERT at " + place, Meanings.digest(meaning), feed.updatedBy()),
+              name, true, "the INSERT at " + place, "", feed.updatedBy(), Meanings.digest(meaning)),
           (a, b) ->
               new Scripted.Part(
                   name,
                   true,
                   a.description(),
-                  Meanings.digest(a.meaning() + b.meaning()),
-                  Step.concat(a.updatedBy(), b.updatedBy())));
+                  "",
+                  Step.concat(a.updatedBy(), b.updatedBy()),
+                  Meanings.digest(a.updates() + b.updates())));
     }
     describe(
         "output " + name, place, Step.concat(takes(List.of(feed)), List.of("writes " + changes)));

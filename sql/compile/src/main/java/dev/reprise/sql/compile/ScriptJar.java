@@ -11,6 +11,7 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.runtime.Weighted;
 import dev.reprise.sql.runtime.tables.PrintConnector;
 import dev.reprise.sql.runtime.tables.SequenceConnector;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -175,8 +176,7 @@ final class ScriptJar {
   }
 
   private void pack(Path jar) throws IOException {
-    try (var zip =
-        new ZipOutputStream(new java.io.BufferedOutputStream(Files.newOutputStream(jar)))) {
+    try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(jar)))) {
       for (var file : entries.entrySet()) {
         var entry = new ZipEntry(file.getKey());
         entry.setTimeLocal(ENTRY_TIME);

@@ -13,7 +13,6 @@ import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.FlinkOperators;
-import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.Step;
@@ -67,21 +66,18 @@ record StatelessSteps(Translation translation) {
     ExpressionCode expressions = translation.expressions(in.row().values("r"));
     List<JavaValue> values = calc.values().stream().map(expressions::value).toList();
     List<Field> fields = new ArrayList<>();
-    List<String> shown = new ArrayList<>();
+
     Map<Integer, TimeRole> roles = new TreeMap<>();
     for (int i = 0; i < values.size(); i++) {
       RexNode value = calc.values().get(i);
       String name = calc.names().get(i);
       fields.add(new Field(name, SqlTypes.nullable(value.getType(), values.get(i).isNullable())));
-      shown.add(
-          name.matches("(\\$f|EXPR\\$)[0-9]+")
-              ? Rex.text(value, Calcs.names(calc.input())::get)
-              : name);
+
       if (role(value, calc.input(), in) instanceof TimeRole role) {
         roles.put(i, role);
       }
     }
-    RowClass row = RowClass.declare(translation.source(), fields, shown, in.updates(), "");
+    RowClass row = translation.source().record(fields, in.updates());
     String kept =
         calc.condition().isAlwaysTrue()
             ? in.variable()

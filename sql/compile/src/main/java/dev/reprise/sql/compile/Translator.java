@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -95,8 +96,7 @@ final class Translator implements Translation {
           "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
               .formatted(table.name(), String.join(" and ", feed(rows).updatedBy())));
     }
-    String meaning =
-        retractions(query, rows) + meanings.columns(query) + settings.zone().normalized();
+    String meaning = retractions(query, rows);
     if (upserts && rows.updates() && !rows.upserts()) {
       String operator = operatorNames.take(table.name(), "-upsert");
       outline.addOperator(
@@ -105,7 +105,8 @@ final class Translator implements Translation {
           "turn retractions into upserts",
           "each key's live rows",
           List.of(feed(rows)),
-          meaning + key);
+          key + " of " + rows.row().accessors(),
+          meaning);
       rows =
           flow(
               rows.row(),
@@ -131,7 +132,12 @@ final class Translator implements Translation {
 
   /** What must stay the same if a flow's retractions are to find the rows that it sent before. */
   private String retractions(Step step, RowFlow flow) {
-    return flow.updates() ? meanings.rows(step) + feed(flow).updatedBy() : "";
+    return flow.updates()
+        ? meanings.rows(step)
+            + meanings.columns(step)
+            + settings.zone().normalized()
+            + feed(flow).updatedBy()
+        : "";
   }
 
   private PipelineOutline.Feed feed(RowFlow flow) {
@@ -250,8 +256,13 @@ final class Translator implements Translation {
     var meaning =
         new StringBuilder(
             meanings.work(step) + meanings.inputColumns(step) + settings.zone().normalized());
+    var updates = new StringJoiner(", ");
     for (int i = 0; i < frame.inputs.size(); i++) {
-      meaning.append(", ").append(retractions(frame.inputs.get(i), frame.flows.get(i)));
+      updates.add(retractions(frame.inputs.get(i), frame.flows.get(i)));
+      // Stored rows are read by their fields' names. An aggregate stores none.
+      if (!(step instanceof Step.Aggregate || step instanceof Step.WindowAggregate)) {
+        meaning.append(frame.flows.get(i).row().accessors());
+      }
     }
     for (var operator : frame.operators.entrySet()) {
       String name = operator.getKey();
@@ -261,7 +272,8 @@ final class Translator implements Translation {
           StepText.named(step),
           operator.getValue(),
           inputs,
-          meaning.toString());
+          meaning.toString(),
+          updates.toString());
       inputs =
           List.of(new PipelineOutline.Feed(name, result.updates() ? List.of(name) : List.of()));
     }
@@ -318,13 +330,14 @@ final class Translator implements Translation {
     String parts =
         outline.parts().stream()
             .map(it ->
-                "\n        new Scripted.Part(%s, %s, %s, %s, List.of(%s))"
+                "\n        new Scripted.Part(%s, %s, %s, %s, List.of(%s), %s)"
                     .formatted(
                         JavaSource.quote(it.name()),
                         it.output(),
                         JavaSource.quote(it.description()),
                         JavaSource.quote(it.meaning()),
-                        JavaSource.list(it.updatedBy().stream().map(JavaSource::quote).toList())))
+                        JavaSource.list(it.updatedBy().stream().map(JavaSource::quote).toList()),
+                        JavaSource.quote(it.updates())))
             .collect(joining(","));
     return """
     package script;

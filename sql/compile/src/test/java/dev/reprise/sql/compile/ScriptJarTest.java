@@ -1,5 +1,9 @@
 package dev.reprise.sql.compile;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.junit.TestPipeline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -9,9 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.junit.TestPipeline;
 
 @Tag("slow")
 public class ScriptJarTest {
@@ -50,8 +51,13 @@ public class ScriptJarTest {
   void theJarRunsAloneWithTheUsersFunctions() throws IOException {
     try (var code = PipelineCode.load(compile("a.jar").jar());
         var test = TestPipeline.of(code)) {
-      assertThat(test.sendLines("t", "{\"n\":1,\"s\":\"a b\",\"d\":\"2027-01-02\"}\n{}").lines("result"))
-          .containsExactly("+I[2, text, 2027-01-02 12:00:00.000000, a]", "+I[2, text, 2027-01-02 12:00:00.000000, b]", "+I[null, none, null, null]");
+      assertThat(
+              test.sendLines("t", "{\"n\":1,\"s\":\"a b\",\"d\":\"2027-01-02\"}\n{}")
+                  .lines("result"))
+          .containsExactly(
+              "+I[2, text, 2027-01-02 12:00:00.000000, a]",
+              "+I[2, text, 2027-01-02 12:00:00.000000, b]",
+              "+I[null, none, null, null]");
     }
   }
 
@@ -63,8 +69,12 @@ public class ScriptJarTest {
   @Test
   void addressesStayOutOfTheJar() throws IOException {
     CompiledScript compiled = compile("a.jar");
-    assertThat(compiled.inputs()).isEqualTo(Map.of("t", "kafka://localhost:1/t?idle=never&sasl.password=open%26sesame&start=latest"));
-    assertThat(SqlCompiler.compile(SCRIPT.replace("sesame", "barley"), dir.resolve("b.jar")).jar()).hasSameBinaryContentAs(compiled.jar());
+    assertThat(compiled.inputs())
+        .isEqualTo(
+            Map.of(
+                "t", "kafka://localhost:1/t?idle=never&sasl.password=open%26sesame&start=latest"));
+    assertThat(SqlCompiler.compile(SCRIPT.replace("sesame", "barley"), dir.resolve("b.jar")).jar())
+        .hasSameBinaryContentAs(compiled.jar());
   }
 
   private CompiledScript compile(String jar) throws IOException {

@@ -1,13 +1,14 @@
 package dev.reprise.sql.compile;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.reprise.api.internal.Scripted;
+import dev.reprise.junit.TestPipeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.reprise.junit.TestPipeline;
 
 @Tag("slow")
 class ScriptUpgradeTest {
@@ -17,67 +18,93 @@ class ScriptUpgradeTest {
         WITH ('connector' = 'filesystem', 'path' = 'bid', 'format' = 'json');
       CREATE TABLE changes (item INT, n BIGINT) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'debezium-json');
       """;
-  private static final String BID = "{\"item\":1,\"bidder\":2,\"price\":30,\"ts\":\"1999-01-01 00:00:00\"}";
+  private static final String BID =
+      "{\"item\":1,\"bidder\":2,\"price\":30,\"ts\":\"1999-01-01 00:00:00\"}";
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock =
-      """
-      SELECT item, COUNT(*) FROM bid GROUP BY item | (*) | (*), COUNT(price) | result-group
-      SELECT item, MAX(price) AS top FROM bid GROUP BY item | price | bidder | result-group
-      SELECT SUM(price), SUM(bidder) FROM bid | price), SUM(bidder | bidder), SUM(price | result-group
-      SELECT COUNT(*) FROM bid GROUP BY item | item | bidder | result-group
-      SELECT SUM(x) FROM (SELECT price * 2 AS x FROM bid) | 2 | 3 | result-group
-      SELECT COUNT(*) FILTER (WHERE price > 5) FROM bid | 5 | 6 | result-group
-      SELECT COUNT(*) FROM bid GROUP BY TUMBLE(ts, INTERVAL '1' HOUR) | (*) | (price) | result-window
-      SELECT a.price FROM bid a LEFT JOIN bid b ON a.item = b.item AND a.price < b.price | a.price < b.price | b.price < a.price | result-join
-      SELECT price FROM bid ORDER BY price LIMIT 2 | 2 | 3 | can't carry on
-      SELECT COUNT(*) FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) WHERE s > 5 | 5 | 50 | result-group-2
-      SELECT s FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) | SELECT s | SELECT MAX(s) | result-group would retract
-      INSERT INTO changes SELECT item, COUNT(*) FROM bid GROUP BY item | (*) | (*) + 1 | changes-group would retract
-      """)
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT item, COUNT(*) FROM bid GROUP BY item | (*) | (*), COUNT(price) | result-group
+          SELECT item, MAX(price) AS top FROM bid GROUP BY item | price | bidder | result-group
+          SELECT SUM(price), SUM(bidder) FROM bid | price), SUM(bidder | bidder), SUM(price | result-group
+          SELECT COUNT(*) FROM bid GROUP BY item | item | bidder | result-group
+          SELECT SUM(x) FROM (SELECT price * 2 AS x FROM bid) | 2 | 3 | result-group
+          SELECT COUNT(*) FILTER (WHERE price > 5) FROM bid | 5 | 6 | result-group
+          SELECT COUNT(*) FROM bid GROUP BY TUMBLE(ts, INTERVAL '1' HOUR) | (*) | (price) | result-window
+          SELECT a.price FROM bid a LEFT JOIN bid b ON a.item = b.item AND a.price < b.price | a.price < b.price | b.price < a.price | result-join
+          SELECT price FROM bid ORDER BY price LIMIT 2 | 2 | 3 | can't carry on
+          SELECT COUNT(*) FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) WHERE s > 5 | 5 | 50 | result-group-2
+          SELECT s FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) | SELECT s | SELECT MAX(s) | result-group would retract
+          INSERT INTO changes SELECT item, COUNT(*) FROM bid GROUP BY item | (*) | (*) + 1 | changes-group would retract
+          """)
   void anEditThatWouldMisreadStateIsRefused(String query, String old, String edited, String named) {
     try (var test = running(query)) {
       SqlScript next = SqlScript.of(BIDS + query.replace(old, edited));
-      assertThatThrownBy(() -> test.upgrade(next)).isInstanceOf(IllegalArgumentException.class).hasMessageContaining(named);
+      assertThatThrownBy(() -> test.upgrade(next))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining(named);
     }
   }
 
   @Test
   void anOperatorThatHasNoStateYetMustNotBeSentOtherRetractions() {
-    String query = "SELECT SUM(s) FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) WHERE s > 50 GROUP BY s";
+    String query =
+        "SELECT SUM(s) FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) WHERE s > 50 GROUP BY"
+            + " s";
     try (var test = running(query)) {
-      assertThatThrownBy(() -> test.upgrade(SqlScript.of(BIDS + query.replace("50", "5")))).hasMessageContaining("result-group would retract");
+      assertThatThrownBy(() -> test.upgrade(SqlScript.of(BIDS + query.replace("50", "5"))))
+          .hasMessageContaining("result-group would retract");
     }
   }
 
   @Test
   void stateOutlivesNewNamesFiltersAndResults() {
-    try (var test = running("SELECT item, SUM(price) AS total, COUNT(DISTINCT bidder) FROM bid GROUP BY item")) {
-      test.upgrade(SqlScript.of(BIDS + "\nSELECT item AS lot, SUM(price) + 1 AS more, COUNT(DISTINCT bidder) AS n FROM bid WHERE price > 1 GROUP BY item"));
+    try (var test =
+        running(
+            "SELECT item, SUM(price) AS total, COUNT(DISTINCT bidder) FROM bid GROUP BY item")) {
+      test.upgrade(
+          SqlScript.of(
+              BIDS
+                  + "\n"
+                  + "SELECT item AS lot, SUM(price) + 1 AS more, COUNT(DISTINCT bidder) AS n FROM"
+                  + " bid WHERE price > 1 GROUP BY item"));
       assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[1, 61, 1]");
     }
   }
 
   @Test
   void totalsKeepTheirValuesWhenTheirNamesAreSwapped() {
-    try (var test = running("SELECT item, MAX(price) AS a, MAX(bidder) AS b FROM bid GROUP BY item")) {
-      test.upgrade(SqlScript.of(BIDS + "SELECT item, MAX(price) AS b, MAX(bidder) AS a FROM bid GROUP BY item"));
-      assertThat(test.sendLines("bid", BID.replace("30", "31")).lines("result")).last().isEqualTo("+I[1, 31, 2]");
+    try (var test =
+        running("SELECT item, MAX(price) AS a, MAX(bidder) AS b FROM bid GROUP BY item")) {
+      test.upgrade(
+          SqlScript.of(
+              BIDS + "SELECT item, MAX(price) AS b, MAX(bidder) AS a FROM bid GROUP BY item"));
+      assertThat(test.sendLines("bid", BID.replace("30", "31")).lines("result"))
+          .last()
+          .isEqualTo("+I[1, 31, 2]");
     }
   }
 
   @Test
   void storedRowsAreNotMatchedByNamesThatWereSwapped() {
-    String query = "SELECT * FROM (SELECT item, bidder AS %s, price AS %s FROM bid) ORDER BY item LIMIT 1";
+    String query =
+        "SELECT * FROM (SELECT item, -bidder AS %s, -price AS %s FROM bid) ORDER BY item LIMIT 1";
     try (var test = running(query.formatted("a", "b"))) {
-      assertThatThrownBy(() -> test.upgrade(SqlScript.of(BIDS + query.formatted("b", "a")))).hasMessageContaining("can't carry on");
+      assertThatThrownBy(() -> test.upgrade(SqlScript.of(BIDS + query.formatted("b", "a"))))
+          .hasMessageContaining("can't carry on");
     }
   }
 
   @Test
   void aHintStartsAnOperatorAfresh() {
     try (var test = running("SELECT item, SUM(price) FROM bid GROUP BY item")) {
-      test.upgrade(SqlScript.of(BIDS + "SELECT /*+ NAME('second') */ item, SUM(bidder) FROM bid GROUP BY item"), "result-group");
+      test.upgrade(
+          SqlScript.of(
+              BIDS + "SELECT /*+ NAME('second') */ item, SUM(bidder) FROM bid GROUP BY item"),
+          "result-group");
       assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[1, 2]");
     }
   }
@@ -85,7 +112,8 @@ class ScriptUpgradeTest {
   @Test
   void theUserMayVouchForState() {
     try (var test = running("SELECT item, SUM(price) FROM bid GROUP BY item")) {
-      test.keepState("result-group").upgrade(SqlScript.of(BIDS + "SELECT item, SUM(price + 1) FROM bid GROUP BY item"));
+      test.keepState("result-group")
+          .upgrade(SqlScript.of(BIDS + "SELECT item, SUM(price + 1) FROM bid GROUP BY item"));
       assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[1, 61]");
     }
   }
@@ -93,8 +121,13 @@ class ScriptUpgradeTest {
   /** If this fails, no script that is running could be upgraded by the next release. */
   @Test
   void meaningsAreAsTheyWereStored() {
-    var script = (Scripted) SqlScript.of(BIDS + "SELECT item, SUM(COALESCE(price, 0)) FROM bid GROUP BY item").get();
-    assertThat(script.parts()).extracting(Scripted.Part::meaning).containsExactly("?");
+    var script =
+        (Scripted)
+            SqlScript.of(BIDS + "SELECT item, SUM(COALESCE(price, 0)) FROM bid GROUP BY item")
+                .get();
+    assertThat(script.parts())
+        .extracting(Scripted.Part::meaning)
+        .containsExactly("b7b4fe40d54bd11de9e28ce498c44db8");
   }
 
   private static TestPipeline running(String query) {

@@ -11,6 +11,7 @@ import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
 import java.time.zone.ZoneRules;
@@ -120,7 +121,7 @@ record CallCode(JavaSource source, CastCode casts) {
     int last = method.getParameterCount() - 1;
     AnnotatedType type = method.getAnnotatedParameterTypes()[Math.min(index, last)];
     return method.isVarArgs() && index >= last
-        ? ((java.lang.reflect.AnnotatedArrayType) type).getAnnotatedGenericComponentType()
+        ? ((AnnotatedArrayType) type).getAnnotatedGenericComponentType()
         : type;
   }
 

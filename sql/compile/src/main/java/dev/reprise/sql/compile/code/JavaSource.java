@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -79,7 +80,7 @@ public final class JavaSource {
 
   /** A record of these fields. One that is {@code weighted} is a row of an updating flow. */
   public RowClass record(List<Field> fields, boolean weighted) {
-    return RowClass.declare(this, fields, fields.stream().map(Field::name).toList(), weighted, "");
+    return RowClass.declare(this, fields, weighted, "");
   }
 
   /** The record for values of a ROW type. Each of its fields may be null. */
@@ -125,12 +126,18 @@ public final class JavaSource {
 
   /** The type as a record's component declares it. */
   public String declaredType(RelDataType type) {
-    return type.isNullable() ? nullableType(type) : type(type);
+    return type.isNullable() ? nullableType(type) : shownAs(type) + type(type);
+  }
+
+  private static String shownAs(RelDataType type) {
+    return SqlTypeUtil.isDatetime(type) && !RelDataTypeFactoryImpl.isJavaType(type)
+        ? "@ShownAs(ShownAs.Time." + SqlTypes.text(type).replaceFirst("\\(.*", "") + ") "
+        : "";
   }
 
   private String nullableType(RelDataType type) {
     String boxed = boxedType(type);
-    return boxed.equals("byte[]") ? "byte @Nullable []" : "@Nullable " + boxed;
+    return boxed.equals("byte[]") ? "byte @Nullable []" : shownAs(type) + "@Nullable " + boxed;
   }
 
   boolean isPrimitive(RelDataType type) {
@@ -165,9 +172,7 @@ public final class JavaSource {
    * are passed on even if NULL.
    */
   public JavaValue call(
-      List<JavaValue> arguments,
-      java.util.function.IntPredicate required,
-      Function<List<JavaValue>, JavaValue> body) {
+      List<JavaValue> arguments, IntPredicate required, Function<List<JavaValue>, JavaValue> body) {
     List<JavaValue> inside = new ArrayList<>();
     List<String> tests = new ArrayList<>();
     for (JavaValue argument : arguments) {

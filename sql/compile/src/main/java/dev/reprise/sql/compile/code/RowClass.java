@@ -7,7 +7,9 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.lang.model.SourceVersion;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
@@ -21,18 +23,18 @@ public record RowClass(
   /** The JVM allows a constructor 255 words of parameters, and Reprise's codecs need a few. */
   private static final int MOST_WORDS = 240;
 
+  private static final Pattern TAKEN =
+      Pattern.compile(
+          "[A-Z].*|w|weight|all|clone|finalize|getClass|hashCode|notify|notifyAll|toString|wait");
+
   /**
    * Writes the record. Stored rows are matched with it by its fields' names.
    *
-   * @param shownNames what JSON, and so {@code trace}, calls each field
    * @param annotations those of the record itself
    */
   public static RowClass declare(
-      JavaSource source,
-      List<Field> fields,
-      List<String> shownNames,
-      boolean weighted,
-      String annotations) {
+      JavaSource source, List<Field> fields, boolean weighted, String annotations) {
+
     if (fields.stream().mapToInt(it -> source.type(it.type()).matches("long|double") ? 2 : 1).sum()
         > MOST_WORDS) {
       throw new SqlRefused(
@@ -40,12 +42,9 @@ public record RowClass(
           "a row of %d columns is too wide: the limit is %d, with each 64-bit one that is NOT NULL counted twice"
               .formatted(fields.size(), MOST_WORDS));
     }
-    List<String> accessors =
-        distinct(
-            fields.stream()
-                .map(it -> it.name().replaceAll("^(?![A-Za-z])|\\W", "x") + "_")
-                .toList());
-    List<String> shown = distinct(Step.concat(shownNames, List.of("_weight")));
+    List<String> accessors = distinct(fields.stream().map(it -> accessor(it.name())).toList());
+    List<String> shown =
+        distinct(Step.concat(fields.stream().map(Field::name).toList(), List.of("_weight")));
     List<String> components = new ArrayList<>();
     for (int i = 0; i < fields.size(); i++) {
       components.add(
@@ -80,6 +79,12 @@ public record RowClass(
                 weighted ? " implements Weighted<#>" : "",
                 methods);
     return new RowClass(source, source.member("Row", text), fields, accessors, weighted);
+  }
+
+  /** The name in Java of a field. It must be no keyword, and hide no class or method. */
+  private static String accessor(String name) {
+    String plain = name.replaceAll("\\W", "_").replaceFirst("^(?![A-Za-z])", "x");
+    return SourceVersion.isName(plain) && !TAKEN.matcher(plain).matches() ? plain : plain + "_";
   }
 
   /** Whether Java's own equality would compare an array within such a value by identity. */

@@ -24,13 +24,7 @@ final class WireRecord {
     this.format = format;
     format.check(columns);
     List<Field> fields = wireFields(columns, format.skipsFields() ? needed : NeededFields.ALL);
-    row =
-        RowClass.declare(
-            source,
-            fields,
-            fields.stream().map(Field::name).toList(),
-            false,
-            format.annotations(columns));
+    row = RowClass.declare(source, fields, false, format.annotations(columns));
   }
 
   /** The type whose record is this one, unless the format gives it annotations. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -40,7 +41,7 @@ public record Overload(String name, List<String> parameters, String result, Meth
   }
 
   private static List<String> split(String types) {
-    return TYPE.matcher(types).results().map(java.util.regex.MatchResult::group).toList();
+    return TYPE.matcher(types).results().map(MatchResult::group).toList();
   }
 
   /**

@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -81,10 +83,10 @@ final class UserFunctions {
     return type.getName().startsWith("org.apache.flink.");
   }
 
-  private static String sqlType(java.lang.reflect.Type javaType, Class<?> owner) {
+  private static String sqlType(Type javaType, Class<?> owner) {
     String name = null;
     if (javaType instanceof Class<?> plain) {
-      name = TYPES.get(java.lang.invoke.MethodType.methodType(plain).wrap().returnType().getName());
+      name = TYPES.get(MethodType.methodType(plain).wrap().returnType().getName());
     } else if (javaType instanceof ParameterizedType generic
         && List.of(List.class, Map.class).contains(generic.getRawType())
         && Stream.of(generic.getActualTypeArguments())

@@ -30,6 +30,15 @@ public final class Calcs {
     return of(origin, input, Rex.TRUE, values, names);
   }
 
+  public static Step rename(Step input, List<String> names) {
+    return project(input.origin(), input, Rex.columns(input.fields()), names);
+  }
+
+  /** Whether Calcite made the name up. */
+  static boolean isGenerated(String name) {
+    return name.matches("(\\$f|EXPR\\$)[0-9]+");
+  }
+
   /** Keeps these columns, in this order. */
   public static Step select(Step input, List<Integer> columns) {
     return project(

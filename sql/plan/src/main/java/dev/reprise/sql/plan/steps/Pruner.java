@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -32,6 +33,24 @@ public final class Pruner {
       return Rex.renumber(old, this::at);
     }
 
+    /**
+     * Names each expression that is aggregated after its result, so that a fix to it keeps its
+     * name.
+     */
+    Step namedFor(List<Step.Call> old) {
+      List<String> names = new ArrayList<>(Calcs.names(step));
+      for (Step.Call call : calls(old)) {
+        String result =
+            Calcs.isGenerated(call.result().name())
+                ? call.function().toLowerCase(Locale.ROOT)
+                : call.result().name();
+        usedBy(call).stream()
+            .filter(it -> Calcs.isGenerated(names.get(it)))
+            .forEach(it -> names.set(it, result + (it == call.filter() ? "_filter" : "_input")));
+      }
+      return Calcs.rename(step, names);
+    }
+
     List<Step.Order> order(List<Step.Order> old) {
       return old.stream()
           .map(it -> new Step.Order(at(it.column()), it.descending(), it.nullsLast()))
@@ -54,7 +73,7 @@ public final class Pruner {
   }
 
   public static Step prune(Step root) {
-    return exactly(root, Rex.range(0, root.fields().size())).step;
+    return Calcs.rename(exactly(root, Rex.range(0, root.fields().size())).step, Calcs.names(root));
   }
 
   static List<Integer> usedBy(Step.Call call) {
@@ -102,7 +121,7 @@ public final class Pruner {
                 in.step,
                 in.in(it.condition()),
                 values.stream().map(in::in).toList(),
-                needed.stream().map(it.names()::get).toList()),
+                needed.stream().map(i -> lastingName(it, i)).toList()),
             needed);
       }
       case Step.Union it ->
@@ -134,7 +153,8 @@ public final class Pruner {
       case Step.Aggregate it -> {
         Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()));
         yield new Pruned(
-            new Step.Aggregate(origin, in.step, in.at(it.keys()), in.calls(it.calls())),
+            new Step.Aggregate(
+                origin, in.namedFor(it.calls()), in.at(it.keys()), in.calls(it.calls())),
             Rex.range(0, width));
       }
       case Step.WindowAggregate it -> {
@@ -142,7 +162,7 @@ public final class Pruner {
         yield new Pruned(
             new Step.WindowAggregate(
                 origin,
-                in.step,
+                in.namedFor(it.calls()),
                 it.window(),
                 in.at(it.time()),
                 in.at(it.keys()),
@@ -209,6 +229,15 @@ public final class Pruner {
             sides.kept);
       }
     };
+  }
+
+  /**
+   * A column that is only passed on keeps its name, so that stored rows don't depend on its alias.
+   */
+  private static String lastingName(Step.Calc calc, int column) {
+    int source = Rex.column(calc.values().get(column));
+    String own = source < 0 ? null : Calcs.names(calc.input()).get(source);
+    return own == null || Calcs.isGenerated(own) ? calc.names().get(column) : own;
   }
 
   private record Sides(Step left, Step right, List<Integer> kept) {

@@ -2,8 +2,10 @@ package dev.reprise.sql.plan.steps;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import org.apache.calcite.rex.RexNode;
 
 /**
@@ -11,10 +13,22 @@ import org.apache.calcite.rex.RexNode;
  * compare this text with what earlier releases gave, so its form is fixed.
  */
 public record StepText(IntFunction<String> column) {
-  /** Calls the columns by their names. */
+  private static final Pattern CAST_OF_LITERAL =
+      Pattern.compile(
+          "\\bCAST\\((-?\\d+|'[^']*') AS (?:STRING|BIGINT|DOUBLE|DECIMAL\\([^)]*\\))\\)");
+
+  /** For people. A column goes by its name, or by its expression if the step before computes it. */
   public static String named(Step step) {
-    List<String> names = step.inputs().stream().flatMap(it -> Calcs.names(it).stream()).toList();
-    return new StepText(names::get).of(step);
+    List<String> names = new ArrayList<>();
+    for (Step input : step.inputs()) {
+      String side = step.inputs().size() == 1 ? "" : names.isEmpty() ? "left." : "right.";
+      List<String> beneath = Calcs.names(input instanceof Step.Calc calc ? calc.input() : input);
+      for (RexNode value :
+          input instanceof Step.Calc calc ? calc.values() : Rex.columns(input.fields())) {
+        names.add(Rex.text(value, it -> side + beneath.get(it)));
+      }
+    }
+    return CAST_OF_LITERAL.matcher(new StepText(names::get).of(step)).replaceAll("$1");
   }
 
   public String of(Step step) {
