@@ -57,6 +57,8 @@
     <module>bench/runner</module>
     <module>faults</module>
     <module>faults/kafka</module>
+    <module>bench/ordinary</module>
+    <module>bench/suite</module>
   </modules>
 
   <properties>

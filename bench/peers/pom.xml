@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>reprise-peers</artifactId>
-  <description>parcel-eta on Apache Flink and Hazelcast Jet, tuned, to time Reprise against.</description>
+  <description>The benchmarks' pipelines on Apache Flink and Hazelcast Jet, to time Reprise against.</description>
 
   <properties>
     <!-- Flink and Jet fill fields in after construction, which NullAway cannot follow. -->
@@ -25,6 +25,16 @@
       <groupId>dev.reprise</groupId>
       <artifactId>regions</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>ordinary</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-avro</artifactId>
+      <version>2.3.0</version>
     </dependency>
     <!-- Only for the records of its events. -->
     <dependency>

@@ -144,6 +144,9 @@ public final class Bench implements Callable<Integer> {
 
   @Mixin RunOptions run = new RunOptions();
 
+  /** What the input folder describes in place of files. Whoever made it checks the output. */
+  @Nullable TopicJob topics;
+
   public static void main(String[] args) {
     RunOptions.main(new Bench(), args);
   }
@@ -180,6 +183,8 @@ public final class Bench implements Callable<Integer> {
     pipeline = Reference.of(in);
     var meta = Json.MAPPER.readTree(Folders.meta(in).toFile());
     long events = meta.path("scans").asLong();
+    topics = Json.MAPPER.convertValue(meta.get(TopicJob.FIELD), TopicJob.class);
+    run.unchecked |= topics != null;
     int tasks = run.tasks();
     System.out.printf(
         Locale.ROOT,
@@ -192,7 +197,7 @@ public final class Bench implements Callable<Integer> {
         run.epoch.toMillis());
     Path out = Files.createDirectories(work.output());
     OutputCheck check = nexmark == null ? OutputCheck.of(in, out, events) : OutputCheck.digest(out);
-    if (drain) {
+    if (drain && topics == null) {
       check.drainOn(cores.others());
     }
     Programs.run(
@@ -272,6 +277,16 @@ public final class Bench implements Callable<Integer> {
             run.epoch.toMillis() + "ms");
     if (nexmark != null) {
       command.addAll(List.of("--nexmark", nexmark.toString()));
+    }
+    if (topics != null) {
+      command.addAll(
+          List.of(
+              "--ordinary",
+              topics.name(),
+              "--kafka",
+              topics.brokers(),
+              "--prefix",
+              topics.prefix()));
     }
     if (engine == Engine.FLINK_ROCKSDB) {
       command.addAll(List.of("--state", "rocksdb"));

@@ -127,6 +127,14 @@ final class ClusterRun {
   }
 
   private Job job(Path in) throws IOException {
+    TopicJob topics = options.topics;
+    if (topics != null) {
+      return options.run.job(
+          Programs.inHome("bench/ordinary/target/ordinary-with-libraries.jar"),
+          Map.of("job", topics.name()),
+          topics.inputUrls(),
+          topics.outputUrls());
+    }
     boolean reference = options.nexmark == null;
     String jar =
         reference

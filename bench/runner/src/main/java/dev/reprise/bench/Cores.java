@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /** A set of cores to pin processes to. */
 public record Cores(List<Integer> numbers) {
   /** Takes a count of the cores that this process may use, or a list as taskset writes it. */
-  static Cores parse(String text) throws IOException {
+  public static Cores parse(String text) throws IOException {
     if (!text.matches("[0-9]{1,4}([-,][0-9]{1,4})*") || text.equals("0")) {
       throw new IllegalArgumentException("--cores takes a count, or a list such as 4-7");
     }
@@ -26,12 +26,12 @@ public record Cores(List<Integer> numbers) {
     return new Cores(allowed.numbers.subList(0, Integer.parseInt(text)));
   }
 
-  int count() {
+  public int count() {
     return numbers.size();
   }
 
   /** The rest of the cores that this process may use. */
-  Cores others() throws IOException {
+  public Cores others() throws IOException {
     List<Integer> rest =
         allowed().numbers.stream().filter(core -> !numbers.contains(core)).toList();
     if (rest.isEmpty()) {

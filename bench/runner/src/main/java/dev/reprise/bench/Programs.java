@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the repository's other commands. */
-final class Programs {
+public final class Programs {
   private Programs() {}
 
   static Path inHome(String name) {
@@ -19,7 +19,7 @@ final class Programs {
   }
 
   /** A command that more words can be added to. */
-  static List<String> command(String program, Object... arguments) {
+  public static List<String> command(String program, Object... arguments) {
     var words = new ArrayList<>(List.of(inHome(program).toString()));
     Arrays.stream(arguments).map(Object::toString).forEach(words::add);
     return words;
@@ -41,7 +41,7 @@ final class Programs {
   }
 
   /** As {@link #run}, but it shows only the errors of a command that fails. */
-  static String runQuietly(List<String> command) throws IOException, InterruptedException {
+  public static String runQuietly(List<String> command) throws IOException, InterruptedException {
     Path errors = Files.createTempFile("reprise-bench-", ".log");
     try {
       return finish(builder(command).redirectError(errors.toFile()).start(), command, _ -> {});

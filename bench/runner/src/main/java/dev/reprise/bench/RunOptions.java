@@ -109,13 +109,26 @@ final class RunOptions {
       List<String> outputs,
       Workspace work)
       throws IOException {
+    return job(
+        jar,
+        parameters,
+        inputs,
+        outputs.stream()
+            .collect(toMap(name -> name, name -> work.output().resolve(name).toString())));
+  }
+
+  Job job(
+      Path jar,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs)
+      throws IOException {
     return new Job(
         PIPELINE,
         jar,
         parameters,
         inputs,
-        outputs.stream()
-            .collect(toMap(name -> name, name -> work.output().resolve(name).toString())),
+        outputs,
         tasks(),
         epoch,
         capture.equals("default") ? null : SubmitCommand.operators(capture));

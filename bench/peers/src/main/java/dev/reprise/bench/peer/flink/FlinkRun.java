@@ -36,6 +36,8 @@ public final class FlinkRun {
     Duration restartAfter = options.duration("restart-after", Duration.ZERO);
     int nexmark = options.get("nexmark", 0, Integer::parseInt);
     String kafka = options.get("kafka", "", String::valueOf);
+    String ordinary = options.get("ordinary", "", String::valueOf);
+    String prefix = options.get("prefix", "", String::valueOf);
     boolean plain = options.flag("plain");
     Path out = options.emptyFolder("out");
 
@@ -51,7 +53,9 @@ public final class FlinkRun {
     options.done();
     Configuration config = Configuration.fromMap(settings);
     var env = new StreamExecutionEnvironment(config);
-    if (Reference.of(in) == Reference.ORDER_LEDGER) {
+    if (!ordinary.isEmpty()) {
+      new OrdinaryJobs(env, new KafkaEnds(kafka, "none"), prefix).define(ordinary);
+    } else if (Reference.of(in) == Reference.ORDER_LEDGER) {
       OrderJob.define(env, in, out, plain);
     } else if (nexmark == 0) {
       FlinkPipeline.define(

@@ -26,38 +26,44 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Flink's own Kafka connector, exactly once, with the batch and buffer sizes that Reprise uses. */
 record KafkaEnds(String brokers, String compression) implements FlinkPipeline.Ends {
+  <T> KafkaSource<T> source(String topic, KafkaRecordDeserializationSchema<T> format) {
+    return KafkaSource.<T>builder()
+        .setBootstrapServers(brokers)
+        .setTopics(topic)
+        .setGroupId("flink")
+        .setStartingOffsets(OffsetsInitializer.earliest())
+        .setBounded(OffsetsInitializer.latest())
+        .setDeserializer(format)
+        .setProperty("isolation.level", "read_committed")
+        .setProperty("max.poll.records", "10000")
+        .setProperty("max.partition.fetch.bytes", "524288")
+        .setProperty("receive.buffer.bytes", "-1")
+        .setProperty("enable.metrics.push", "false")
+        .setProperty("register.consumer.metrics", "false")
+        .build();
+  }
+
   @Override
   public DataStream<Scan> scans(StreamExecutionEnvironment env) {
-    KafkaSource<Scan> source =
-        KafkaSource.<Scan>builder()
-            .setBootstrapServers(brokers)
-            .setTopics("scans")
-            .setGroupId("flink")
-            .setStartingOffsets(OffsetsInitializer.earliest())
-            .setBounded(OffsetsInitializer.latest())
-            .setDeserializer(new Scans())
-            .setProperty("isolation.level", "read_committed")
-            .setProperty("max.poll.records", "10000")
-            .setProperty("max.partition.fetch.bytes", "524288")
-            .setProperty("receive.buffer.bytes", "-1")
-            .setProperty("enable.metrics.push", "false")
-            .setProperty("register.consumer.metrics", "false")
-            .build();
     // Flink's strategy subtracts one millisecond more.
     var watermarks =
         WatermarkStrategy.<Scan>forBoundedOutOfOrderness(
                 Duration.ofMillis(Model.WATERMARK_LAG_MS - 1))
             .withTimestampAssigner((scan, _) -> scan.ts());
-    return env.fromSource(source, watermarks, "scans", Codec.SCAN.info());
+    return env.fromSource(source("scans", new Scans()), watermarks, "scans", Codec.SCAN.info());
   }
 
   @Override
   public <T> void write(DataStream<T> stream, String output, FlinkPipeline.Printer<T> printer) {
+    send(stream, output, new Lines<>(output, printer));
+  }
+
+  <T> void send(DataStream<T> stream, String output, KafkaRecordSerializationSchema<T> format) {
     stream
         .sinkTo(
             KafkaSink.<T>builder()
                 .setBootstrapServers(brokers)
-                .setRecordSerializer(new Lines<>(output, printer))
+                .setRecordSerializer(format)
                 .setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE)
                 .setTransactionalIdPrefix(output + "-" + UUID.randomUUID())
                 .setProperty("transaction.timeout.ms", "600000")

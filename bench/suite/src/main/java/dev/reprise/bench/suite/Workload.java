@@ -1,0 +1,47 @@
+package dev.reprise.bench.suite;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A pipeline's input, and a check of its output that uses neither an engine nor the pipeline's
+ * code.
+ */
+interface Workload {
+  List<String> NAMES = List.of("visits", "enrich", "join", "topn");
+
+  /** The committed messages of a run. */
+  interface Published {
+    void read(String output, Consumer<byte[]> each);
+
+    default Tally tally(String output) {
+      Tally[] sum = {Tally.NONE};
+      read(output, message -> sum[0] = sum[0].plus(Tally.of(message)));
+      return sum[0];
+    }
+  }
+
+  static Workload named(String name, long seed, int events) {
+    return switch (name) {
+      case "visits" -> new VisitsWorkload(seed, events);
+      case "enrich" -> new EnrichWorkload(seed, events);
+      case "join" -> new JoinWorkload(seed, events);
+      case "topn" -> new TopNWorkload(seed, events);
+      default -> throw new IllegalArgumentException("no pipeline is called " + name);
+    };
+  }
+
+  List<String> inputs();
+
+  default List<String> outputs() {
+    return List.of("out");
+  }
+
+  /** Gives the topic and the message of the event with this number. Any thread may call it. */
+  void make(int event, BiConsumer<String, byte[]> to);
+
+  /** Throws unless every message is right. */
+  void check(Published published) throws IOException;
+}
