@@ -373,11 +373,12 @@ public final class PartTree {
   /** Ends each change. */
   private void settleRoot() {
     changes++;
-    if (TreeNode.isEmpty(root)) {
+    // Asking isEmpty first has JDK 25's compiler take a large root for an empty one (JDK-8376400).
+    if (root.length() > ROOT_BYTES) {
+      raiseRoot();
+    } else if (root.length() == TreeNode.FIRST) {
       root.replace(0, TreeNode.FIRST, TreeNode.EMPTY, 0, TreeNode.FIRST);
       appended = keepsCount ? appended : 0;
-    } else if (root.length() > ROOT_BYTES) {
-      raiseRoot();
     }
   }
 
