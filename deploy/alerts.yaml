@@ -25,7 +25,7 @@ groups:
         annotations:
           summary: "{{ $labels.pipeline }} keeps restarting. Run reprise fetch {{ $labels.pipeline }} --crash."
       - alert: RepriseOutputStuck
-        expr: reprise_unpublished_epochs > 3
+        expr: reprise_unpublished_epochs > 3 and reprise_output_age_seconds > reprise_epoch_interval_seconds
         for: 2m
         labels: {severity: page}
         annotations:

@@ -39,7 +39,8 @@ final class ConnectorGuard {
   }
 
   Sink around(Sink sink) {
-    return sink instanceof ParallelSink
+    if (sink instanceof BatchSink) { return around(BatchSink.class, sink); }
+return sink instanceof ParallelSink
         ? around(ParallelSink.class, sink)
         : around(Sink.class, sink);
   }

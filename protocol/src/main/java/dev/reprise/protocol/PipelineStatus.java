@@ -1,5 +1,6 @@
 package dev.reprise.protocol;
 
+import java.util.Map;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
@@ -101,9 +102,10 @@ public record PipelineStatus(
    *     if there is none
    * @param targetMillis null if its epochs have a fixed length
    * @param missed why the target is not being met, or null if it is
-   */
-  public record OutputFreshness(
-      long ageMillis, @Nullable Long targetMillis, @Nullable String missed) {}
+ * @param lagging the last epoch of each output that fails or has fallen behind
+ */
+public record OutputFreshness(
+      long ageMillis, @Nullable Long targetMillis, @Nullable String missed, Map<String, Long> lagging) {}
 
   /**
    * A lasting backlog of live input.

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import java.util.Set;
 import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.connect.ReadSince;
 import dev.reprise.connect.sink.ForeignEpoch;
@@ -54,27 +55,27 @@ final class CommitNotes {
   }
 
   /**
-   * Call it before any of the outputs that are {@code due} gets the epoch.
-   *
-   * @return whether a folder now vouches for the sinks that keep no marks
-   */
-  boolean leave(
-      History history, Footprint commit, List<Target> all, List<Target> due, OutputSinks sinks)
-      throws IOException {
-    Target folder = all.stream().filter(Target::isFolder).findFirst().orElse(null);
-    if (folder == null) {
-      return false;
-    }
-    boolean vouches = due.stream().anyMatch(it -> !keepsMarks(history, it, sinks));
-    if (vouches
-        || (!Objects.equals(commit.read(), noted) && due.stream().noneMatch(Target::isFolder))) {
-      try {
+ * Call it before {@code own} gets the epoch.
+ *
+ * @param due the outputs for which the epoch has records
+ * @param farAhead whether another output is some epochs behind, and so can't be relied on
+ * @return whether a folder now vouches for a sink that keeps no marks
+ */
+boolean leave(History history, Footprint commit, Target own, List<Target> all, Set<String> due, boolean farAhead, OutputSinks sinks) throws IOException {
+List<Target> folders = all.stream().filter(Target::isFolder).toList();
+if (folders.isEmpty()) { return false; }
+Target folder = own.isFolder() ? own : folders.getFirst();
+List<Target> keepers = farAhead ? List.of(folder) : folders;
+boolean vouches = due.contains(own.output()) && !keepsMarks(history, own, sinks);
+boolean notesFiles = own.equals(keepers.getFirst()) && !Objects.equals(commit.read(), noted) && keepers.stream().noneMatch(it -> due.contains(it.output()));
+if (vouches || notesFiles) {
+try {
         sinks.use(
             history,
             folder,
             sink -> {
               guard.checkPlace(history, folder.to(), sink);
-              sink.note(commit);
+              sink.note(commit, own.output());
             });
       } catch (IOException | IllegalArgumentException e) {
         if (vouches || e instanceof ForeignEpoch) {
@@ -95,7 +96,7 @@ final class CommitNotes {
         sinks.use(history, target, sink -> keeps.set(sink.keepsMarks()));
       }
     } catch (IOException _) {
-      // It fails again when it is given the epoch, which the other outputs then still get.
+      // It fails again when it is given the epoch.
     }
     return keeps.get();
   }

@@ -242,7 +242,7 @@ public final class Leader {
     if (now.state() != History.State.ABSENT) {
       guard.step(now);
     }
-    publisher.step(now);
+    publisher.step(now, tasksRun());
     if (now.state() != History.State.ABSENT) {
       age.observe(now, publisher);
     }
@@ -487,7 +487,7 @@ public final class Leader {
     long linger =
         PUBLISHED_LINGER_MILLIS
             + (context.placement.crowded() ? next.version().submission().longestEpochMillis() : 0);
-    if (publisher.published() > next.published()
+    if (publisher.isAheadOf(next)
         && (writing
             || finishing
             || next.ended()

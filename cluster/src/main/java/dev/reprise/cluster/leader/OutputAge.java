@@ -129,9 +129,10 @@ final class OutputAge {
   PipelineStatus.OutputFreshness status(
       History history, Publisher publisher, PipelineStatus.@Nullable Behind behind) {
     long waited = behind == null || behind.byMillis() == null ? 0 : behind.byMillis();
-    long age = waited + unpublishedMillis(history, publisher.published() + 1);
+    long awaited = publisher.publishedAsDue(history) + 1;
+long age = waited + unpublishedMillis(history, awaited);
     if (history.version().submission().epochMillis() != Submission.BY_WORK) {
-      return new PipelineStatus.OutputFreshness(age, null, null);
+      return new PipelineStatus.OutputFreshness(age, null, null, publisher.lagging(history));
     }
     String missed = null;
     if (behind != null) {
@@ -146,10 +147,9 @@ final class OutputAge {
       missed =
           "epoch %d has yet to be %s"
               .formatted(
-                  publisher.published() + 1,
-                  publisher.published() < history.lastEpoch() ? "published" : "committed");
+                  awaited, awaited <= history.lastEpoch() ? "published" : "committed");
     }
-    return new PipelineStatus.OutputFreshness(age, targetMillis, missed);
+    return new PipelineStatus.OutputFreshness(age, targetMillis, missed, publisher.lagging(history));
   }
 
   /** For how long input has waited in the epochs from {@code first} on. */

@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
  * .reprise/PIPELINE/}:
  *
  * <pre>
- * .commit   the footprint of a commit that need not have had files for this folder
- * .left     empty: the pipeline has gone on elsewhere, so it may have read more than is noted here
+ * .commit-OUTPUT  the footprint of a commit that need not have had files for this folder
+ * .left           empty: the pipeline has gone on elsewhere, and may have read more than is noted
  * </pre>
  *
  * @param complete whether every pipeline that left them kept them up to date for as long as it ran
  */
 public record FolderFootprints(List<Footprint> all, boolean complete) {
-  static final String COMMIT = ".commit";
+  static final String COMMIT = ".commit-";
   static final String LEFT = ".left";
 
   /** The output under whose name release 0.4.0 noted that a fork had taken over. */
@@ -94,7 +94,7 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
       String name = object.name();
       Matcher parts = MARK.matcher(name.substring(hidden.length()));
       try {
-        if (name.equals(hidden + COMMIT)) {
+        if (name.startsWith(hidden + COMMIT)) {
           found.add(Json.parse(folder.read(name), Footprint.class));
         } else if (parts.matches()) {
           EpochMark mark = EpochMark.parse(name, folder.read(name), Set.of());

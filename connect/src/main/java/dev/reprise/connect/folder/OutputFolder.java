@@ -1,5 +1,7 @@
 package dev.reprise.connect.folder;
 
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.Json;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
  * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
  * OUTPUT/.EPOCH-ID-moving  made just before that rename, and kept until the mark is spent
- * .commit, .left     see {@link FolderFootprints}
+ * .commit-*, .left   see {@link FolderFootprints}
  * </pre>
  *
  * <p>Any node may write a hidden copy of a file at any time, even before its epoch commits, and
@@ -54,6 +56,9 @@ public final class OutputFolder {
 
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
+
+/** What the last call left among the marks, if it was alone. */
+private List<String> left = List.of();
 
   private OutputFolder(FolderClaim claim, String pipeline, String output, MarksUnderWay underWay)
       throws IOException {
@@ -228,8 +233,10 @@ public final class OutputFolder {
     claim.note();
     long epoch = commit.stamp().epoch();
     String mark = mark(epoch);
-    List<String> notes = notes();
-    String newest = newestMark(notes);
+    // An old listing is as safe as a new one, since a leader may stall after either.
+boolean follows = alone && !hiding.isAPath() && newestMark(left).compareTo(mark) < 0;
+List<String> notes = follows ? left : notes();
+String newest = newestMark(notes);
     if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
       commits.check(
           Long.parseLong(newest.substring(marks.length())), read(newest, Set.of()).committed());
@@ -259,12 +266,12 @@ public final class OutputFolder {
         }
         due.keySet().retainAll(inDoubt);
       }
-      allHelped = gather(memory.gathered(), epoch, due, helpers, threads) && !asked;
+      allHelped = gatherWithWitness(memory.gathered(), epoch, due, helpers, threads) && !asked;
       var tickets = new TreeMap<>(memory.gathered());
       tickets.keySet().retainAll(due.keySet());
       var made =
           EpochMark.of(
-              commit, tickets, tickets.isEmpty() ? null : witness(mark, memory.gathered()));
+              commit, tickets, tickets.isEmpty() ? null : memory.gathered().get(Showing.witness(mark)));
       memory.unused().addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     }
@@ -285,32 +292,41 @@ public final class OutputFolder {
       // An operator has emptied the mark, which must say whose it is before the question goes.
       folder.put(mark, ByteBuffer.wrap(Json.bytes(EpochMark.of(commit, new TreeMap<>(), null))));
     }
-    alone = own != null && newest.equals(mark);
-    if (!(wasAlone && alone && allHelped)) {
-      Set<String> hiddenAs = new TreeSet<>(files.keySet());
-      hiddenAs.add(Showing.witness(mark));
-      hiding.discardOthers(hiddenAs, threads);
-    } else if (named.witness() != null) {
-      hiding.discardWitness(Showing.witness(mark), named.witness());
-    }
-    Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
-    for (String name : notes) {
-      // The later epoch may be half shown, and then needs this mark to tell what a reader does.
-      boolean outdated = name.compareTo(newest) < 0 && !(repeated && name.equals(mark));
-      if (outdated || (isNoteOf(mark, name) && !used.contains(name))) {
-        folder.delete(name);
-      }
-    }
-  }
+    boolean counted = own != null && newest.equals(mark);
+List<Parallel.Step> tidying = new ArrayList<>();
+String witness = named.witness();
+if (!(wasAlone && counted && allHelped)) {
+Set<String> hiddenAs = new TreeSet<>(files.keySet());
+hiddenAs.add(Showing.witness(mark));
+tidying.add(() -> hiding.discardOthers(hiddenAs, threads));
+} else if (witness != null) {
+tidying.add(() -> hiding.discardWitness(Showing.witness(mark), witness));
+}
+Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
+List<String> needless = new ArrayList<>();
+for (String name : notes) {
+// The later epoch may be half shown, and then needs this mark to tell what a reader does.
+boolean outdated = name.compareTo(newest) < 0 && !(repeated && name.equals(mark));
+if (outdated || (isNoteOf(mark, name) && !used.contains(name))) { needless.add(name); }
+}
+tidying.add(() -> deleteInOrder(needless));
+Parallel.run(threads, tidying);
+alone = counted;
+left = List.of(mark);
+}
 
-  /** What the folder remembers of a family's commits. */
+private void deleteInOrder(List<String> names) throws IOException {
+for (String name : names) { folder.delete(name); }
+}
+
+/** What the folder remembers of a family's commits. */
   public List<Footprint> footprints(String family) throws IOException {
     return claim.footprints(family).all();
   }
 
-  /** Has the folder remember a commit, whether or not that has files for it. */
-  public void note(Footprint commit) throws IOException {
-    folder.put(hidden + FolderFootprints.COMMIT, ByteBuffer.wrap(Json.bytes(commit)));
+  /** Has the folder remember a commit on behalf of an output. Each has its own note, so one that lags erases nothing. */
+public void note(Footprint commit, String output) throws IOException {
+folder.put(hidden + FolderFootprints.COMMIT + output, ByteBuffer.wrap(Json.bytes(commit)));
   }
 
   /** Notes that the pipeline's later commits, or its forks', leave no footprints here. */
@@ -339,7 +355,17 @@ public final class OutputFolder {
     }
   }
 
-  /**
+  /** As {@link #gather}, while it gets the witness's ticket too. */
+private boolean gatherWithWitness(Map<String, String> tickets, long epoch, Map<String, Content> files, Helpers helpers, Executor threads) throws IOException {
+var helped = new AtomicBoolean();
+List<Parallel.Step> steps = new ArrayList<>();
+steps.add(() -> helped.set(gather(tickets, epoch, files, helpers, threads)));
+if (!files.isEmpty()) { steps.add(() -> witness(mark(epoch), tickets)); }
+Parallel.run(threads, steps);
+return helped.get();
+}
+
+/**
    * Gets a ticket for each file, and returns whether the helpers gave them all. It keeps those of
    * earlier tries, or else tries that fail would fill the folder with copies.
    */
@@ -350,7 +376,7 @@ public final class OutputFolder {
       Helpers helpers,
       Executor threads)
       throws IOException {
-    boolean first = tickets.isEmpty();
+    boolean first = tickets.keySet().stream().allMatch(Showing.witness(mark(epoch))::equals);
     if (first) {
       tickets.putAll(helpers.hide());
     }
@@ -370,14 +396,11 @@ public final class OutputFolder {
     return !helped.contains(false);
   }
 
-  private String witness(String mark, Map<String, String> gathered) throws IOException {
+  private void witness(String mark, Map<String, String> gathered) throws IOException {
     String name = Showing.witness(mark);
     String ticket = gathered.get(name);
     if (ticket == null || !stillHolds(name, ticket)) {
-      ticket = hiding.hide(mark, name, target -> target.put(ByteBuffer.allocate(1)));
-      gathered.put(name, ticket);
-    }
-    return ticket;
+      gathered.put(name, hiding.hide(mark, name, target -> target.put(ByteBuffer.allocate(1))));}
   }
 
   private boolean stillHolds(String file, String ticket) throws IOException {

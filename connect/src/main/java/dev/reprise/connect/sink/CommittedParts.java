@@ -59,7 +59,12 @@ public record CommittedParts(
     return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, parts, true);
   }
 
-  CommittedParts only(List<OutgoingPart> some) {
+  /** A later epoch's parts, which the same call gives to the same sink. */
+public CommittedParts followedBy(long later, List<OutgoingPart> its) {
+return new CommittedParts(to, publisher, later, commits, earlier, lastGiven, its, vouched);
+}
+
+CommittedParts only(List<OutgoingPart> some) {
     return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, some, vouched);
   }
 

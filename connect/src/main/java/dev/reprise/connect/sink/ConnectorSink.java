@@ -1,5 +1,7 @@
 package dev.reprise.connect.sink;
 
+import java.time.Duration;
+import dev.reprise.api.connect.BatchSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -93,7 +95,26 @@ public final class ConnectorSink implements PartSink {
     }
   }
 
-  private void mark(CommittedParts parts, Stamp stamp) throws IOException {
+  @Override
+public @Nullable Duration batchInterval() {
+return !atOnce && loaded.sink() instanceof BatchSink sink ? sink.interval() : null;
+}
+
+@Override
+public void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
+var sink = (BatchSink) loaded.sink();
+CommittedParts first = epochs.getFirst();
+BatchSink.PublishedEpoch last = sink.lastPublished(first.publisher());
+if (last != null) { first.checkOwn(last.epoch(), last.committed()); }
+var bytes = new FetchedParts(here.store, here.kept);
+List<Sink.Output> lacking = epochs.stream().filter(it -> last == null || it.epoch() > last.epoch()).map(CommittedParts::vouchedFor)
+ .map(it -> it.forSink(bytes, new Receipt(here.store, it), () -> {})).toList();
+if (!lacking.isEmpty()) {
+mark(first, commit.stamp());
+sink.publishAll(last, lacking);
+}}
+
+private void mark(CommittedParts parts, Stamp stamp) throws IOException {
     if (marks != null) {
       marks.write(
           stamp.family(),

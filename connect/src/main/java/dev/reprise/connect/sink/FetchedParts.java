@@ -1,5 +1,8 @@
 package dev.reprise.connect.sink;
 
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -36,7 +39,12 @@ final class FetchedParts implements Closeable {
   /** The JDK passes a heap buffer through a native one of its size, and keeps that. */
   private static final int PIECE_BYTES = 256 << 10;
 
-  final Store store;
+  private static final int READ_AT_ONCE = 4;
+
+/** Shared by a call's parts, which bounds the heap that publishing takes. */
+final BlockingQueue<ByteWriter> buffers = new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
+
+final Store store;
 
   /** Runs the reads of the store that can overlap. */
   final Executor reads;

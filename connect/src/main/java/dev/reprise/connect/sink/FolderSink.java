@@ -63,8 +63,8 @@ public final class FolderSink implements PartSink {
   }
 
   @Override
-  public void note(Footprint commit) throws IOException {
-    claimed().note(commit);
+  public void note(Footprint commit, String output) throws IOException {
+    claimed().note(commit, output);
   }
 
   private OutputFolder claimed() throws IOException {

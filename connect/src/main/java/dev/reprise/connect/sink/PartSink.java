@@ -1,11 +1,14 @@
 package dev.reprise.connect.sink;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import dev.reprise.api.connect.BatchSink;
 import dev.reprise.store.manifest.Footprint;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 
-/** What a leader gives one output's committed parts to, an epoch at a time. */
+/** What a leader gives one output's committed parts to, in order. */
 public interface PartSink extends Closeable {
   /** Does ahead of time whatever the first epoch would otherwise wait for. */
   default void prepare() throws IOException {}
@@ -23,8 +26,16 @@ public interface PartSink extends Closeable {
   void publish(CommittedParts output, Footprint commit, PublishingNodes publishers)
       throws IOException;
 
-  /** Has a folder remember a commit, whether or not that has records for it. */
-  default void note(Footprint commit) throws IOException {}
+  /** Null unless it takes many epochs at once, and then as {@link BatchSink#interval}. */
+default @Nullable Duration batchInterval() { return null; }
+
+/** For one that takes many epochs at once. {@code commit} is that of the last. */
+default void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
+throw new UnsupportedOperationException("it takes one epoch at a time");
+}
+
+/** Has a folder remember a commit that {@code output} is about to get, whether or not that has records for the folder. */
+default void note(Footprint commit, String output) throws IOException {}
 
   /** Says that no further epoch will come. It may follow the close. */
   default void clear() throws IOException {}

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A committed part in the store, as a sink sees it. */
 public final class StagedOutput implements Sink.Part {
-  private static final int READ_AT_ONCE = 4;
+  
   private static final int MEGABYTE = 1 << 20;
   private static final int MAX_PART_BYTES = 1 << 30;
 
@@ -34,8 +34,7 @@ public final class StagedOutput implements Sink.Part {
 
   private final OutgoingPart part;
 
-  /** Shared by the epoch's parts, which bounds the heap that publishing takes. */
-  private final BlockingQueue<ByteWriter> buffers;
+  
 
   private final Receipt receipt;
 
@@ -45,7 +44,7 @@ public final class StagedOutput implements Sink.Part {
   private StagedOutput(
       FetchedParts bytes,
       List<OutgoingPart> group,
-      BlockingQueue<ByteWriter> buffers,
+      
       Receipt receipt,
       StoredIntents intents,
       Runnable progress) {
@@ -54,7 +53,7 @@ public final class StagedOutput implements Sink.Part {
     this.bytes = bytes;
     this.group = group;
     this.part = group.getFirst();
-    this.buffers = buffers;
+    
     this.receipt = receipt;
     this.progress = progress;
   }
@@ -62,8 +61,7 @@ public final class StagedOutput implements Sink.Part {
   /** {@code progress} is called each time that one has been read. */
   static List<Sink.Part> of(
       FetchedParts bytes, CommittedParts parts, Receipt receipt, Runnable progress) {
-    BlockingQueue<ByteWriter> buffers =
-        new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
+    
     return OutgoingPart.inGroups(parts.parts()).stream()
         .<Sink.Part>map(group -> {
           String staged = group.getFirst().object().name();
@@ -75,7 +73,7 @@ public final class StagedOutput implements Sink.Part {
                   parts.epoch(),
                   parts.committed(),
                   staged);
-          return new StagedOutput(bytes, group, buffers, receipt, intents, progress);
+          return new StagedOutput(bytes, group, receipt, intents, progress);
         })
         .toList();
   }
@@ -136,7 +134,7 @@ public final class StagedOutput implements Sink.Part {
     }
     ByteWriter buffer;
     try {
-      buffer = buffers.poll(BUFFER_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+      buffer = bytes.buffers.poll(BUFFER_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -149,7 +147,7 @@ public final class StagedOutput implements Sink.Part {
       part.pass(bytes.read(part.object(), buffer), receiver);
       progress.run();
     } finally {
-      buffers.add(buffer);
+      bytes.buffers.add(buffer);
     }
   }
 

@@ -31,13 +31,14 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
    * @param epochAtUrl the last that had output for that very URL, or 0
    * @param owedEpoch one at which release 0.4.0 stopped the output, as its sink skipped it; or 0
    * @param places oldest first. Release 0.4.0 and earlier recorded none
+ * @param position the last epoch that it is done with, which may be beyond other outputs'. Release 0.4.0 and earlier recorded none
    */
   public record Delivery(
       long epoch,
       @Nullable String url,
       long epochAtUrl,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedEpoch,
-      @Nullable List<Place> places) {
+      @Nullable List<Place> places, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long position) {
     public long epochAt(String other) {
       return other.equals(url) ? epochAtUrl : 0;
     }
@@ -59,36 +60,52 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
       while (all.size() > 1 && all.get(1).firstEpoch <= oldestEpoch) {
         all.removeFirst();
       }
-      return new Delivery(given ? number : epoch, to, given ? number : epochAt(to), 0, all);
+      return new Delivery(given ? number : epoch, to, given ? number : epochAt(to), 0, all, number);
     }
   }
 
   public Delivery of(String output) {
-    return outputs.getOrDefault(output, new Delivery(floor, null, 0, 0, null));
+    return outputs.getOrDefault(output, new Delivery(floor, null, 0, 0, null, 0));
   }
 
   /**
-   * The record once an epoch is published.
-   *
-   * @param urls where each of its outputs went
-   * @param given the outputs for which it had records
-   * @param oldestEpoch the first whose place is still of use
-   */
-  public Deliveries after(
-      long epoch, Map<String, String> urls, Set<String> given, long oldestEpoch) {
-    Map<String, Delivery> next = new TreeMap<>();
-    outputs.forEach((name, was) -> next.put(name, new Delivery(was.epoch, null, 0, 0, was.places)));
-    urls.forEach((name, url) ->
-        next.put(name, of(name).after(epoch, url, given.contains(name), oldestEpoch)));
-    return new Deliveries(floor, next);
-  }
+ * The record once one output is done with an epoch.
+ *
+ * @param given whether the epoch had records for it
+ * @param oldestEpoch the first whose place is still of use
+ */
+public Deliveries after(long epoch, String output, String url, boolean given, long oldestEpoch) {
+return with(output, of(output).after(epoch, url, given, oldestEpoch));
+}
+
+/** For each output, the record of whichever has got further. */
+public Deliveries mergedWith(Deliveries other) {
+Deliveries merged = this;
+for (var each : other.outputs.entrySet()) {
+if (each.getValue().position > of(each.getKey()).position) { merged = merged.with(each.getKey(), each.getValue()); }
+}
+return merged;
+}
+
+/** The record once an epoch is published that has only these outputs. */
+public Deliveries leavingAllBut(Set<String> names) {
+Map<String, Delivery> next = new TreeMap<>(outputs);
+next.replaceAll((name, was) -> names.contains(name) ? was : new Delivery(was.epoch, null, 0, 0, was.places, was.position));
+return new Deliveries(floor, next);
+}
+
+private Deliveries with(String output, Delivery delivery) {
+Map<String, Delivery> next = new TreeMap<>(outputs);
+next.put(output, delivery);
+return new Deliveries(floor, next);
+}
 
   /** The same, but that these outputs expect to find nothing of their own in their places. */
   Deliveries afresh(List<String> names) {
     Map<String, Delivery> next = new TreeMap<>(outputs);
     next.replaceAll((name, was) ->
         names.contains(name)
-            ? new Delivery(was.epoch, was.url, 0, was.owedEpoch, was.places)
+            ? new Delivery(was.epoch, was.url, 0, was.owedEpoch, was.places, was.position)
             : was);
     return new Deliveries(floor, next);
   }

@@ -166,10 +166,15 @@ public record History(
         : own;
   }
 
-  /** The URL at which an output of an epoch was published, or else is to be. */
+  /** The last epoch that one output is known to be done with. */
+public long published(String output) {
+return Math.max(published, deliveries().of(output).position());
+}
+
+/** The URL at which an output of an epoch was published, or else is to be. */
   public String placeOf(Epoch epoch, String output) {
     String recorded =
-        epoch.number() <= published ? deliveries().of(output).urlOf(epoch.number()) : null;
+        epoch.number() <= published(output) ? deliveries().of(output).urlOf(epoch.number()) : null;
     return recorded != null
         ? recorded
         : requireNonNull(destination(epoch, output).submission().outputs().get(output));

@@ -185,7 +185,7 @@ public final class Manifest {
   /** A boundary that a listing missed is soon seen, as it is raised before any change goes. */
   private boolean holds(History history) throws IOException {
     long last = history.change();
-    if (last == 0 || store.has(changeName(last))) {
+    if (last == 0 || hasChange(last)) {
       return true;
     }
     for (int tries = 0; tries < LISTINGS; tries++) {
@@ -196,7 +196,15 @@ public final class Manifest {
     return false;
   }
 
-  /** Its leader and its sweeps would act on another pipeline's objects. */
+  /** On S3, reading a byte costs a twelfth of a listing. */
+private boolean hasChange(long number) throws IOException {
+try {
+store.read(changeName(number), 0, ByteBuffer.allocate(1));
+return true;
+} catch (NoSuchFileException _) { return false; }
+}
+
+/** Its leader and its sweeps would act on another pipeline's objects. */
   private History named(History history) throws Damaged {
     String own = history.versions().isEmpty() ? pipeline : history.version().submission().name();
     if (!own.equals(pipeline)) {

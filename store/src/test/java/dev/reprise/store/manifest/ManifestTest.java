@@ -51,7 +51,7 @@ class ManifestTest {
   @Test
   void aStampIsTheHistorysOwnOnlyIfThatCommittedAndDeliveredIt() throws IOException {
     append(new Entry.AttemptStarted(2, List.of("node"), "test", List.of(), "drawn"));
-    Deliveries onlyTheFirst = history.deliveries().after(1, Map.of("out", "url"), Set.of("out"), 1);
+    Deliveries onlyTheFirst = history.deliveries().after(1, "out", "url", true, 1);
     for (long epoch = 1; epoch <= 4; epoch++) {
       append(
           commit(2, epoch),
@@ -72,7 +72,7 @@ class ManifestTest {
   void anEpochsPlaceIsTheOneAtWhichItWasPublished() throws IOException {
     for (String url : List.of("first", "first", "second")) {
       long epoch = history.lastEpoch() + 1;
-      Deliveries given = history.deliveries().after(epoch, Map.of("out", url), Set.of("out"), 1);
+      Deliveries given = history.deliveries().after(epoch, "out", url, true, 1);
       append(commit(1, epoch), new Entry.Published(epoch, given));
     }
     History read = manifest.read();
