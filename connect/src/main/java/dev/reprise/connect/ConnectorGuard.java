@@ -1,5 +1,6 @@
 package dev.reprise.connect;
 
+import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.ParallelSink;
@@ -39,8 +40,10 @@ final class ConnectorGuard {
   }
 
   Sink around(Sink sink) {
-    if (sink instanceof BatchSink) { return around(BatchSink.class, sink); }
-return sink instanceof ParallelSink
+    if (sink instanceof BatchSink) {
+      return around(BatchSink.class, sink);
+    }
+    return sink instanceof ParallelSink
         ? around(ParallelSink.class, sink)
         : around(Sink.class, sink);
   }

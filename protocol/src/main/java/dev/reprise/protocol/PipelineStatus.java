@@ -1,6 +1,5 @@
 package dev.reprise.protocol;
 
-import java.util.Map;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
@@ -8,6 +7,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Setbacks;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,10 +102,13 @@ public record PipelineStatus(
    *     if there is none
    * @param targetMillis null if its epochs have a fixed length
    * @param missed why the target is not being met, or null if it is
- * @param lagging the last epoch of each output that fails or has fallen behind
- */
-public record OutputFreshness(
-      long ageMillis, @Nullable Long targetMillis, @Nullable String missed, Map<String, Long> lagging) {}
+   * @param lagging the last epoch of each output that fails or has fallen behind
+   */
+  public record OutputFreshness(
+      long ageMillis,
+      @Nullable Long targetMillis,
+      @Nullable String missed,
+      Map<String, Long> lagging) {}
 
   /**
    * A lasting backlog of live input.

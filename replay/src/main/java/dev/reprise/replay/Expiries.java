@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.EpochDigest;
 import dev.reprise.store.manifest.History;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -22,15 +23,22 @@ public final class Expiries {
     NavigableMap<Long, Long> runs = new TreeMap<>();
     long next = 1;
     long sinceMillis = Long.MIN_VALUE;
-    for (Epoch epoch : history.epochs()) {
-      if (next < epoch.number() && fromMillis < epoch.startMillis() && sinceMillis < toMillis) {
-        add(runs, next, epoch.number() - 1);
+    for (EpochDigest page : history.epochTable().digests().toList()) {
+      if (!page.anyExpired() && page.last() == next + page.count() - 1) {
+        next = page.last() + 1;
+        sinceMillis = page.latestCommit();
+        continue;
       }
-      if (epoch.status() == Epoch.Status.EXPIRED && epoch.overlaps(fromMillis, toMillis)) {
-        add(runs, epoch.number(), epoch.number());
+      for (Epoch epoch : history.epochTable().inPages(page::equals).toList()) {
+        if (next < epoch.number() && fromMillis < epoch.startMillis() && sinceMillis < toMillis) {
+          add(runs, next, epoch.number() - 1);
+        }
+        if (epoch.status() == Epoch.Status.EXPIRED && epoch.overlaps(fromMillis, toMillis)) {
+          add(runs, epoch.number(), epoch.number());
+        }
+        next = epoch.number() + 1;
+        sinceMillis = epoch.commitMillis();
       }
-      next = epoch.number() + 1;
-      sinceMillis = epoch.commitMillis();
     }
     if (next <= history.lastEpoch()
         && sinceMillis < toMillis

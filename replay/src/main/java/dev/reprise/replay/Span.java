@@ -52,7 +52,16 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
 
   /** Nearest first, or else newest first. Says in {@code notes} if the moment has no capture. */
   public List<Epoch> epochs(Archive archive, List<String> notes) throws CannotVerify {
-    List<Epoch> all = archive.history().epochs().reversed();
+    List<Epoch> all =
+        archive
+            .history()
+            .epochTable()
+            .inPages(page ->
+                atMillis == null
+                    || Math.max(page.earliestStart() - atMillis, atMillis - page.latestCommit())
+                        <= withinMillis)
+            .toList()
+            .reversed();
     List<Epoch> retained = all.stream().filter(it -> it.status() != Epoch.Status.EXPIRED).toList();
     if (atMillis == null) {
       return retained;
@@ -78,7 +87,10 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
           "%s has no epoch %s: %s. %s"
               .formatted(
                   archive.pipeline(),
-                  retained.isEmpty() ? "at " + moment : within(at),
+                  archive.history().epochs().stream()
+                          .allMatch(it -> it.status() == Epoch.Status.EXPIRED)
+                      ? "at " + moment
+                      : within(at),
                   why,
                   archive.nearest(moment)));
     }

@@ -20,15 +20,19 @@ public final class Parallel {
     void apply(T item) throws IOException;
   }
 
-  public interface Step { void run() throws IOException; }
+  public interface Step {
+    void run() throws IOException;
+  }
 
-private static final int WIDTH = 32;
+  private static final int WIDTH = 32;
 
   private Parallel() {}
 
-  public static void run(Executor executor, List<Step> steps) throws IOException { forEach(executor, steps, Step::run); }
+  public static void run(Executor executor, List<Step> steps) throws IOException {
+    forEach(executor, steps, Step::run);
+  }
 
-public static <T> void forEach(Executor executor, List<T> items, Action<T> action)
+  public static <T> void forEach(Executor executor, List<T> items, Action<T> action)
       throws IOException {
     map(
         executor,

@@ -7,29 +7,36 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sink that takes many epochs in one commit of its own, as a table in a data lake must. It says which epoch it has, and Reprise checks that and gives it only what follows. It runs on the leader, and does not slow the pipeline's other outputs.
+ * A sink that takes many epochs in one commit of its own, as a table in a data lake must. It says
+ * which epoch it has, and Reprise checks that and gives it only what follows. It runs on the
+ * leader, and does not slow the pipeline's other outputs.
  */
 public interface BatchSink extends Sink {
-/** An epoch, as {@link Output} names it. */
-record PublishedEpoch(long epoch, Instant committed) {}
+  /** An epoch, as {@link Output} names it. */
+  record PublishedEpoch(long epoch, Instant committed) {}
 
-/** The last epoch of that {@link Output#publisher} which is durable here, or null if none is. */
-@Nullable PublishedEpoch lastPublished(String publisher) throws IOException;
+  /** The last epoch of that {@link Output#publisher} which is durable here, or null if none is. */
+  @Nullable PublishedEpoch lastPublished(String publisher) throws IOException;
 
-/**
- * Adds these epochs and notes the last of them, in one atomic step. Another node may be doing the same, so it must add nothing and throw unless {@link #lastPublished} is still {@code after}.
- *
- * @param outputs in order. Epochs that have no records for this sink are left out
- */
-void publishAll(@Nullable PublishedEpoch after, List<Output> outputs) throws IOException;
+  /**
+   * Adds these epochs and notes the last of them, in one atomic step. Another node may be doing the
+   * same, so it must add nothing and throw unless {@link #lastPublished} is still {@code after}.
+   *
+   * @param outputs in order. Epochs that have no records for this sink are left out
+   */
+  void publishAll(@Nullable PublishedEpoch after, List<Output> outputs) throws IOException;
 
-/** How long to gather epochs between two calls while the pipeline runs, up to ten minutes. */
-default Duration interval() { return Duration.ZERO; }
+  /** How long to gather epochs between two calls while the pipeline runs, up to ten minutes. */
+  default Duration interval() {
+    return Duration.ZERO;
+  }
 
-/** All the steps for one epoch, as for a test. Reprise does not call it. */
-@Override
-default void publish(Output output) throws IOException {
-PublishedEpoch last = lastPublished(output.publisher());
-if (last == null || last.epoch() < output.epoch()) { publishAll(last, List.of(output)); }
-}
+  /** All the steps for one epoch, as for a test. Reprise does not call it. */
+  @Override
+  default void publish(Output output) throws IOException {
+    PublishedEpoch last = lastPublished(output.publisher());
+    if (last == null || last.epoch() < output.epoch()) {
+      publishAll(last, List.of(output));
+    }
+  }
 }

@@ -63,7 +63,12 @@ final class StatusText {
                   ? ""
                   : ", for a freshness of " + seconds(fresh.targetMillis()))
               + (fresh.missed() == null ? "" : ", which is not being met: " + fresh.missed()));
-fresh.lagging().forEach((output, epoch) -> lines.add("waiting   the output '%s' lacks %s".formatted(output, Plurals.of(status.epoch() - epoch, "epoch"))));
+      fresh
+          .lagging()
+          .forEach((output, epoch) ->
+              lines.add(
+                  "waiting   the output '%s' lacks %s"
+                      .formatted(output, Plurals.of(status.epoch() - epoch, "epoch"))));
     }
     status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
     for (OperatorGauge gauge : status.operators()) {

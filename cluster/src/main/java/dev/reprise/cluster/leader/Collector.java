@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * the snapshots never returns to them.
  */
 final class Collector {
+  private static final int READ_AT_ONCE = 8;
+
   private final Store store;
   private final Manifest manifest;
   private final Executor threads;
@@ -49,17 +52,28 @@ final class Collector {
     this.threads = threads;
     this.history = history;
     this.nowMillis = nowMillis;
-    for (Epoch epoch : history.epochs()) {
-      if (epoch.commitChange() != 0 && pins(history, epoch, nowMillis)) {
-        pinned.put(epoch.number(), epoch);
-        lastPinned.put(epoch.attempt(), epoch);
-      }
-    }
+  }
+
+  /** In a page that has only captures, the two at its ends speak for the rest. */
+  private void findPinned(DataListing listing) {
+    history
+        .epochTable()
+        .inPages(page -> page.kept() > 0)
+        .filter(it ->
+            !listing.skips(it.attempt(), it.number() - 1)
+                || !listing.skips(it.attempt(), it.number() + 1))
+        .filter(it -> it.commitChange() != 0 && pins(history, it, nowMillis))
+        .forEach(epoch -> {
+          pinned.put(epoch.number(), epoch);
+          lastPinned.put(epoch.attempt(), epoch);
+        });
   }
 
   /** The epochs whose snapshots are no longer needed, and not yet collected. */
   static List<Epoch> released(History history, long now) {
-    return history.epochs().stream()
+    return history
+        .epochTable()
+        .inPages(page -> page.kept() > page.listed() + page.pending())
         .filter(epoch -> epoch.commitChange() != 0 && !pins(history, epoch, now))
         .toList();
   }
@@ -70,17 +84,24 @@ final class Collector {
    * @param forfeited the live attempt's epochs that will be gaps as they commit, if they do
    */
   List<Long> sweep(Set<Long> forfeited) throws IOException {
+    var listing =
+        new DataListing(history.version().submission().name(), history.epochTable().digests());
+    findPinned(listing);
     List<Epoch> released = released(history, nowMillis);
     Set<String> superseded = new HashSet<>();
-    for (Epoch epoch : released) {
-      // The snapshots that use a run are consecutive, so the nearest pinned ones speak for all.
-      Set<String> runs = runs(epoch);
-      runs.removeAll(pinnedRuns(pinned.lowerEntry(epoch.number())));
-      runs.removeAll(pinnedRuns(pinned.higherEntry(epoch.number())));
-      superseded.addAll(runs);
+    for (List<Epoch> some :
+        released.stream().gather(Gatherers.windowFixed(READ_AT_ONCE)).toList()) {
+      List<Set<String>> runsOfEach = Parallel.map(threads, some, this::runs);
+      for (int i = 0; i < some.size(); i++) {
+        // The snapshots that use a run are consecutive, so the nearest pinned ones speak for all.
+        Set<String> runs = runsOfEach.get(i);
+        runs.removeAll(pinnedRuns(pinned.lowerEntry(some.get(i).number())));
+        runs.removeAll(pinnedRuns(pinned.higherEntry(some.get(i).number())));
+        superseded.addAll(runs);
+      }
     }
-    List<String> garbage = new ArrayList<>();
-    for (Store.Listed listed : store.list(Layout.data(history.version().submission().name()), "")) {
+    List<String> garbage = new ArrayList<>(superseded.stream().filter(listing::skips).toList());
+    for (Store.Listed listed : listing.read(store)) {
       Layout.Data object = Layout.parseData(listed.name()).orElse(null);
       if (object != null && (superseded.contains(object.name()) || garbage(object, forfeited))) {
         garbage.add(object.name());

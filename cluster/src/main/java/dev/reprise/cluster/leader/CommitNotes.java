@@ -1,6 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import java.util.Set;
 import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.connect.ReadSince;
 import dev.reprise.connect.sink.ForeignEpoch;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,21 +55,34 @@ final class CommitNotes {
   }
 
   /**
- * Call it before {@code own} gets the epoch.
- *
- * @param due the outputs for which the epoch has records
- * @param farAhead whether another output is some epochs behind, and so can't be relied on
- * @return whether a folder now vouches for a sink that keeps no marks
- */
-boolean leave(History history, Footprint commit, Target own, List<Target> all, Set<String> due, boolean farAhead, OutputSinks sinks) throws IOException {
-List<Target> folders = all.stream().filter(Target::isFolder).toList();
-if (folders.isEmpty()) { return false; }
-Target folder = own.isFolder() ? own : folders.getFirst();
-List<Target> keepers = farAhead ? List.of(folder) : folders;
-boolean vouches = due.contains(own.output()) && !keepsMarks(history, own, sinks);
-boolean notesFiles = own.equals(keepers.getFirst()) && !Objects.equals(commit.read(), noted) && keepers.stream().noneMatch(it -> due.contains(it.output()));
-if (vouches || notesFiles) {
-try {
+   * Call it before {@code own} gets the epoch.
+   *
+   * @param due the outputs for which the epoch has records
+   * @param farAhead whether another output is some epochs behind, and so can't be relied on
+   * @return whether a folder now vouches for a sink that keeps no marks
+   */
+  boolean leave(
+      History history,
+      Footprint commit,
+      Target own,
+      List<Target> all,
+      Set<String> due,
+      boolean farAhead,
+      OutputSinks sinks)
+      throws IOException {
+    List<Target> folders = all.stream().filter(Target::isFolder).toList();
+    if (folders.isEmpty()) {
+      return false;
+    }
+    Target folder = own.isFolder() ? own : folders.getFirst();
+    List<Target> keepers = farAhead ? List.of(folder) : folders;
+    boolean vouches = due.contains(own.output()) && !keepsMarks(history, own, sinks);
+    boolean notesFiles =
+        own.equals(keepers.getFirst())
+            && !Objects.equals(commit.read(), noted)
+            && keepers.stream().noneMatch(it -> due.contains(it.output()));
+    if (vouches || notesFiles) {
+      try {
         sinks.use(
             history,
             folder,

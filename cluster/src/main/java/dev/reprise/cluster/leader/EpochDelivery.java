@@ -8,6 +8,7 @@ import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.Servers;
 import dev.reprise.connect.sink.CommittedParts;
 import dev.reprise.connect.sink.OutgoingPart;
+import dev.reprise.connect.sink.PartSink;
 import dev.reprise.connect.sink.PublishingNodes;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Seating;
@@ -18,56 +19,53 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** A leader's tries at giving one committed epoch to its sinks. */
+/**
+ * Gives committed epochs to one output's sink. It leaves the bytes to the nodes that made them, as
+ * far as the sink allows.
+ */
 final class EpochDelivery {
 
   private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
+  /**
+   * What came of a delivery.
+   *
+   * @param reachedSink false if the epochs had no records for it
+   * @param batchInterval as {@link PartSink#batchInterval}
+   */
+  record Delivered(Deliveries after, boolean reachedSink, @Nullable Duration batchInterval) {}
+
   private final Context context;
   private final Manifest manifest;
-  private final Epoch epoch;
-  private final Deliveries before;
   private final RestoreGuard guard;
   private final CommitNotes notes;
+  private final String output;
 
-  EpochDelivery(
-      Context context,
-      Manifest manifest,
-      RestoreGuard guard,
-      CommitNotes notes,
-      Epoch epoch,
-      Deliveries before) {
+  EpochDelivery(Context context, Manifest manifest, RestoreGuard guard, String output) {
     this.context = context;
     this.manifest = manifest;
     this.guard = guard;
-    this.notes = notes;
-    this.epoch = epoch;
-    this.before = before;
+    this.output = output;
+    notes = new CommitNotes(context.env, guard);
   }
 
-  long epoch() {
-    return epoch.number();
-  }
-
-  /** Where each of its outputs goes. */
-  List<Target> targets(History history) {
-    return targets(history, epoch);
-  }
-
+  /** Where each of an epoch's outputs goes. */
   static List<Target> targets(History history, Epoch epoch) {
     List<Target> targets = new ArrayList<>();
     for (String name :
@@ -78,16 +76,105 @@ final class EpochDelivery {
     return targets;
   }
 
-  /** Blocks until the epoch is out, and returns the record as it then is. */
-  Deliveries run(History history, OutputSinks sinks) throws IOException {
+  /**
+   * Blocks until some consecutive epochs that go to one URL are out: all if its sink takes batches,
+   * and otherwise the first.
+   */
+  Delivered run(
+      History history, List<Epoch> offered, Deliveries before, boolean farAhead, OutputSinks sinks)
+      throws IOException {
+    List<Target> targets = targets(history, offered.getFirst());
+    Target target =
+        targets.stream().filter(it -> it.output().equals(output)).findFirst().orElseThrow();
+    long since = history.version(offered.getFirst().attempt()).firstAttempt();
+    sinks.clearAllBut(
+        history.versions().stream()
+            .filter(later -> later.firstAttempt() >= since)
+            .flatMap(later -> later.submission().outputs().values().stream())
+            .toList());
+    sinks.closeAllBut(targets);
+
+    // An upgrade may have changed the kind of the sink.
+    List<Epoch> epochs =
+        offered.size() > 1 && batchInterval(history, target, sinks) != null
+            ? offered.stream().takeWhile(it -> targets(history, it).equals(targets)).toList()
+            : offered.subList(0, 1);
+    Epoch last = epochs.getLast();
+    List<TaskSnapshot> snapshots = snapshots(history, last);
+    Map<String, List<OutgoingPart>> ofLast = parts(history, last, snapshots);
+    List<List<OutgoingPart>> own =
+        new ArrayList<>(
+            Parallel.map(
+                context.env.threads(),
+                epochs.subList(0, epochs.size() - 1),
+                it -> parts(history, it, snapshots(history, it)).getOrDefault(output, List.of())));
+    own.add(ofLast.getOrDefault(output, List.of()));
+
+    Footprint commit = notes.footprint(history, last, snapshots);
+    boolean noted = notes.leave(history, commit, target, targets, ofLast.keySet(), farAhead, sinks);
+    List<CommittedParts> given = new ArrayList<>();
+    Deliveries after = before;
+    for (int i = 0; i < epochs.size(); i++) {
+      Epoch epoch = epochs.get(i);
+      List<OutgoingPart> parts = own.get(i);
+      if (!parts.isEmpty()) {
+        given.add(
+            given.isEmpty()
+                ? partsFor(history, target, epoch, before, parts, noted)
+                : given.getFirst().followedBy(epoch.number(), parts));
+      }
+      after =
+          after.after(
+              epoch.number(),
+              output,
+              target.url(),
+              !parts.isEmpty(),
+              history.epochs().getFirst().number());
+    }
+    if (given.isEmpty()) {
+      return new Delivered(after, false, null);
+    }
+
+    Epoch newest = history.epoch(given.getLast().epoch()).orElseThrow();
+    Stamp stamp =
+        newest.equals(last) ? commit.stamp() : Stamp.of(context.env.store(), history, newest);
+    var footprint = new Footprint(stamp.forOutput(output), commit.read());
+    PublishingNodes publishers =
+        context.errands.publishers(
+            history.nodes(), places(history, history.version(last.attempt()), snapshots));
+    sinks.use(
+        history,
+        target,
+        sink -> {
+          guard.checkPlace(history, target.to(), sink);
+          if (sink.batchInterval() == null) {
+            sink.publish(given.getFirst(), footprint, publishers);
+          } else {
+            sink.publishAll(given, footprint);
+          }
+        });
+    return new Delivered(after, true, batchInterval(history, target, sinks));
+  }
+
+  private static @Nullable Duration batchInterval(History history, Target target, OutputSinks sinks)
+      throws IOException {
+    var interval = new AtomicReference<@Nullable Duration>();
+    sinks.use(history, target, sink -> interval.set(sink.batchInterval()));
+    return interval.get();
+  }
+
+  private List<TaskSnapshot> snapshots(History history, Epoch epoch) throws IOException {
+    return epoch.number() == history.lastEpoch() ? history.snapshots() : manifest.snapshots(epoch);
+  }
+
+  /** What each output is to get of an epoch. One that gets nothing is left out. */
+  private static Map<String, List<OutgoingPart>> parts(
+      History history, Epoch epoch, List<TaskSnapshot> snapshots) {
     Version version = history.version(epoch.attempt());
     Submission submission = version.submission();
-    List<TaskSnapshot> snapshots =
-        epoch() == history.lastEpoch() ? history.snapshots() : manifest.snapshots(epoch);
     Map<String, List<OutgoingPart>> parts =
         OutgoingPart.of(submission.name(), version.plan(), epoch, snapshots);
-    List<Target> targets = targets(history);
-    for (Target target : targets) {
+    for (Target target : targets(history, epoch)) {
       String name = target.output();
       Version to = history.destination(epoch, name);
       if (OutputUrl.parse(requireNonNull(submission.outputs().get(name))).atOnce()) {
@@ -99,52 +186,7 @@ final class EpochDelivery {
         parts.put(name, OutgoingPart.withStagedLines(parts.get(name)));
       }
     }
-
-    sinks.clearAllBut(
-        history.versions().stream()
-            .filter(later -> later.firstAttempt() >= version.firstAttempt())
-            .flatMap(later -> later.submission().outputs().values().stream())
-            .toList());
-    sinks.closeAllBut(targets);
-    PublishingNodes publishers =
-        context.errands.publishers(history.nodes(), places(history, version, snapshots));
-    Footprint commit = notes.footprint(history, epoch, snapshots);
-    List<Target> due = targets.stream().filter(it -> parts.containsKey(it.output())).toList();
-    boolean noted = notes.leave(history, commit, targets, due, sinks);
-    Map<String, IOException> failures = new ConcurrentSkipListMap<>();
-    Parallel.forEach(
-        context.env.threads(),
-        due,
-        target -> {
-          var given = partsFor(history, target, requireNonNull(parts.get(target.output())), noted);
-          try {
-            sinks.use(
-                history,
-                target,
-                sink -> {
-                  guard.checkPlace(history, target.to(), sink);
-                  sink.publish(
-                      given,
-                      new Footprint(commit.stamp().forOutput(target.output()), commit.read()),
-                      publishers);
-                });
-          } catch (IOException e) {
-            failures.put(target.output(), e);
-          }
-        });
-    if (!failures.isEmpty()) {
-      throw together(List.copyOf(failures.values()));
-    }
-    var urls = targets.stream().collect(Collectors.toMap(Target::output, Target::url));
-    return before.after(epoch(), urls, parts.keySet(), history.epochs().getFirst().number());
-  }
-
-  /** An operator should learn of every output that has stopped, and not of one at a time. */
-  private static IOException together(List<IOException> failures) {
-    List<String> texts = failures.stream().map(IOException::toString).distinct().toList();
-    return texts.size() == 1
-        ? failures.getFirst()
-        : new IOException(String.join("; also ", texts), failures.getFirst());
+    return parts;
   }
 
   /** Whether messages have been redirected to files, which hold values alone. */
@@ -160,13 +202,19 @@ final class EpochDelivery {
 
   /** {@code noted} says whether an output folder has the commit, and no other history's. */
   private CommittedParts partsFor(
-      History history, Target target, List<OutgoingPart> parts, boolean noted) throws IOException {
+      History history,
+      Target target,
+      Epoch epoch,
+      Deliveries before,
+      List<OutgoingPart> parts,
+      boolean noted)
+      throws IOException {
     var given = CommittedParts.of(context.env.store(), target.to(), history, epoch, before, parts);
     // An earlier release may have given a sink any epoch that it committed, and left no note.
     boolean excused = noted || epoch.token() == null;
     boolean sharedWithLostHistory =
         target.to().republisher() != null
-            || (before.of(target.output()).owedEpoch() == epoch()
+            || (before.of(target.output()).owedEpoch() == epoch.number()
                 && target.url().equals(before.of(target.output()).url()));
     return excused && !sharedWithLostHistory ? given.vouchedFor() : given;
   }

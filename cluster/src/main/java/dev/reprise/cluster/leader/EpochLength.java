@@ -27,7 +27,10 @@ final class EpochLength {
   /** A live input's backlog may be brief, so its first epochs are shorter, and grow with it. */
   private static final long FIRST_BACKLOG_WORK_MILLIS = 5_000;
 
-  /** Each retained epoch costs every reader of the manifest, so a retention has about this many. */
+  /**
+   * Each retained epoch keeps its changes to the state, so work alone ends about this many in a
+   * retention.
+   */
   private static final int STEADY_EPOCHS = 25_920;
 
   /** That many more may be spent on a busy spell, and are saved up again in quiet ones. */
@@ -184,6 +187,9 @@ final class EpochLength {
   /** A leaky bucket, filled from the manifest so that a new leader finds the same. */
   static long shortest(List<Epoch> retained, long retentionMillis) {
     double steadyMillis = (double) retentionMillis / STEADY_EPOCHS;
+    if (retained.size() > 2 * (STEADY_EPOCHS + SPARE_EPOCHS)) {
+      return Math.round(steadyMillis); // Its freshness has used them all.
+    }
     double spent = 0;
     long last = 0;
     for (Epoch epoch : retained) {

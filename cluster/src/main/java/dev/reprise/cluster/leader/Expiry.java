@@ -3,6 +3,7 @@ package dev.reprise.cluster.leader;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Epoch.Status;
+import dev.reprise.store.manifest.EpochDigest;
 import dev.reprise.store.manifest.History;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class Expiry {
     return expire(
         history,
         now,
+        page -> now - page.earliestCommit() >= retention && page.listed() + page.gaps() > 0,
         epoch -> epoch.status() != Status.EXPIRED && now - epoch.commitMillis() >= retention,
         now + Math.min(GRACE_MILLIS, retention / 4));
   }
@@ -39,6 +41,7 @@ final class Expiry {
     return expire(
         history,
         now,
+        page -> page.first() <= through || page.anyExpired(),
         epoch ->
             epoch.deleteAtMillis() > 0
                 || (epoch.status() == Status.LISTED && epoch.number() <= through),
@@ -52,20 +55,18 @@ final class Expiry {
 
   /** An upper bound on what would be deleted if every capture expired. */
   static long captureBytes(History history) {
-    long bytes = 0;
-    for (int i = 0; i < history.epochs().size(); i++) {
-      if (history.epochs().get(i).status() == Status.LISTED) {
-        bytes += bytesKept(history.epochs(), i);
-      }
-    }
-    return bytes;
+    return history.epochTable().captureBytes();
   }
 
   /** A capture's logs and output, and the runs that no later capture or the newest snapshot has. */
   private static long bytesKept(List<Epoch> epochs, int index) {
     Epoch.Sizes own = epochs.get(index).sizes();
     long supersededLater = 0;
-    for (int i = index + 1; i < epochs.size() && epochs.get(i).status() != Status.LISTED; i++) {
+    for (int i = index + 1;
+        i < epochs.size()
+            && supersededLater < own.stateBytes()
+            && epochs.get(i).status() != Status.LISTED;
+        i++) {
       supersededLater += epochs.get(i).sizes().supersededBytes();
     }
     return own.logBytes()
@@ -79,9 +80,13 @@ final class Expiry {
   }
 
   private static List<Entry> expire(
-      History history, long now, Predicate<Epoch> due, long deleteAt) {
+      History history,
+      long now,
+      Predicate<EpochDigest> pages,
+      Predicate<Epoch> due,
+      long deleteAt) {
     List<Entry> entries = new ArrayList<>();
-    for (Epoch epoch : history.epochs()) {
+    for (Epoch epoch : history.epochTable().inPages(pages).toList()) {
       if (epoch.status() == Status.PENDING || !due.test(epoch) || held(history, epoch, now)) {
         continue;
       }

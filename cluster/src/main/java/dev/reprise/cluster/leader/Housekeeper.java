@@ -40,6 +40,7 @@ final class Housekeeper {
   private boolean reserved;
   private boolean reservedForSinks;
   private boolean writeRefused;
+  private boolean lastWriteSpent;
   private boolean reserveRefused;
   private long consideredAt;
   private long lastEpoch = -1;
@@ -115,6 +116,19 @@ final class Housekeeper {
     writeRefused = failure instanceof StoreFull;
   }
 
+  /**
+   * A change that only makes room, if even the reserve left too little for the last one. Otherwise
+   * null.
+   */
+  @Nullable ChangeDraft bareEviction(History base, ChangeDraft whole) {
+    if (!writeRefused || !lastWriteSpent) {
+      return null;
+    }
+    var bare = new ChangeDraft(base, whole.nowMillis());
+    Expiry.downTo(base, whole.nowMillis(), Expiry.captureBytes(whole.history())).forEach(bare::add);
+    return bare.entries().isEmpty() ? null : bare;
+  }
+
   /** Whether the write of this change must be preceded by {@link #deleteReserve}. */
   boolean spendsReserve(ChangeDraft draft) {
     boolean spends =
@@ -125,6 +139,7 @@ final class Housekeeper {
                         || e instanceof Entry.Purged
                         || e instanceof Entry.Gap);
     reserved &= !spends;
+    lastWriteSpent = spends;
     return spends;
   }
 

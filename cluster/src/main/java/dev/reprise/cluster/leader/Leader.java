@@ -15,6 +15,7 @@ import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.EpochDigest;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
@@ -395,8 +396,12 @@ public final class Leader {
       }
       return;
     }
+    ChangeDraft bare = housekeeper.bareEviction(base, draft);
+    append(base, bare == null ? draft : bare, bare == null ? seating : null);
+  }
+
+  private void append(History base, ChangeDraft draft, @Nullable Seating toDeploy) {
     long begunAt = context.now();
-    Seating toDeploy = seating;
     boolean makeRoom = housekeeper.spendsReserve(draft);
     writer.run(
         () -> {
@@ -556,8 +561,8 @@ public final class Leader {
         now.sourceRecords(),
         now.lateRecords(),
         now.snapshots().stream().mapToLong(TaskSnapshot::droppedTimers).sum(),
-        now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count(),
-        now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.GAP).count(),
+        now.epochTable().sum(EpochDigest::listed),
+        now.epochTable().sum(EpochDigest::gaps),
         pending.size(),
         shedding.active() && tasksRun() ? now.version().submission().capture() : List.of(),
         Expiry.captureBytes(now),

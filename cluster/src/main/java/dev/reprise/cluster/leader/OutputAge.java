@@ -130,7 +130,7 @@ final class OutputAge {
       History history, Publisher publisher, PipelineStatus.@Nullable Behind behind) {
     long waited = behind == null || behind.byMillis() == null ? 0 : behind.byMillis();
     long awaited = publisher.publishedAsDue(history) + 1;
-long age = waited + unpublishedMillis(history, awaited);
+    long age = waited + unpublishedMillis(history, awaited);
     if (history.version().submission().epochMillis() != Submission.BY_WORK) {
       return new PipelineStatus.OutputFreshness(age, null, null, publisher.lagging(history));
     }
@@ -146,10 +146,10 @@ long age = waited + unpublishedMillis(history, awaited);
     } else if (age > targetMillis) {
       missed =
           "epoch %d has yet to be %s"
-              .formatted(
-                  awaited, awaited <= history.lastEpoch() ? "published" : "committed");
+              .formatted(awaited, awaited <= history.lastEpoch() ? "published" : "committed");
     }
-    return new PipelineStatus.OutputFreshness(age, targetMillis, missed, publisher.lagging(history));
+    return new PipelineStatus.OutputFreshness(
+        age, targetMillis, missed, publisher.lagging(history));
   }
 
   /** For how long input has waited in the epochs from {@code first} on. */

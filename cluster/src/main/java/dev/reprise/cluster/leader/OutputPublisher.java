@@ -17,146 +17,198 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's calls to the sink of one output, which are made one at a time. */
 final class OutputPublisher {
-/** Each try leaves something behind in some sinks, such as Kafka's ends of transactions. */
-private static final long LONGEST_PAUSE_MILLIS = 30_000;
+  /** Each try leaves something behind in some sinks, such as Kafka's ends of transactions. */
+  private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
-private static final long PREPARE_AGAIN_MILLIS = 30_000;
-private static final Duration LONGEST_BATCH = Duration.ofMinutes(10);
+  private static final long PREPARE_AGAIN_MILLIS = 30_000;
+  private static final Duration LONGEST_BATCH = Duration.ofMinutes(10);
 
-final String output;
-private final Context context;
-private final RestoreGuard guard;
-private final EpochDelivery delivery;
-private final BlockingJob job;
-private OutputSinks sinks;
-private boolean opened;
+  final String output;
+  private final Context context;
+  private final RestoreGuard guard;
+  private final EpochDelivery delivery;
+  private final BlockingJob job;
+  private OutputSinks sinks;
+  private boolean opened;
 
-/** The version whose folder has been claimed, or tried. */
-private @Nullable Version prepared;
+  /** The version whose folder has been claimed, or tried. */
+  private @Nullable Version prepared;
 
-private long prepareAgainAt = Long.MAX_VALUE;
+  private long prepareAgainAt = Long.MAX_VALUE;
 
-/** The epoch that is being tried, and where all its outputs went when that try began. */
-private @Nullable Epoch trying;
+  /** The epoch that is being tried, and where all its outputs went when that try began. */
+  private @Nullable Epoch trying;
 
-private List<Target> tried = List.of();
+  private List<Target> tried = List.of();
 
-/** Null unless its sink is known to take many epochs at once. */
-private @Nullable Duration batchInterval;
+  /** Null unless its sink is known to take many epochs at once. */
+  private @Nullable Duration batchInterval;
 
-private long deliveredAt;
+  private long deliveredAt;
 
-OutputPublisher(Context context, Manifest manifest, RestoreGuard guard, String output, Runnable wake) {
-this.context = context;
-this.guard = guard;
-this.output = output;
-delivery = new EpochDelivery(context, manifest, guard, output);
-job = new BlockingJob(context, "publish its output", LONGEST_PAUSE_MILLIS, wake);
-sinks = new OutputSinks(context.env);
-}
+  OutputPublisher(
+      Context context, Manifest manifest, RestoreGuard guard, String output, Runnable wake) {
+    this.context = context;
+    this.guard = guard;
+    this.output = output;
+    delivery = new EpochDelivery(context, manifest, guard, output);
+    job = new BlockingJob(context, "publish its output", LONGEST_PAUSE_MILLIS, wake);
+    sinks = new OutputSinks(context.env);
+  }
 
-boolean idle() { return job.idle(); }
+  boolean idle() {
+    return job.idle();
+  }
 
-@Nullable String problem() { return job.problem(); }
+  @Nullable String problem() {
+    return job.problem();
+  }
 
-@Nullable String delay() { return job.delay(); }
+  @Nullable String delay() {
+    return job.delay();
+  }
 
-/** Whether a call is under way that has neither failed before nor taken long. */
-boolean isWorking() { return job.running() && problem() == null && delay() == null; }
+  /** Whether a call is under way that has neither failed before nor taken long. */
+  boolean isWorking() {
+    return job.running() && problem() == null && delay() == null;
+  }
 
-boolean takesBatches() { return batchInterval != null; }
+  boolean takesBatches() {
+    return batchInterval != null;
+  }
 
-/** Whether its sink would rather wait for more epochs. */
-boolean isGathering() {
-var waited = Duration.ofMillis(context.now() - deliveredAt);
-return batchInterval != null && waited.compareTo(batchInterval) < 0 && waited.compareTo(LONGEST_BATCH) < 0;
-}
+  /** Whether its sink would rather wait for more epochs. */
+  boolean isGathering() {
+    var waited = Duration.ofMillis(context.now() - deliveredAt);
+    return batchInterval != null
+        && waited.compareTo(batchInterval) < 0
+        && waited.compareTo(LONGEST_BATCH) < 0;
+  }
 
-/** Gives the sink the first of these epochs, or all if it takes batches. It must be idle. */
-void deliver(History history, List<Epoch> epochs, Deliveries before, boolean farAhead, Consumer<Deliveries> done) {
-trying = epochs.getFirst();
-tried = EpochDelivery.targets(history, trying);
-opened = true;
-OutputSinks open = sinks;
-job.run(() -> delivery.run(history, epochs, before, farAhead, open), result -> {
-trying = null;
-if (result.reachedSink()) {
-batchInterval = result.batchInterval();
-deliveredAt = context.now();
-}
-done.accept(result.after());
-});
-}
+  /** Gives the sink the first of these epochs, or all if it takes batches. It must be idle. */
+  void deliver(
+      History history,
+      List<Epoch> epochs,
+      Deliveries before,
+      boolean farAhead,
+      Consumer<Deliveries> done) {
+    trying = epochs.getFirst();
+    tried = EpochDelivery.targets(history, trying);
+    opened = true;
+    OutputSinks open = sinks;
+    job.run(
+        () -> delivery.run(history, epochs, before, farAhead, open),
+        result -> {
+          trying = null;
+          if (result.reachedSink()) {
+            batchInterval = result.batchInterval();
+            deliveredAt = context.now();
+          }
+          done.accept(result.after());
+        });
+  }
 
-/** Gives up a call that may never return, if nothing needs it any more. */
-void dropNeedlessCall(History history, boolean epochsWait) {
-if (trying != null && !job.idle() && !EpochDelivery.targets(history, trying).equals(tried)) {
-if (job.running()) { abandonCall(); } else { job.cancel(() -> {}); }
-} else if (trying == null && epochsWait && job.delay() != null) {
-prepareAgainAt = Long.MAX_VALUE;
-abandonCall();
-}}
+  /** Gives up a call that may never return, if nothing needs it any more. */
+  void dropNeedlessCall(History history, boolean epochsWait) {
+    if (trying != null && !job.idle() && !EpochDelivery.targets(history, trying).equals(tried)) {
+      if (job.running()) {
+        abandonCall();
+      } else {
+        job.cancel(() -> {});
+      }
+    } else if (trying == null && epochsWait && job.delay() != null) {
+      prepareAgainAt = Long.MAX_VALUE;
+      abandonCall();
+    }
+  }
 
-/** Says that the epochs up to this one are out, whoever published them. */
-void passed(long epoch) {
-if (trying != null && trying.number() <= epoch) { trying = null; }
-}
+  /** Says that the epochs up to this one are out, whoever published them. */
+  void passed(long epoch) {
+    if (trying != null && trying.number() <= epoch) {
+      trying = null;
+    }
+  }
 
-/** Forgets what it knows of its place, as the store has been restored. */
-void startAfresh() {
-prepared = null;
-trying = null;
-abandonCall();
-}
+  /** Forgets what it knows of its place, as the store has been restored. */
+  void startAfresh() {
+    prepared = null;
+    trying = null;
+    abandonCall();
+  }
 
-/**
- * Claims its folder, if it has one, so that the store knows that long before its first file, and nodes can write there from the first epoch's start.
- */
-void prepare(History history) {
-Version version = history.version();
-if (!job.idle() || !version.submission().outputs().containsKey(output) || (version.equals(prepared) && context.now() < prepareAgainAt)) { return; }
-opened = true;
-prepared = version;
-OutputSinks open = sinks;
-job.run(() -> claim(history, open), claimed -> prepareAgainAt = claimed ? Long.MAX_VALUE : context.now() + PREPARE_AGAIN_MILLIS);
-}
+  /**
+   * Claims its folder, if it has one, so that the store knows that long before its first file, and
+   * nodes can write there from the first epoch's start.
+   */
+  void prepare(History history) {
+    Version version = history.version();
+    if (!job.idle()
+        || !version.submission().outputs().containsKey(output)
+        || (version.equals(prepared) && context.now() < prepareAgainAt)) {
+      return;
+    }
+    opened = true;
+    prepared = version;
+    OutputSinks open = sinks;
+    job.run(
+        () -> claim(history, open),
+        claimed ->
+            prepareAgainAt = claimed ? Long.MAX_VALUE : context.now() + PREPARE_AGAIN_MILLIS);
+  }
 
-private boolean claim(History history, OutputSinks open) {
-try {
-Target target = Target.of(history.version().submission(), output, history.pedigree());
-if (target.isFolder()) {
-open.use(history, target, sink -> { sink.prepare(); guard.checkPlace(history, target.to(), sink); });
-}
-return true;
-} catch (IOException | IllegalArgumentException _) {
-return false; // It is reported if it ever has output.
-}}
+  private boolean claim(History history, OutputSinks open) {
+    try {
+      Target target = Target.of(history.version().submission(), output, history.pedigree());
+      if (target.isFolder()) {
+        open.use(
+            history,
+            target,
+            sink -> {
+              sink.prepare();
+              guard.checkPlace(history, target.to(), sink);
+            });
+      }
+      return true;
+    } catch (IOException | IllegalArgumentException _) {
+      return false; // It is reported if it ever has output.
+    }
+  }
 
-/** Closes its sinks, unless they are in use. The job wakes its owner to call this again. */
-void close() { closeAfter(_ -> {}); }
+  /** Closes its sinks, unless they are in use. The job wakes its owner to call this again. */
+  void close() {
+    closeAfter(_ -> {});
+  }
 
-/** The same for good, after clearing all its places but these. Returns whether that has been done. */
-boolean retire(List<String> stillUsed) {
-closeAfter(open -> open.clearAllBut(stillUsed));
-return !opened && !job.running();
-}
+  /**
+   * The same for good, after clearing all its places but these. Returns whether that has been done.
+   */
+  boolean retire(List<String> stillUsed) {
+    closeAfter(open -> open.clearAllBut(stillUsed));
+    return !opened && !job.running();
+  }
 
-private void closeAfter(Consumer<OutputSinks> first) {
-if (opened && !job.running()) {
-opened = false;
-OutputSinks open = sinks;
-job.run(() -> { first.accept(open); return closeAll(open); }, _ -> {});
-}}
+  private void closeAfter(Consumer<OutputSinks> first) {
+    if (opened && !job.running()) {
+      opened = false;
+      OutputSinks open = sinks;
+      job.run(
+          () -> {
+            first.accept(open);
+            return closeAll(open);
+          },
+          _ -> {});
+    }
+  }
 
-private void abandonCall() {
-OutputSinks old = sinks;
-sinks = new OutputSinks(context.env);
-old.abandon();
-job.cancel(() -> context.env.io(() -> closeAll(old), _ -> {}, _ -> {}));
-}
+  private void abandonCall() {
+    OutputSinks old = sinks;
+    sinks = new OutputSinks(context.env);
+    old.abandon();
+    job.cancel(() -> context.env.io(() -> closeAll(old), _ -> {}, _ -> {}));
+  }
 
-private static boolean closeAll(OutputSinks sinks) throws IOException {
-sinks.closeAllBut(Set.of());
-return true;
-}
+  private static boolean closeAll(OutputSinks sinks) throws IOException {
+    sinks.closeAllBut(Set.of());
+    return true;
+  }
 }

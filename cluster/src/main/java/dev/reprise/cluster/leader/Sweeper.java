@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when to run the {@link Collector}, and when to summarise and trim the manifest.
  *
- * <p>A sweep lists all of the pipeline's objects, and a summary holds all of its epochs, so both
- * are spaced in proportion to what is retained. An eviction or a full store brings a sweep on at
- * once, and so does a large compaction whose inputs no capture keeps.
+ * <p>A sweep lists the pipeline's objects, and a summary holds all of its epochs, so both are
+ * spaced in proportion to what is retained. An eviction or a full store brings a sweep on at once,
+ * and so does a large compaction whose inputs no capture keeps.
  */
 final class Sweeper {
   private static final long SHORTEST_GAP_MILLIS = 2_000;
@@ -29,6 +29,7 @@ final class Sweeper {
   private static final long MUCH_GARBAGE_BYTES = 256 << 20;
   private static final int SUMMARIES_A_RETENTION = 128;
   private static final int LEAST_CHANGES_A_SUMMARY = 16;
+  private static final int MOST_CHANGES_A_SUMMARY = 128;
 
   /** A summary is trimmed to only at this age, so that readers of the one before it can finish. */
   private static final long TRIM_LAG_MILLIS = 10_000;
@@ -44,7 +45,7 @@ final class Sweeper {
    */
   private final Set<String> jars = new HashSet<>();
 
-  private List<Long> collected = List.of();
+  private Set<Long> collected = Set.of();
   private long sweptChange;
   private long sweptAt;
   private long lookedAt;
@@ -139,10 +140,7 @@ final class Sweeper {
     }
     long epochMillis = history.version().submission().longestEpochMillis();
     long keptMillis =
-        history.epochs().stream()
-            .filter(epoch -> epoch.commitChange() != 0)
-            .mapToLong(epoch -> Math.min(epochMillis, epoch.commitMillis() - epoch.startMillis()))
-            .sum();
+        history.epochTable().sum(page -> Math.min(page.kept() * epochMillis, page.keptMillis()));
     long gap = keptMillis / SWEEPS_A_RETENTION;
     if (context.placement.crowded() && !history.ended()) {
       long retention = history.version().submission().retention().millis();
@@ -222,7 +220,7 @@ final class Sweeper {
           evictionSweptAt = evictionsSwept(history) ? evictionSweptAt : sweptAt;
           newsSweptAt = sweptChange == history.change() ? newsSweptAt : sweptAt;
           sweptChange = history.change();
-          collected = epochs;
+          collected = new TreeSet<>(epochs);
           sweptSpent = spent;
           jars.removeAll(unusedJars);
           trimmed = Math.max(trimmed, boundary);
@@ -232,7 +230,10 @@ final class Sweeper {
   private void summarise(History history) {
     boolean atRest = history.ended() && sweptChange == history.change();
     long changes =
-        Math.max(LEAST_CHANGES_A_SUMMARY, history.epochs().size() / SUMMARIES_A_RETENTION);
+        Math.clamp(
+            history.epochs().size() / SUMMARIES_A_RETENTION,
+            LEAST_CHANGES_A_SUMMARY,
+            MOST_CHANGES_A_SUMMARY);
     if (summarised < 0) {
       summaries.run(manifest::summarised, number -> summarised = number);
     } else if (history.change() - summarised >= (atRest ? 1 : changes)

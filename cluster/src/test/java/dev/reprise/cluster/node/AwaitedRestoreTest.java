@@ -112,7 +112,11 @@ class AwaitedRestoreTest {
   void aNodeThatJoinsLateStopsAPipelineThatWasRolledBackOnce() throws Exception {
     readAndDelete("a.jsonl");
     Restores.putBack(backup, dir, true);
-    try (var notes = Files.newDirectoryStream(table.folder.resolve(".reprise/p"), ".commit-*")) { for (var note : notes) { Files.delete(note); } }
+    try (var notes = Files.newDirectoryStream(table.folder.resolve(".reprise/p"), ".commit-*")) {
+      for (var note : notes) {
+        Files.delete(note);
+      }
+    }
     Files.move(dir.resolve("node-0"), dir.resolve("node-1"));
     try (var cluster = new TestCluster(dir, 1)) {
       cluster.client.resume("p");

@@ -18,6 +18,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
@@ -129,7 +130,11 @@ class BackupTest {
           if (method.getName().equals(call)) {
             hook.call();
           }
-          return method.invoke(store, arguments);
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
         };
     return (Store)
         Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);

@@ -2,7 +2,11 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.protocol.Request;
+import dev.reprise.store.manifest.EpochDigest;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +77,23 @@ class FreshnessTest {
     int epochs = ledger.epochs().size();
     rig.time.run(8_000);
     assertThat(ledger.epochs().size() - epochs).isBetween(7, 8);
+  }
+
+  @Test
+  @Tag("slow")
+  void thousandsOfEpochsAreKeptThroughAFailoverAndThenFreed() {
+    rig.status(
+        World.submission(
+            "p", 1, 520_000, 150, World.OPERATORS, new Retention(400_000, Retention.NO_BUDGET)));
+    Ledger ledger = rig.world.ledger("p");
+    rig.time.run(480_000);
+    assertThat(ledger.history().epochTable().digests()).anyMatch(EpochDigest::allCaptured);
+    rig.world.fetch("p");
+    rig.world.kill(rig.leader("p"), false);
+    rig.status(new Request.Await("p"));
+    ledger.closed();
+    rig.time.run(1_200_000);
+    assertThat(rig.world.shared.list(Layout.data("p"), "")).isEmpty();
   }
 
   @Test

@@ -64,6 +64,7 @@ final class Ledger {
   private final Map<String, Integer> epochOfFile = new HashMap<>();
   private final Map<Long, Member> leaderOfAttempt = new HashMap<>();
   private final Map<List<Long>, Set<String>> recorded = new HashMap<>();
+  private final Set<String> sideFiles = new HashSet<>();
   private Fence fence = Fence.NONE;
   private int published;
   private long replaced;
@@ -175,7 +176,12 @@ final class Ledger {
         case Entry.CaptureListed capture -> listed(capture);
         case Entry.Gap gap -> epoch(gap.epoch()).open = false;
         case Entry.Published done ->
-            check(publishedUpTo(done.epoch()), "output is published before it is said to be", done);
+            check(
+                publishedUpTo(done.epoch())
+                    && publishedUpTo(history().published("out"), false)
+                    && publishedUpTo(history().published("side"), true),
+                "output is published before it is said to be",
+                done);
         case Entry.Finished _ -> checkInputKnows();
         case Entry.CursorsOwed(boolean owed) when !owed -> checkInputKnows();
         case Entry.Expired expired -> expired(before, expired, change.timeMillis());
@@ -243,7 +249,10 @@ final class Ledger {
   void published(Bucket place, String file) {
     Integer number = epochOfFile.get(file);
     check(number != null, "only committed output is published", file);
-    check(publishedUpTo(number - 1), "output is published in epoch order", file);
+    check(
+        publishedUpTo(number - 1, sideFiles.contains(file)),
+        "output is published in epoch order",
+        file);
     places.published(place, file, number);
     epoch(number).unpublished.remove(file);
   }
@@ -285,7 +294,14 @@ final class Ledger {
   void barrier(long epoch) {
     runningEpoch = epoch + 1;
     check(epoch <= epochs.size() + 1, "one barrier is in flight at a time", epoch);
-    check(publishedUpTo(epoch - 9), "the backlog of output is bounded", epoch);
+    // SeparateOutputsTest has the bound for an output that falls behind another.
+    boolean batches = history().version().submission().outputs().containsValue(ModelTable.URL);
+    check(
+        batches
+            || publishedUpTo(epoch - 9, false)
+            || (!sideFiles.isEmpty() && publishedUpTo(epoch - 9, true)),
+        "the backlog of output is bounded",
+        epoch);
   }
 
   void recording(long attempt, long epoch, Set<String> operators) {
@@ -398,6 +414,9 @@ final class Ledger {
         epoch.staged.add(durable(task.staged().get(part).object(), "committed output is durable"));
         String file = Layout.published(pipeline, brief, task, part);
         epoch.unpublished.add(file);
+        if (task.staged().get(part).output().equals("side")) {
+          sideFiles.add(file);
+        }
         epochOfFile.put(file, epochs.size());
       }
     }
@@ -478,6 +497,14 @@ final class Ledger {
       published++;
     }
     return number <= published;
+  }
+
+  /** The same for one of the two outputs. */
+  boolean publishedUpTo(long number, boolean side) {
+    return publishedUpTo(number)
+        || epochs.subList(published, (int) number).stream()
+            .flatMap(it -> it.unpublished.stream())
+            .noneMatch(file -> sideFiles.contains(file) == side);
   }
 
   private String durable(StoredObject object, String invariant) {

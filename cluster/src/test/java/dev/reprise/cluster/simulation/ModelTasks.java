@@ -264,8 +264,10 @@ final class ModelTasks implements Deployment {
         read.add(new Position(p, "p" + p, to, null, to, 0, false));
         if (to > from) {
           byte[] range = (p + " " + from + " " + to).getBytes(US_ASCII);
-          var part = new StagedPart("out", 0, upload(Kind.OUTPUT, range, checkpoint), to - from);
-          if (Connectors.isFolder(assignment.submission().outputs().get("out"))) {
+          String output =
+              p % 2 == 1 && assignment.submission().outputs().containsKey("side") ? "side" : "out";
+          var part = new StagedPart(output, 0, upload(Kind.OUTPUT, range, checkpoint), to - from);
+          if (Connectors.isFolder(assignment.submission().outputs().get(output))) {
             copyEarly(task, staged, part, range);
           }
           staged.add(part);
@@ -316,7 +318,9 @@ final class ModelTasks implements Deployment {
             Layout.outputIds(operator, task.index(), attempt, epoch, 0),
             before.stream().mapToLong(StagedPart::lines).sum(),
             null);
-    var to = new Destination(pipeline, "out", assignment.submission().outputs().get("out"));
+    var to =
+        new Destination(
+            pipeline, part.output(), assignment.submission().outputs().get(part.output()));
     EarlyCopy copy = node.outputs().expect(to, epoch, outgoing);
     copy.epochEnded();
     node.after(

@@ -12,6 +12,8 @@ final class Places {
   private final Set<String> inFirst = new HashSet<>();
   private final Set<String> inSecond = new HashSet<>();
 
+  private final Set<String> inSide = new HashSet<>();
+
   /** As the redirect landed, if one has. */
   private History redirected;
 
@@ -44,7 +46,9 @@ final class Places {
   }
 
   void published(Bucket place, String file, long epoch) {
-    if (place.equals(world.output)) {
+    if (place.equals(world.side)) {
+      check(inSide.add(file), "a file comes into view once", file);
+    } else if (place.equals(world.output)) {
       check(epoch <= divergedAfter, "a restored store repeats nothing unasked", file);
       check(
           redirected == null || epoch <= redirected.lastEpoch(),
@@ -53,7 +57,7 @@ final class Places {
       check(inFirst.add(file), "a file comes into view once", file);
     } else {
       check(
-          redirected != null && epoch > redirected.published(),
+          redirected != null && epoch > redirected.published("out"),
           "a redirect takes only what was not known to be published",
           file);
       check(inSecond.add(file), "a file comes into view once", file);
@@ -62,6 +66,9 @@ final class Places {
 
   /** What the file holds, or null if it is in neither place. */
   byte[] read(String file) {
+    if (inSide.contains(file)) {
+      return world.side.get(file);
+    }
     return inSecond.contains(file)
         ? world.elsewhere.get(file)
         : inFirst.contains(file) ? world.output.get(file) : null;

@@ -133,6 +133,10 @@ final class Scenario {
             time.between(300, 3_000),
             capture,
             new Retention(time.between(1_000, 20_000), budget));
+    if (time.chance(0.3)) {
+      submit = World.withSideOutput(submit, time.chance(0.5) ? ModelTable.URL : world.side.url);
+      inTheStorm(this::troubleTheSide);
+    }
     ask(
         time.chance(0.3) ? World.withFreshness(submit, time.between(200, 5_000)) : submit,
         reply -> {
@@ -148,6 +152,17 @@ final class Scenario {
               inTheStorm(() -> giveUpThePlace(name));
             }
           }
+        });
+  }
+
+  private void troubleTheSide() {
+    world.side.down = time.chance(0.5);
+    world.side.flakiness = 0.2;
+    later(
+        time.between(0, 20_000),
+        () -> {
+          world.side.down = false;
+          world.side.flakiness = 0;
         });
   }
 

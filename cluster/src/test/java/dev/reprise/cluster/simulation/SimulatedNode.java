@@ -123,6 +123,9 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public LoadedSink sink(Submission submission, String output, String url) {
+    if (url.equals(ModelTable.URL)) {
+      return new LoadedSink(new ModelTable(this, submission.name()), () -> {});
+    }
     if (world.sinksUseIntents) {
       return new LoadedSink(new IntentSink(this, url), () -> {});
     }

@@ -53,13 +53,15 @@ final class Versions {
       then.run();
       return;
     }
+    Map<String, String> outputs = new HashMap<>(was.outputs());
+    outputs.put("out", outputs.get("out").replace(world.output.url, world.elsewhere.url));
     var submission =
         new Submission(
             name,
             was.code(),
             was.parameters(),
             was.inputs(),
-            Map.of("out", was.outputs().get("out").replace(world.output.url, world.elsewhere.url)),
+            outputs,
             was.epochMillis(),
             was.capture(),
             was.retention(),

@@ -34,6 +34,11 @@ final class World {
   /** The place of an output that has been redirected. */
   final Bucket elsewhere = new Bucket("elsewhere:");
 
+  /** The place of a second output, which gets the odd partitions. */
+  final Bucket side = new Bucket("side:");
+
+  int tableCommits;
+
   /** What lies beneath the output's directory. */
   final Bucket mountPoint = new Bucket("simulated:");
 
@@ -129,7 +134,7 @@ final class World {
             ledgerOf(name).jarDeleted(name);
           }
         };
-    for (Bucket place : List.of(output, elsewhere)) {
+    for (Bucket place : List.of(output, elsewhere, side)) {
       place.written =
           (name, _) -> {
             if (!name.startsWith(".")) {
@@ -143,6 +148,24 @@ final class World {
     for (int i = 0; i < size; i++) {
       addNode();
     }
+  }
+
+  /** The same pipeline, with a second output. */
+  static Request.Submit withSideOutput(Request.Submit submit, String url) {
+    Submission was = submit.submission();
+    var outputs = Map.of("out", was.outputs().get("out"), "side", url);
+    var both =
+        new Submission(
+            was.name(),
+            was.code(),
+            was.parameters(),
+            was.inputs(),
+            outputs,
+            was.epochMillis(),
+            was.capture(),
+            was.retention());
+    return new Request.Submit(
+        submit.id(), both.withFreshness(was.freshnessMillis()), submit.plan());
   }
 
   /** The same pipeline, with epochs that end by work. */
@@ -221,7 +244,7 @@ final class World {
   }
 
   Bucket place(String url) {
-    return url.startsWith(elsewhere.url) ? elsewhere : output;
+    return url.startsWith(elsewhere.url) ? elsewhere : url.startsWith(side.url) ? side : output;
   }
 
   boolean sinkHangs() {

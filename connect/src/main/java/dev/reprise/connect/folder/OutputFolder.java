@@ -1,7 +1,5 @@
 package dev.reprise.connect.folder;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.Json;
@@ -14,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +57,8 @@ public final class OutputFolder {
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
 
-/** What the last call left among the marks, if it was alone. */
-private List<String> left = List.of();
+  /** What the last call left among the marks, if it was alone. */
+  private List<String> left = List.of();
 
   private OutputFolder(FolderClaim claim, String pipeline, String output, MarksUnderWay underWay)
       throws IOException {
@@ -234,9 +234,9 @@ private List<String> left = List.of();
     long epoch = commit.stamp().epoch();
     String mark = mark(epoch);
     // An old listing is as safe as a new one, since a leader may stall after either.
-boolean follows = alone && !hiding.isAPath() && newestMark(left).compareTo(mark) < 0;
-List<String> notes = follows ? left : notes();
-String newest = newestMark(notes);
+    boolean follows = alone && !hiding.isAPath() && newestMark(left).compareTo(mark) < 0;
+    List<String> notes = follows ? left : notes();
+    String newest = newestMark(notes);
     if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
       commits.check(
           Long.parseLong(newest.substring(marks.length())), read(newest, Set.of()).committed());
@@ -271,7 +271,9 @@ String newest = newestMark(notes);
       tickets.keySet().retainAll(due.keySet());
       var made =
           EpochMark.of(
-              commit, tickets, tickets.isEmpty() ? null : memory.gathered().get(Showing.witness(mark)));
+              commit,
+              tickets,
+              tickets.isEmpty() ? null : memory.gathered().get(Showing.witness(mark)));
       memory.unused().addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     }
@@ -293,40 +295,47 @@ String newest = newestMark(notes);
       folder.put(mark, ByteBuffer.wrap(Json.bytes(EpochMark.of(commit, new TreeMap<>(), null))));
     }
     boolean counted = own != null && newest.equals(mark);
-List<Parallel.Step> tidying = new ArrayList<>();
-String witness = named.witness();
-if (!(wasAlone && counted && allHelped)) {
-Set<String> hiddenAs = new TreeSet<>(files.keySet());
-hiddenAs.add(Showing.witness(mark));
-tidying.add(() -> hiding.discardOthers(hiddenAs, threads));
-} else if (witness != null) {
-tidying.add(() -> hiding.discardWitness(Showing.witness(mark), witness));
-}
-Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
-List<String> needless = new ArrayList<>();
-for (String name : notes) {
-// The later epoch may be half shown, and then needs this mark to tell what a reader does.
-boolean outdated = name.compareTo(newest) < 0 && !(repeated && name.equals(mark));
-if (outdated || (isNoteOf(mark, name) && !used.contains(name))) { needless.add(name); }
-}
-tidying.add(() -> deleteInOrder(needless));
-Parallel.run(threads, tidying);
-alone = counted;
-left = List.of(mark);
-}
+    List<Parallel.Step> tidying = new ArrayList<>();
+    String witness = named.witness();
+    if (!(wasAlone && counted && allHelped)) {
+      Set<String> hiddenAs = new TreeSet<>(files.keySet());
+      hiddenAs.add(Showing.witness(mark));
+      tidying.add(() -> hiding.discardOthers(hiddenAs, threads));
+    } else if (witness != null) {
+      tidying.add(() -> hiding.discardWitness(Showing.witness(mark), witness));
+    }
+    Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
+    List<String> needless = new ArrayList<>();
+    for (String name : notes) {
+      // The later epoch may be half shown, and then needs this mark to tell what a reader does.
+      boolean outdated = name.compareTo(newest) < 0 && !(repeated && name.equals(mark));
+      if (outdated || (isNoteOf(mark, name) && !used.contains(name))) {
+        needless.add(name);
+      }
+    }
+    tidying.add(() -> deleteInOrder(needless));
+    Parallel.run(threads, tidying);
+    alone = counted;
+    left = List.of(mark);
+  }
 
-private void deleteInOrder(List<String> names) throws IOException {
-for (String name : names) { folder.delete(name); }
-}
+  private void deleteInOrder(List<String> names) throws IOException {
+    for (String name : names) {
+      folder.delete(name);
+    }
+  }
 
-/** What the folder remembers of a family's commits. */
+  /** What the folder remembers of a family's commits. */
   public List<Footprint> footprints(String family) throws IOException {
     return claim.footprints(family).all();
   }
 
-  /** Has the folder remember a commit on behalf of an output. Each has its own note, so one that lags erases nothing. */
-public void note(Footprint commit, String output) throws IOException {
-folder.put(hidden + FolderFootprints.COMMIT + output, ByteBuffer.wrap(Json.bytes(commit)));
+  /**
+   * Has the folder remember a commit on behalf of an output. Each has its own note, so one that
+   * lags erases nothing.
+   */
+  public void note(Footprint commit, String output) throws IOException {
+    folder.put(hidden + FolderFootprints.COMMIT + output, ByteBuffer.wrap(Json.bytes(commit)));
   }
 
   /** Notes that the pipeline's later commits, or its forks', leave no footprints here. */
@@ -356,16 +365,24 @@ folder.put(hidden + FolderFootprints.COMMIT + output, ByteBuffer.wrap(Json.bytes
   }
 
   /** As {@link #gather}, while it gets the witness's ticket too. */
-private boolean gatherWithWitness(Map<String, String> tickets, long epoch, Map<String, Content> files, Helpers helpers, Executor threads) throws IOException {
-var helped = new AtomicBoolean();
-List<Parallel.Step> steps = new ArrayList<>();
-steps.add(() -> helped.set(gather(tickets, epoch, files, helpers, threads)));
-if (!files.isEmpty()) { steps.add(() -> witness(mark(epoch), tickets)); }
-Parallel.run(threads, steps);
-return helped.get();
-}
+  private boolean gatherWithWitness(
+      Map<String, String> tickets,
+      long epoch,
+      Map<String, Content> files,
+      Helpers helpers,
+      Executor threads)
+      throws IOException {
+    var helped = new AtomicBoolean();
+    List<Parallel.Step> steps = new ArrayList<>();
+    steps.add(() -> helped.set(gather(tickets, epoch, files, helpers, threads)));
+    if (!files.isEmpty()) {
+      steps.add(() -> witness(mark(epoch), tickets));
+    }
+    Parallel.run(threads, steps);
+    return helped.get();
+  }
 
-/**
+  /**
    * Gets a ticket for each file, and returns whether the helpers gave them all. It keeps those of
    * earlier tries, or else tries that fail would fill the folder with copies.
    */
@@ -400,7 +417,8 @@ return helped.get();
     String name = Showing.witness(mark);
     String ticket = gathered.get(name);
     if (ticket == null || !stillHolds(name, ticket)) {
-      gathered.put(name, hiding.hide(mark, name, target -> target.put(ByteBuffer.allocate(1))));}
+      gathered.put(name, hiding.hide(mark, name, target -> target.put(ByteBuffer.allocate(1))));
+    }
   }
 
   private boolean stillHolds(String file, String ticket) throws IOException {

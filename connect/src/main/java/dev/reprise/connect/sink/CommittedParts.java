@@ -60,11 +60,11 @@ public record CommittedParts(
   }
 
   /** A later epoch's parts, which the same call gives to the same sink. */
-public CommittedParts followedBy(long later, List<OutgoingPart> its) {
-return new CommittedParts(to, publisher, later, commits, earlier, lastGiven, its, vouched);
-}
+  public CommittedParts followedBy(long later, List<OutgoingPart> its) {
+    return new CommittedParts(to, publisher, later, commits, earlier, lastGiven, its, vouched);
+  }
 
-CommittedParts only(List<OutgoingPart> some) {
+  CommittedParts only(List<OutgoingPart> some) {
     return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, some, vouched);
   }
 

@@ -1,10 +1,9 @@
 package dev.reprise.connect.sink;
 
-import java.time.Duration;
-import dev.reprise.api.connect.BatchSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.OutputUrl;
@@ -13,6 +12,7 @@ import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,25 +96,32 @@ public final class ConnectorSink implements PartSink {
   }
 
   @Override
-public @Nullable Duration batchInterval() {
-return !atOnce && loaded.sink() instanceof BatchSink sink ? sink.interval() : null;
-}
+  public @Nullable Duration batchInterval() {
+    return !atOnce && loaded.sink() instanceof BatchSink sink ? sink.interval() : null;
+  }
 
-@Override
-public void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
-var sink = (BatchSink) loaded.sink();
-CommittedParts first = epochs.getFirst();
-BatchSink.PublishedEpoch last = sink.lastPublished(first.publisher());
-if (last != null) { first.checkOwn(last.epoch(), last.committed()); }
-var bytes = new FetchedParts(here.store, here.kept);
-List<Sink.Output> lacking = epochs.stream().filter(it -> last == null || it.epoch() > last.epoch()).map(CommittedParts::vouchedFor)
- .map(it -> it.forSink(bytes, new Receipt(here.store, it), () -> {})).toList();
-if (!lacking.isEmpty()) {
-mark(first, commit.stamp());
-sink.publishAll(last, lacking);
-}}
+  @Override
+  public void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
+    var sink = (BatchSink) loaded.sink();
+    CommittedParts first = epochs.getFirst();
+    BatchSink.PublishedEpoch last = sink.lastPublished(first.publisher());
+    if (last != null) {
+      first.checkOwn(last.epoch(), last.committed());
+    }
+    var bytes = new FetchedParts(here.store, here.kept);
+    List<Sink.Output> lacking =
+        epochs.stream()
+            .filter(it -> last == null || it.epoch() > last.epoch())
+            .map(CommittedParts::vouchedFor)
+            .map(it -> it.forSink(bytes, new Receipt(here.store, it), () -> {}))
+            .toList();
+    if (!lacking.isEmpty()) {
+      mark(first, commit.stamp());
+      sink.publishAll(last, lacking);
+    }
+  }
 
-private void mark(CommittedParts parts, Stamp stamp) throws IOException {
+  private void mark(CommittedParts parts, Stamp stamp) throws IOException {
     if (marks != null) {
       marks.write(
           stamp.family(),

@@ -1,8 +1,5 @@
 package dev.reprise.connect.sink;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.Stream;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -21,7 +18,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,10 +41,11 @@ final class FetchedParts implements Closeable {
 
   private static final int READ_AT_ONCE = 4;
 
-/** Shared by a call's parts, which bounds the heap that publishing takes. */
-final BlockingQueue<ByteWriter> buffers = new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
+  /** Shared by a call's parts, which bounds the heap that publishing takes. */
+  final BlockingQueue<ByteWriter> buffers =
+      new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
 
-final Store store;
+  final Store store;
 
   /** Runs the reads of the store that can overlap. */
   final Executor reads;

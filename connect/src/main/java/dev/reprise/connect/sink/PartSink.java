@@ -1,12 +1,12 @@
 package dev.reprise.connect.sink;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.store.manifest.Footprint;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader gives one output's committed parts to, in order. */
 public interface PartSink extends Closeable {
@@ -27,15 +27,20 @@ public interface PartSink extends Closeable {
       throws IOException;
 
   /** Null unless it takes many epochs at once, and then as {@link BatchSink#interval}. */
-default @Nullable Duration batchInterval() { return null; }
+  default @Nullable Duration batchInterval() {
+    return null;
+  }
 
-/** For one that takes many epochs at once. {@code commit} is that of the last. */
-default void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
-throw new UnsupportedOperationException("it takes one epoch at a time");
-}
+  /** For one that takes many epochs at once. {@code commit} is that of the last. */
+  default void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
+    throw new UnsupportedOperationException("it takes one epoch at a time");
+  }
 
-/** Has a folder remember a commit that {@code output} is about to get, whether or not that has records for the folder. */
-default void note(Footprint commit, String output) throws IOException {}
+  /**
+   * Has a folder remember a commit that {@code output} is about to get, whether or not that has
+   * records for the folder.
+   */
+  default void note(Footprint commit, String output) throws IOException {}
 
   /** Says that no further epoch will come. It may follow the close. */
   default void clear() throws IOException {}

@@ -12,15 +12,12 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A committed part in the store, as a sink sees it. */
 public final class StagedOutput implements Sink.Part {
-  
+
   private static final int MEGABYTE = 1 << 20;
   private static final int MAX_PART_BYTES = 1 << 30;
 
@@ -34,8 +31,6 @@ public final class StagedOutput implements Sink.Part {
 
   private final OutgoingPart part;
 
-  
-
   private final Receipt receipt;
 
   private final StoredIntents intents;
@@ -44,7 +39,6 @@ public final class StagedOutput implements Sink.Part {
   private StagedOutput(
       FetchedParts bytes,
       List<OutgoingPart> group,
-      
       Receipt receipt,
       StoredIntents intents,
       Runnable progress) {
@@ -53,7 +47,7 @@ public final class StagedOutput implements Sink.Part {
     this.bytes = bytes;
     this.group = group;
     this.part = group.getFirst();
-    
+
     this.receipt = receipt;
     this.progress = progress;
   }
@@ -61,7 +55,7 @@ public final class StagedOutput implements Sink.Part {
   /** {@code progress} is called each time that one has been read. */
   static List<Sink.Part> of(
       FetchedParts bytes, CommittedParts parts, Receipt receipt, Runnable progress) {
-    
+
     return OutgoingPart.inGroups(parts.parts()).stream()
         .<Sink.Part>map(group -> {
           String staged = group.getFirst().object().name();

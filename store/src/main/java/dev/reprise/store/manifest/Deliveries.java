@@ -31,14 +31,16 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
    * @param epochAtUrl the last that had output for that very URL, or 0
    * @param owedEpoch one at which release 0.4.0 stopped the output, as its sink skipped it; or 0
    * @param places oldest first. Release 0.4.0 and earlier recorded none
- * @param position the last epoch that it is done with, which may be beyond other outputs'. Release 0.4.0 and earlier recorded none
+   * @param position the last epoch that it is done with, which may be beyond other outputs'.
+   *     Release 0.4.0 and earlier recorded none
    */
   public record Delivery(
       long epoch,
       @Nullable String url,
       long epochAtUrl,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedEpoch,
-      @Nullable List<Place> places, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long position) {
+      @Nullable List<Place> places,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long position) {
     public long epochAt(String other) {
       return other.equals(url) ? epochAtUrl : 0;
     }
@@ -69,36 +71,39 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
   }
 
   /**
- * The record once one output is done with an epoch.
- *
- * @param given whether the epoch had records for it
- * @param oldestEpoch the first whose place is still of use
- */
-public Deliveries after(long epoch, String output, String url, boolean given, long oldestEpoch) {
-return with(output, of(output).after(epoch, url, given, oldestEpoch));
-}
+   * The record once one output is done with an epoch.
+   *
+   * @param given whether the epoch had records for it
+   * @param oldestEpoch the first whose place is still of use
+   */
+  public Deliveries after(long epoch, String output, String url, boolean given, long oldestEpoch) {
+    return with(output, of(output).after(epoch, url, given, oldestEpoch));
+  }
 
-/** For each output, the record of whichever has got further. */
-public Deliveries mergedWith(Deliveries other) {
-Deliveries merged = this;
-for (var each : other.outputs.entrySet()) {
-if (each.getValue().position > of(each.getKey()).position) { merged = merged.with(each.getKey(), each.getValue()); }
-}
-return merged;
-}
+  /** For each output, the record of whichever has got further. */
+  public Deliveries mergedWith(Deliveries other) {
+    Deliveries merged = this;
+    for (var each : other.outputs.entrySet()) {
+      if (each.getValue().position > of(each.getKey()).position) {
+        merged = merged.with(each.getKey(), each.getValue());
+      }
+    }
+    return merged;
+  }
 
-/** The record once an epoch is published that has only these outputs. */
-public Deliveries leavingAllBut(Set<String> names) {
-Map<String, Delivery> next = new TreeMap<>(outputs);
-next.replaceAll((name, was) -> names.contains(name) ? was : new Delivery(was.epoch, null, 0, 0, was.places, was.position));
-return new Deliveries(floor, next);
-}
+  /** The record once an epoch is published that has only these outputs. */
+  public Deliveries leavingAllBut(Set<String> names) {
+    Map<String, Delivery> next = new TreeMap<>(outputs);
+    next.replaceAll((name, was) ->
+        names.contains(name) ? was : new Delivery(was.epoch, null, 0, 0, was.places, was.position));
+    return new Deliveries(floor, next);
+  }
 
-private Deliveries with(String output, Delivery delivery) {
-Map<String, Delivery> next = new TreeMap<>(outputs);
-next.put(output, delivery);
-return new Deliveries(floor, next);
-}
+  private Deliveries with(String output, Delivery delivery) {
+    Map<String, Delivery> next = new TreeMap<>(outputs);
+    next.put(output, delivery);
+    return new Deliveries(floor, next);
+  }
 
   /** The same, but that these outputs expect to find nothing of their own in their places. */
   Deliveries afresh(List<String> names) {

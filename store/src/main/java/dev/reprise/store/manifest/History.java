@@ -3,6 +3,8 @@ package dev.reprise.store.manifest;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +49,9 @@ public record History(
     List<TaskSnapshot> snapshots,
     long lateRecords,
     long published,
-    List<Epoch> epochs,
+    @JsonSerialize(using = EpochTable.ToJson.class)
+        @JsonDeserialize(using = EpochTable.FromJson.class)
+        List<Epoch> epochs,
     List<Hold> holds,
     List<Crash> crashes,
     long lastEviction,
@@ -62,6 +66,15 @@ public record History(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastHold,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastRescale,
     @Nullable Pedigree storedPedigree) {
+
+  public History {
+    epochs = EpochTable.from(epochs);
+  }
+
+  /** {@link #epochs}, for a caller that must not read them all. */
+  public EpochTable epochTable() {
+    return (EpochTable) epochs;
+  }
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -167,11 +180,11 @@ public record History(
   }
 
   /** The last epoch that one output is known to be done with. */
-public long published(String output) {
-return Math.max(published, deliveries().of(output).position());
-}
+  public long published(String output) {
+    return Math.max(published, deliveries().of(output).position());
+  }
 
-/** The URL at which an output of an epoch was published, or else is to be. */
+  /** The URL at which an output of an epoch was published, or else is to be. */
   public String placeOf(Epoch epoch, String output) {
     String recorded =
         epoch.number() <= published(output) ? deliveries().of(output).urlOf(epoch.number()) : null;
@@ -202,8 +215,7 @@ return Math.max(published, deliveries().of(output).position());
 
   /** Empty if the epoch is beyond {@link #lastEpoch}, or has expired and been collected. */
   public Optional<Epoch> epoch(long number) {
-    int index = indexOf(epochs, number);
-    return index < 0 ? Optional.empty() : Optional.of(epochs.get(index));
+    return epochTable().find(number);
   }
 
   /** Whether the last committed epoch took in the end of the input. */
@@ -217,7 +229,10 @@ return Math.max(published, deliveries().of(output).position());
 
   /** The epochs that are committed, and neither listed nor a gap yet. */
   public List<Epoch> pending() {
-    return epochs.stream().filter(epoch -> epoch.status() == Epoch.Status.PENDING).toList();
+    return epochTable()
+        .inPages(page -> page.pending() > 0)
+        .filter(epoch -> epoch.status() == Epoch.Status.PENDING)
+        .toList();
   }
 
   /** A crash is kept for the retention, while it is held, and until the pipeline gets past it. */
@@ -226,22 +241,5 @@ return Math.max(published, deliveries().of(output).position());
     return nowMillis - time < version().submission().retention().millis()
         || (state == State.ACTIVE && crash.epoch() > lastEpoch)
         || holds.stream().anyMatch(hold -> hold.covers(crash, nowMillis));
-  }
-
-  static int indexOf(List<Epoch> epochs, long number) {
-    int low = 0;
-    int high = epochs.size() - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      long found = epochs.get(middle).number();
-      if (found == number) {
-        return middle;
-      } else if (found < number) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return -1;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,10 @@ final class HistoryFold {
   private static final int MOST_CRASHES = 64;
 
   private final List<Version> versions;
-  private final List<Epoch> epochs;
+
   private final List<Hold> holds;
   private final List<Crash> crashes;
+  private EpochTable epochs;
   private long change;
   private Fence fence;
   private State state;
@@ -51,7 +53,7 @@ final class HistoryFold {
 
   HistoryFold(History base) {
     versions = new ArrayList<>(base.versions());
-    epochs = new ArrayList<>(base.epochs());
+    epochs = base.epochTable();
     holds = new ArrayList<>(base.holds());
     crashes = new ArrayList<>(base.crashes());
     change = base.change();
@@ -106,7 +108,6 @@ final class HistoryFold {
         && submitted.request().equals(versions.getLast().request());
   }
 
-  /** The result shares its epochs with this fold. */
   History history() {
     return new History(
         change,
@@ -201,7 +202,7 @@ final class HistoryFold {
       }
       case Entry.Finished _ -> {
         require(
-            published == lastEpoch && epochs.stream().noneMatch(e -> e.status() == Status.PENDING),
+            published == lastEpoch && epochs.sum(EpochDigest::pending) == 0,
             "finishes with an epoch open");
         end(State.FINISHED, now);
       }
@@ -219,12 +220,15 @@ final class HistoryFold {
         lastHold = change + 1;
       }
       case Entry.Expired(long first, long last, long deleteAt) -> {
-        epochs.replaceAll(e -> first <= e.number() && e.number() <= last ? e.expired(deleteAt) : e);
+        update(first, last, epoch -> epoch.expired(deleteAt));
         lastEviction = deleteAt == 0 ? change + 1 : lastEviction;
       }
       case Entry.Purged(long from, long to) -> {
         lastEviction = change + 1;
-        epochs.replaceAll(epoch -> epoch.overlaps(from, to) ? epoch.expired(0) : epoch);
+        epochs =
+            epochs.edited(
+                page -> page.mayOverlap(from, to),
+                rows -> rows.map(it -> it.overlaps(from, to) ? it.expired(0) : it));
         crashes.removeIf(crash -> from <= crash.timeMillis() && crash.timeMillis() <= to);
         setbacks = setbacks.without(time -> from <= time && time <= to);
       }
@@ -257,20 +261,21 @@ final class HistoryFold {
     departedRecords += History.linesOf(snapshots) + recordsRead(closing) - History.linesOf(closing);
     snapshots = closing;
     lateRecords += closing.stream().mapToLong(TaskSnapshot::late).sum();
-    epochs.add(
-        new Epoch(
-            lastEpoch,
-            attempt,
-            Math.min(committed.startMillis(), now),
-            now,
-            Status.PENDING,
-            List.of(),
-            Map.of(),
-            sizes,
-            change + 1,
-            0,
-            0,
-            pedigree.token()));
+    epochs =
+        epochs.plus(
+            new Epoch(
+                lastEpoch,
+                attempt,
+                Math.min(committed.startMillis(), now),
+                now,
+                Status.PENDING,
+                List.of(),
+                Map.of(),
+                sizes,
+                change + 1,
+                0,
+                0,
+                pedigree.token()));
   }
 
   private long recordsRead(List<TaskSnapshot> closing) {
@@ -302,7 +307,11 @@ final class HistoryFold {
   }
 
   private void collect(List<Long> numbers) {
-    numbers.forEach(number -> update(number, Epoch::collected));
+    var gone = new TreeSet<>(numbers);
+    epochs =
+        epochs.edited(
+            page -> !gone.subSet(page.first(), true, page.last(), true).isEmpty(),
+            rows -> rows.map(it -> gone.contains(it.number()) ? it.collected() : it));
     if (numbers.contains(lastEpoch)) {
       require(state != State.ACTIVE, "collects the state of a pipeline that is running");
       snapshots = List.of();
@@ -317,7 +326,10 @@ final class HistoryFold {
 
   /** Drops the epochs of which nothing is left, and the versions that only they ran. */
   private void forget() {
-    epochs.removeIf(epoch -> epoch.status() == Status.EXPIRED && epoch.commitChange() == 0);
+    epochs =
+        epochs.edited(
+            page -> page.anyExpired() && page.kept() < page.count(),
+            rows -> rows.filter(it -> it.status() != Status.EXPIRED || it.commitChange() != 0));
     long oldestAttempt =
         LongStream.concat(
                 epochs.stream().limit(1).mapToLong(Epoch::attempt),
@@ -335,16 +347,21 @@ final class HistoryFold {
   }
 
   private Epoch pending(long number) {
-    int index = History.indexOf(epochs, number);
-    require(index >= 0 && epochs.get(index).status() == Status.PENDING, "settles a closed epoch");
-    return epochs.get(index);
+    var found = epochs.find(number).filter(it -> it.status() == Status.PENDING);
+    require(found.isPresent(), "settles a closed epoch");
+    return found.orElseThrow();
   }
 
   private void update(long number, UnaryOperator<Epoch> how) {
-    int index = History.indexOf(epochs, number);
-    if (index >= 0) {
-      epochs.set(index, how.apply(epochs.get(index)));
-    }
+    update(number, number, how);
+  }
+
+  private void update(long first, long last, UnaryOperator<Epoch> how) {
+    epochs =
+        epochs.edited(
+            page -> first <= page.last() && page.first() <= last,
+            rows ->
+                rows.map(it -> first <= it.number() && it.number() <= last ? how.apply(it) : it));
   }
 
   private void require(boolean allowed, String otherwise) {

@@ -7,10 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -167,7 +166,7 @@ public final class Manifest {
     }
     History latest = refresh(base);
     // It may have re-created a trimmed change, and a pipeline at rest is trimmed no more.
-    if (created && !changesUsed(latest).contains(number)) {
+    if (created && changesUsed(latest).noneMatch(used -> used == number)) {
       store.delete(changeName(number));
     }
     return new Appended(latest, false);
@@ -197,14 +196,16 @@ public final class Manifest {
   }
 
   /** On S3, reading a byte costs a twelfth of a listing. */
-private boolean hasChange(long number) throws IOException {
-try {
-store.read(changeName(number), 0, ByteBuffer.allocate(1));
-return true;
-} catch (NoSuchFileException _) { return false; }
-}
+  private boolean hasChange(long number) throws IOException {
+    try {
+      store.read(changeName(number), 0, ByteBuffer.allocate(1));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
 
-/** Its leader and its sweeps would act on another pipeline's objects. */
+  /** Its leader and its sweeps would act on another pipeline's objects. */
   private History named(History history) throws Damaged {
     String own = history.versions().isEmpty() ? pipeline : history.version().submission().name();
     if (!own.equals(pipeline)) {
@@ -233,10 +234,10 @@ return true;
     Marks now = marks();
     delete(now.names().stream().filter(name -> numberOf(name) < Math.max(summary, now.boundary())));
     List<String> unused = new ArrayList<>();
-    Set<Long> used = changesUsed(latest);
+    long[] used = changesUsed(latest).sorted().toArray();
     for (Store.Listed change : store.list(changes, "")) {
       long number = numberOf(change.name());
-      if (number <= summary && !used.contains(number)) {
+      if (number <= summary && Arrays.binarySearch(used, number) < 0) {
         unused.add(change.name());
       }
     }
@@ -248,19 +249,16 @@ return true;
   public void copy(Manifest source, History history) throws IOException {
     Parallel.forEach(
         executor,
-        changesUsed(history).stream().filter(number -> number != 0).map(this::changeName).toList(),
+        changesUsed(history).distinct().mapToObj(this::changeName).toList(),
         name -> store.put(name, ByteBuffer.wrap(source.store.read(name))));
     store.put(marks + BOUNDARY + Layout.number(history.change()));
     summarise(history);
   }
 
-  private static Set<Long> changesUsed(History history) {
-    Set<Long> used = new HashSet<>();
-    for (Epoch epoch : history.epochs()) {
-      used.add(epoch.commitChange());
-      used.add(epoch.listChange());
-    }
-    return used;
+  private static LongStream changesUsed(History history) {
+    return history.epochs().stream()
+        .flatMapToLong(it -> LongStream.of(it.commitChange(), it.listChange()))
+        .filter(number -> number != 0);
   }
 
   private void delete(Stream<String> names) throws IOException {
