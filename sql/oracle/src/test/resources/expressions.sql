@@ -27,7 +27,7 @@ i / 2
 MOD(l, 7)
 i % 2
 f * 2
-f + x
+x + f
 x / i
 i * 1.5
 i + x
@@ -62,7 +62,7 @@ i IS DISTINCT FROM ti
 p = x
 p > i
 s < w
-d < ts
+d < '2027-01-01'
 ts = us
 CASE WHEN i > 1 THEN 'many' WHEN i = 1 THEN 'one' END
 CASE i WHEN 0 THEN p ELSE i END
@@ -71,7 +71,7 @@ NULLIF(i, 3)
 IFNULL(s, 'none')
 IF(i > 1, s, w)
 GREATEST(i, si, 2)
-LEAST(p, 3)
+LEAST(x, 3)
 
 -- rounding
 ABS(ti)

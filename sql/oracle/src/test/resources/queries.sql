@@ -50,7 +50,7 @@ SELECT k, ROUND(VAR_POP(x), 5), ROUND(VAR_SAMP(x), 5), ROUND(STDDEV_POP(x), 5), 
 SELECT k, window_start, window_end, window_time, COUNT(*), SUM(p), MAX(s) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '20' SECOND)) GROUP BY k, window_start, window_end, window_time
 
 -- tumble-with-offset-and-distinct
-SELECT window_start, COUNT(DISTINCT n) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '20' SECOND, INTERVAL '-27' SECOND)) GROUP BY window_start, window_end
+SELECT window_start, COUNT(DISTINCT n) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '20' SECOND, INTERVAL '-7' SECOND)) GROUP BY window_start, window_end
 
 -- hop
 SELECT k, window_start, window_end, COUNT(*), AVG(n), MIN(p) FROM TABLE(HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '30' SECOND, INTERVAL '3' SECOND)) GROUP BY k, window_start, window_end
@@ -74,7 +74,7 @@ SELECT k, window_start, window_end, COUNT(DISTINCT s) FROM TABLE(SESSION(TABLE t
 SELECT k, window_start, window_end, COUNT(*), MAX(n) FROM TABLE(HOP(TABLE e, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '30' SECOND)) GROUP BY k, window_start, window_end
 
 -- bare-windows
-SELECT id, window_start, window_end FROM TABLE(HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '25' SECOND))
+SELECT id, window_start, window_end FROM TABLE(HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '20' SECOND))
 UNION ALL SELECT id, window_start, window_end FROM TABLE(CUMULATE(TABLE t, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '30' SECOND))
 
 -- bare-session
@@ -156,7 +156,7 @@ SELECT id, SUM(n) OVER (ORDER BY ts), MAX(s) OVER (ORDER BY ts) FROM t
 SELECT id, SUM(n) OVER (PARTITION BY k ORDER BY pt ROWS BETWEEN 3 PRECEDING AND CURRENT ROW) FROM clocked
 
 -- lag
-SELECT id, LAG(n) OVER w, LAG(s, 2) OVER w, LAG(id, 1, CAST(-1 AS BIGINT)) OVER w FROM t WINDOW w AS (PARTITION BY k ORDER BY ts)
+SELECT id, LAG(n) OVER w, LAG(s, 2) OVER w, LAG(id, 1, CAST(-1 AS BIGINT)) OVER w FROM z WINDOW w AS (PARTITION BY k ORDER BY ts)
 
 -- row-number
 SELECT id, ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts) FROM t
@@ -214,7 +214,7 @@ SELECT t.id, r.p FROM t LEFT JOIN r FOR SYSTEM_TIME AS OF t.ts ON t.k = r.k
 
 -- temporal-join-with-a-view
 CREATE VIEW latest AS SELECT k, n, ts FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts DESC) AS r FROM u) WHERE r = 1;
-SELECT t.id, l.n FROM t JOIN latest FOR SYSTEM_TIME AS OF t.ts AS l ON t.k = l.k AND t.n < l.n
+SELECT t.id, l.n FROM t JOIN latest FOR SYSTEM_TIME AS OF t.ts AS l ON t.k = l.k AND t.n + t.k < l.n
 
 -- lookup-join
 SELECT a.id, f.id FROM clocked a LEFT JOIN f FOR SYSTEM_TIME AS OF a.pt ON MOD(a.id, 5) = f.k AND a.s = f.s
@@ -223,3 +223,23 @@ SELECT a.id, f.id FROM t a LEFT JOIN f ON MOD(a.id, 5) = f.k AND a.s = f.s
 
 -- unnest
 SELECT id, x FROM c CROSS JOIN UNNEST(ARRAY[n, id]) AS e (x)
+
+-- subqueries-of-nothing
+SELECT id, (SELECT COUNT(*) + 1 FROM d WHERE n > 1000), (SELECT MAX(n) FROM d WHERE n > 1000), (SELECT s FROM t WHERE id = 3) FROM c WHERE NOT EXISTS (SELECT 1 FROM d WHERE n > 1000)
+
+-- correlated-count
+SELECT id FROM c WHERE (SELECT COUNT(*) FROM d WHERE d.k = c.k AND d.s = c.s) < 2
+-- Flink is asked:
+SELECT c.id FROM c LEFT JOIN d ON d.k = c.k AND d.s = c.s GROUP BY c.id HAVING COUNT(d.id) < 2
+
+-- correlated-not-in
+SELECT id FROM c WHERE n NOT IN (SELECT n FROM d WHERE d.k = c.k AND d.p > c.p)
+
+-- subquery-beside-unnest
+SELECT id, x FROM c CROSS JOIN UNNEST(ARRAY[n, id]) AS e (x) WHERE x IN (SELECT n FROM d)
+
+-- cube
+SELECT k, s, GROUPING(k, s), COUNT(DISTINCT n) FROM t GROUP BY CUBE (k, s)
+
+-- values
+SELECT t.id, v.word FROM t JOIN (VALUES (1, 'one'), (2, 'second'), (CAST(NULL AS INT), 'none')) AS v (k, word) ON t.k = v.k

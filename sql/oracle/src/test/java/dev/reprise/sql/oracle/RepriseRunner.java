@@ -37,6 +37,9 @@ final class RepriseRunner implements AutoCloseable {
   private static final Duration EPOCH = Duration.ofSeconds(1);
   private static final int SECONDS_OF_INPUT = 4;
 
+/** The input that sets a VALUES off. */
+private static final String VALUES = "sequence://1";
+
   private final Store store;
   private final Node node;
   private final AtomicLong restarts = new AtomicLong();
@@ -66,7 +69,7 @@ final class RepriseRunner implements AutoCloseable {
                     ServiceLoader.load(PipelineDefinition.class, loader).findFirst().orElseThrow())
                 .seed(seed)) {
       for (Map.Entry<String, String> input : new TreeMap<>(script.inputs()).entrySet()) {
-        test.sendFile(input.getKey(), Files.readAllBytes(file(input.getValue())));
+        test.sendLines(input.getKey(), textOf(input.getValue()));
       }
       return FinalTable.of(test.finish().lines("answer"));
     }
@@ -89,10 +92,9 @@ final class RepriseRunner implements AutoCloseable {
     Map<String, String> inputs = new HashMap<>();
     long lines = 0;
     for (Map.Entry<String, String> input : script.inputs().entrySet()) {
-      Path file = file(input.getValue());
-      int count = Files.readAllLines(file).size();
-      inputs.put(
-          input.getKey(), file.getParent() + "?rate=" + Math.ceilDiv(count, SECONDS_OF_INPUT));
+      String url = input.getValue();
+long count = textOf(url).lines().count();
+inputs.put(input.getKey(), url.equals(VALUES) ? url : folder(url) + "?rate=" + Math.ceilDiv(count, SECONDS_OF_INPUT));
       lines += count;
     }
     int parallelism = 1 + Math.floorMod(name.hashCode(), 3);
@@ -142,8 +144,11 @@ final class RepriseRunner implements AutoCloseable {
     }
   }
 
-  private static Path file(String url) {
-    return Path.of(url.replaceFirst("\\?.*", ""), "rows.json");
+  private static String textOf(String url) throws IOException {
+return url.equals(VALUES) ? "0\n" : Files.readString(folder(url).resolve("rows.json"));
+}
+
+private static Path folder(String url) { return Path.of(url.replaceFirst("\\?.*", ""));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import java.util.TreeMap;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
@@ -89,11 +90,10 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
                       created))
           .withRoles(roles(row.fields().size(), false), spec);
     }
-    return t.flow(
-            result.type(),
-            "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, end) -> out.emit(%s)))"
-                .formatted(input, result.token(), cuts(), localTime(), created))
-        .withRoles(roles(row.fields().size(), false), spec);
+    Map<Integer, TimeRole> roles = new TreeMap<>(roles(row.fields().size(), false));
+roles.put(time, role().isOfWindow() ? TimeRole.EVENT_TIME.behind(role().delayMillis(), role().exact()) : role());
+return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, end) -> out.emit(%s)))"
+                .formatted(input, result.token(), cuts(), localTime(), created)).withRoles(roles, spec);
   }
 
   /** Uses the engine's own windows, which add a row once however many windows it is in. */

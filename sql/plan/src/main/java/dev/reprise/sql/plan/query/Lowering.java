@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.query;
 
+import dev.reprise.sql.plan.steps.EmptyTotals;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Origin;
@@ -59,13 +60,11 @@ final class Lowering {
               it.getRowType().getFieldNames());
       case LogicalUnion it -> union(it, origin);
       case LogicalAggregate it -> aggregate(it, origin);
-      case LogicalJoin it ->
-          new Step.Join(
+      case LogicalJoin it -> EmptyTotals.keptIn(new Step.Join(
               new Origin(Place.of(it.getCondition()).orElse(origin.place()), origin.owner()),
               of(it.getLeft(), origin),
               of(it.getRight(), origin),
-              it.getJoinType(),
-              plain(it.getCondition(), origin));
+              it.getJoinType(), plain(it.getCondition(), origin)));
       case LogicalCorrelate it -> new LateralLowering(it, of(it.getLeft(), origin), origin).lower();
       case LogicalSort it -> limit(it, origin);
       case Uncollect it when it.getInput() instanceof LogicalProject _ ->

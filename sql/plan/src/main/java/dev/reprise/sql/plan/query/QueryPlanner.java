@@ -51,17 +51,18 @@ import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.apache.calcite.sql2rel.RelDecorrelator;
+import org.apache.calcite.tools.RelBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Plans queries over the tables and views that it has been given. */
 public final class QueryPlanner {
-  /** A fixed list of rules and no costs, so that one script always gives one plan. */
+  private static final HepProgram SUBQUERIES = HepProgram.builder().addRuleCollection(List.of(CoreRules.FILTER_SUB_QUERY_TO_CORRELATE, CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE)).build();
+
+/** A fixed list of rules and no costs, so that one script always gives one plan. */
   private static final HepProgram REWRITES =
       HepProgram.builder()
-          .addRuleCollection(
-              List.of(
-                  CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
-                  CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE))
+.addRuleCollection(List.of(CoreRules.INTERSECT_TO_DISTINCT, CoreRules.MINUS_TO_DISTINCT, CoreRules.AGGREGATE_GROUPING_SETS_TO_UNION))
           .addRuleCollection(
               List.of(
                   CoreRules.FILTER_INTO_JOIN,
@@ -81,7 +82,7 @@ public final class QueryPlanner {
 
   private final CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
   private final Map<String, RelNode> relations = new HashMap<>();
-  private final RelOptCluster cluster = RelOptCluster.create(rewriter(), SqlTypes.REX);
+  private final RelOptCluster cluster = RelOptCluster.create(rewriter(REWRITES), SqlTypes.REX);
   private final SqlOperatorTable operators;
   private final CalciteCatalogReader catalog =
       new CalciteCatalogReader(
@@ -102,9 +103,19 @@ public final class QueryPlanner {
     cluster.setMetadataQuerySupplier(() -> new RelMetadataQuery(handlers));
   }
 
-  private static HepPlanner rewriter() {
-    return new HepPlanner(REWRITES, Contexts.of(QueryConverter.AS_WRITTEN));
-  }
+  private static HepPlanner rewriter(HepProgram rules) { return new HepPlanner(rules, Contexts.of(QueryConverter.AS_WRITTEN)); }
+
+private static RelNode rewrite(RelNode plan, HepProgram rules) {
+  HepPlanner rewriter = rewriter(rules);
+  rewriter.setRoot(plan);
+  return rewriter.findBestExp();
+}
+
+/** Makes joins of subqueries. A plan that has none is left alone, since UNNEST is a correlation too. */
+private RelNode withoutSubqueries(RelNode plan) {
+  RelNode joined = rewrite(plan, SUBQUERIES);
+  return joined.deepEquals(plan) ? plan : RelDecorrelator.decorrelateQuery(joined, RelBuilder.proto(QueryConverter.AS_WRITTEN).create(cluster, null));
+}
 
   /** Makes rows known by a name. They are asked for anew whenever a query reads them. */
   public void addTable(String name, Supplier<Step> rows) {
@@ -152,11 +163,7 @@ public final class QueryPlanner {
     RelNode converted = convert(query, owner);
     return refusing(
         origin.place(),
-        () -> {
-          HepPlanner rewriter = rewriter();
-          rewriter.setRoot(converted);
-          return Lowering.of(rewriter.findBestExp(), origin);
-        });
+        () -> Lowering.of(rewrite(withoutSubqueries(converted), REWRITES), origin));
   }
 
   /** Plans one expression over these columns. */

@@ -7,6 +7,7 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.type.SqlTypeCoercionRule;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
@@ -25,7 +26,7 @@ final class QueryValidator extends SqlValidatorImpl {
         SqlValidator.Config.DEFAULT
             .withIdentifierExpansion(true)
             .withDefaultNullCollation(NullCollation.LOW)
-            .withTypeCoercionEnabled(false)
+            .withTypeCoercionEnabled(false).withTypeCoercionRules(SqlTypeCoercionRule.lenientInstance())
             .withConformance(QueryParser.DIALECT));
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.functions;
 
+import java.time.temporal.ChronoUnit;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -187,13 +188,14 @@ public final class TimeFunctions {
     return toDate(addMonths(fromDate(date), months));
   }
 
-  /** The most months that can be added to {@code from} without passing {@code to}. */
+  /** Whole months between the dates, less one if they are exactly that far apart and the second time of day is earlier. */
   public static int monthsBetween(long from, long to) {
-    int months =
-        (int)
-            (day(to).getLong(ChronoField.PROLEPTIC_MONTH)
-                - day(from).getLong(ChronoField.PROLEPTIC_MONTH));
-    return addMonths(from, months) > to ? months - 1 : months;
+    LocalDate earlier = day(Math.min(from, to));
+    LocalDate later = day(Math.max(from, to));
+    int apart = (int) ChronoUnit.MONTHS.between(earlier.withDayOfMonth(1), later);
+    int months = Long.signum(to - from) * (earlier.plusMonths(apart).isAfter(later) ? apart - 1 : apart);
+    long reached = addMonths(from, months);
+    return toDate(reached) == toDate(to) && Micros.toMillis(reached) > Micros.toMillis(to) ? months - 1 : months;
   }
 
   private static long epochTick(int precision) {

@@ -1,0 +1,42 @@
+package dev.reprise.sql.plan.steps;
+
+import java.math.BigDecimal;
+import org.apache.calcite.rel.core.JoinRelType;
+import java.util.List;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.function.UnaryOperator;
+
+/**
+ * An aggregate with no GROUP BY gives no row until its input has one. A subquery such as NOT IN is
+ * joined with such an aggregate, and needs its totals of nothing too.
+ */
+public final class EmptyTotals {
+  private EmptyTotals() {}
+
+  /** If the right side is such an aggregate, pads the join with its totals of nothing. */
+  public static Step keptIn(Step.Join join) {
+    Step.Calc above = join.right() instanceof Step.Calc it ? it : new Step.Calc(join.origin(), join.right(), Rex.TRUE, Rex.columns(join.right().fields()), Calcs.names(join.right()));
+    boolean alwaysPairs = join.type() == JoinRelType.LEFT && join.condition().isAlwaysTrue() && above.condition().isAlwaysTrue();
+    if (!(above.input() instanceof Step.Aggregate totals) || !totals.keys().isEmpty() || (join.type() != JoinRelType.INNER && !alwaysPairs)) {
+      return join;
+    }
+    Step padded = new Step.Join(join.origin(), join.left(), totals, JoinRelType.LEFT, Rex.TRUE);
+    List<RexNode> columns = Rex.columns(padded.fields());
+    int split = join.left().fields().size();
+    UnaryOperator<RexNode> ofTotals = node -> Rex.replace(node, ref -> orEmpty(columns.get(split + ref.getIndex()), totals.calls().get(ref.getIndex())));
+    List<RexNode> values = Step.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
+    RexNode condition = Rex.and(List.of(ofTotals.apply(above.condition()), Rex.replace(join.condition(), ref -> values.get(ref.getIndex()))));
+    return Calcs.of(join.origin(), padded, condition, values, Calcs.names(join));
+  }
+
+  private static RexNode orEmpty(RexNode total, Step.Call call) {
+    if (!call.function().equals("COUNT")) {
+      return total;
+    }
+    RexBuilder rex = SqlTypes.REX;
+    return rex.makeCall(SqlStdOperatorTable.CASE, rex.makeCall(SqlStdOperatorTable.IS_NULL, total), rex.makeBigintLiteral(BigDecimal.ZERO), total);
+  }
+}
