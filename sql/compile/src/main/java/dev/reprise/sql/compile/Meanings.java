@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.IdentityHashMap;
@@ -18,28 +18,28 @@ import java.util.stream.IntStream;
  * calls them. Upgrades compare these with what earlier releases gave, so their form is fixed.
  */
 final class Meanings {
-  private final IdentityHashMap<Step, List<String>> columns = new IdentityHashMap<>();
-  private final IdentityHashMap<Step, String> rows = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanStep, List<String>> columns = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanStep, String> rows = new IdentityHashMap<>();
 
   static String digest(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32);
   }
 
   /** What a step does to its input's columns. It is the same whichever rows reach the step. */
-  String work(Step step) {
+  String work(PlanStep step) {
     List<String> inputs = inputColumns(step);
     return new StepText(inputs::get).of(step);
   }
 
   /** A later input's columns are marked, since both sides of a join may be one table. */
-  List<String> inputColumns(Step step) {
+  List<String> inputColumns(PlanStep step) {
     return Rex.range(0, step.inputs().size()).stream()
         .flatMap(i -> columns(step.inputs().get(i)).stream().map(it -> it + "'".repeat(i)))
         .toList();
   }
 
   /** What each of a step's columns holds. */
-  List<String> columns(Step step) {
+  List<String> columns(PlanStep step) {
     List<String> known = columns.get(step);
     if (known == null) {
       List<Field> fields = step.fields();
@@ -53,27 +53,27 @@ final class Meanings {
     return known;
   }
 
-  private String column(Step step, int index, Field field, List<String> inputs) {
-    if (step instanceof Step.Calc calc && Rex.column(calc.values().get(index)) >= 0) {
+  private String column(PlanStep step, int index, Field field, List<String> inputs) {
+    if (step instanceof PlanStep.Calc calc && Rex.column(calc.values().get(index)) >= 0) {
       return inputs.get(Rex.column(calc.values().get(index)));
     }
     String meaning =
         switch (step) {
-          case Step.Scan it ->
+          case PlanStep.Scan it ->
               it.table().name()
                   + "."
                   + Objects.requireNonNullElse(
                       it.table().stored().get(it.columns().get(index)).metadataKey(),
                       "." + field.name());
-          case Step.Calc it -> Rex.text(it.values().get(index), inputs::get);
-          case Step.Union it ->
+          case PlanStep.Calc it -> Rex.text(it.values().get(index), inputs::get);
+          case PlanStep.Union it ->
               it.inputs().stream()
                   .map(in -> columns(in).get(index))
                   .distinct()
                   .sorted()
                   .toList()
                   .toString();
-          case Step.Values _, Step.Aggregate _, Step.WindowAggregate _ ->
+          case PlanStep.Values _, PlanStep.Aggregate _, PlanStep.WindowAggregate _ ->
               index + " of " + work(step);
           default ->
               (index < inputs.size() ? inputs.get(index) : index - inputs.size())
@@ -84,13 +84,13 @@ final class Meanings {
   }
 
   /** Which rows a step has: every filter, join and grouping on their way. */
-  String rows(Step step) {
+  String rows(PlanStep step) {
     String known = rows.get(step);
     if (known == null) {
       known =
           switch (step) {
-            case Step.Scan it -> it.table().name();
-            case Step.Calc it when it.condition().isAlwaysTrue() -> rows(it.input());
+            case PlanStep.Scan it -> it.table().name();
+            case PlanStep.Calc it when it.condition().isAlwaysTrue() -> rows(it.input());
             default -> digest(work(step) + step.inputs().stream().map(this::rows).toList());
           };
       rows.put(step, known);

@@ -1,7 +1,7 @@
 package dev.reprise.sql.compile;
 
 import dev.reprise.api.internal.Scripted;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +49,7 @@ final class PipelineOutline {
     describe(
         "operator " + name,
         place,
-        Step.concat(takes(feeds), List.of("does   " + work, "keeps  " + state)));
+        PlanStep.concat(takes(feeds), List.of("does   " + work, "keeps  " + state)));
   }
 
   /**
@@ -77,11 +77,11 @@ final class PipelineOutline {
                   true,
                   a.description(),
                   "",
-                  Step.concat(a.updatedBy(), b.updatedBy()),
+                  PlanStep.concat(a.updatedBy(), b.updatedBy()),
                   Meanings.digest(a.updates() + b.updates())));
     }
     describe(
-        "output " + name, place, Step.concat(takes(List.of(feed)), List.of("writes " + changes)));
+        "output " + name, place, PlanStep.concat(takes(List.of(feed)), List.of("writes " + changes)));
   }
 
   static List<String> updaters(List<Feed> feeds) {

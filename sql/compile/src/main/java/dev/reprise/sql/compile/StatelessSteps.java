@@ -15,7 +15,7 @@ import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.syntax.Place;
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Translates the steps that keep no state. */
 record StatelessSteps(Translation translation) {
   /** {@code exact} is whether each retraction must equal the row that it retracts. */
-  RowFlow calc(Step.Calc calc, @Nullable Set<Integer> upsertKey, boolean exact) {
+  RowFlow calc(PlanStep.Calc calc, @Nullable Set<Integer> upsertKey, boolean exact) {
     Set<Integer> inputKey =
         upsertKey == null
             ? null
@@ -61,7 +61,7 @@ record StatelessSteps(Translation translation) {
           in,
           in.upserts()
               ? List.of(calc.condition())
-              : Step.concat(calc.values(), List.of(calc.condition())));
+              : PlanStep.concat(calc.values(), List.of(calc.condition())));
     }
     ExpressionCode expressions = translation.expressions(in.row().values("r"));
     List<JavaValue> values = calc.values().stream().map(expressions::value).toList();
@@ -106,11 +106,11 @@ record StatelessSteps(Translation translation) {
         : translation.casts().cast(value, field.type());
   }
 
-  private static @Nullable TimeRole role(RexNode value, Step input, RowFlow in) {
+  private static @Nullable TimeRole role(RexNode value, PlanStep input, RowFlow in) {
     if (FlinkOperators.isProcessingTime(value)) {
       return TimeRole.PROCESSING_TIME;
     }
-    return isEventTime(value, input instanceof Step.Normalize it ? it.input() : input)
+    return isEventTime(value, input instanceof PlanStep.Normalize it ? it.input() : input)
         ? TimeRole.EVENT_TIME
         : in.roles().get(Rex.column(value));
   }
@@ -119,8 +119,8 @@ record StatelessSteps(Translation translation) {
    * Whether the step is a scan, and the value is its table's event time, which may be a computed
    * column.
    */
-  static boolean isEventTime(RexNode value, Step step) {
-    return step instanceof Step.Scan scan
+  static boolean isEventTime(RexNode value, PlanStep step) {
+    return step instanceof PlanStep.Scan scan
         && scan.table().watermark() instanceof Table.Watermark watermark
         && Rex.text(value, it -> "$" + scan.columns().get(it))
             .equals(Rex.text(scan.table().columns().get(watermark.column()), it -> "$" + it));
@@ -138,7 +138,7 @@ record StatelessSteps(Translation translation) {
     }
   }
 
-  RowFlow union(Step.Union union) {
+  RowFlow union(PlanStep.Union union) {
     List<RowFlow> inputs = union.inputs().stream().map(translation::translate).toList();
     List<Integer> all = Rex.range(0, union.fields().size());
     List<Field> fields =
@@ -175,7 +175,7 @@ record StatelessSteps(Translation translation) {
   }
 
   /** {@code input} is the code of a flow with one record. */
-  RowFlow values(Step.Values values, String input) {
+  RowFlow values(PlanStep.Values values, String input) {
     ExpressionCode expressions = translation.expressions(List.of());
     List<Integer> all = Rex.range(0, values.fields().size());
     RowClass row =
@@ -203,7 +203,7 @@ record StatelessSteps(Translation translation) {
         row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(input, row.token(), body));
   }
 
-  RowFlow unnest(Step.Unnest unnest) {
+  RowFlow unnest(PlanStep.Unnest unnest) {
     RowFlow in = translation.translate(unnest.input());
     refuseVarying(in, List.of(unnest.collection()));
     JavaSource source = translation.source();
@@ -225,11 +225,11 @@ record StatelessSteps(Translation translation) {
     if (unnest.ordinality()) {
       added.add(JavaValue.notNull("n", SqlTypes.of(SqlTypeName.INTEGER)));
     }
-    RowClass row = source.record(Step.concat(in.row().fields(), unnest.added()), in.updates());
+    RowClass row = source.record(PlanStep.concat(in.row().fields(), unnest.added()), in.updates());
     Function<List<?>, String> emit =
         values ->
             "out.emit("
-                + row.create(Step.concat(in.row().values("r"), values), in.row().weight("r"))
+                + row.create(PlanStep.concat(in.row().values("r"), values), in.row().weight("r"))
                 + ");";
     return translation
         .flow(

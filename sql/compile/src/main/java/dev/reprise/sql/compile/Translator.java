@@ -16,7 +16,7 @@ import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -46,7 +46,7 @@ final class Translator implements Translation {
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
   private final Meanings meanings = new Meanings();
-  private final List<Step.Scan> scans = new ArrayList<>();
+  private final List<PlanStep.Scan> scans = new ArrayList<>();
   private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
   private final Map<String, RowFlow> translated = new HashMap<>();
@@ -61,7 +61,7 @@ final class Translator implements Translation {
    * state.
    */
   private record Frame(
-      Step step, List<Step> inputs, List<RowFlow> flows, Map<String, String> operators) {}
+      PlanStep step, List<PlanStep> inputs, List<RowFlow> flows, Map<String, String> operators) {}
 
   Translator(List<InsertPlan> inserts) {
     settings = inserts.getFirst().settings();
@@ -72,8 +72,8 @@ final class Translator implements Translation {
     }
   }
 
-  private void findScans(Step step) {
-    if (step instanceof Step.Scan scan) {
+  private void findScans(PlanStep step) {
+    if (step instanceof PlanStep.Scan scan) {
       scans.add(scan);
     }
     step.inputs().forEach(this::findScans);
@@ -81,7 +81,7 @@ final class Translator implements Translation {
 
   private RowFlow write(InsertPlan insert) {
     Table table = insert.target();
-    Step query = insert.query();
+    PlanStep query = insert.query();
     String name = outputs.computeIfAbsent(table, _ -> outputNames.take(table.name(), ""));
     var writer = new TableWriter(name, table, this);
     List<Integer> key =
@@ -131,7 +131,7 @@ final class Translator implements Translation {
   }
 
   /** What must stay the same if a flow's retractions are to find the rows that it sent before. */
-  private String retractions(Step step, RowFlow flow) {
+  private String retractions(PlanStep step, RowFlow flow) {
     return flow.updates()
         ? meanings.rows(step)
             + meanings.columns(step)
@@ -145,19 +145,19 @@ final class Translator implements Translation {
   }
 
   @Override
-  public RowFlow upserts(Step step, Set<Integer> key) {
+  public RowFlow upserts(PlanStep step, Set<Integer> key) {
     return translate(step, new TreeSet<>(key), true);
   }
 
   @Override
-  public RowFlow translate(Step step) {
+  public RowFlow translate(PlanStep step) {
     return translate(step, null, true);
   }
 
-  private RowFlow translate(Step step, @Nullable Set<Integer> wanted, boolean exact) {
+  private RowFlow translate(PlanStep step, @Nullable Set<Integer> wanted, boolean exact) {
     Set<Integer> upsertKey = wanted != null && wanted.equals(UniqueKey.of(step)) ? wanted : null;
     String identity =
-        structure(step) + upsertKey + (exact || !(step instanceof Step.Calc)) + settings.zone();
+        structure(step) + upsertKey + (exact || !(step instanceof PlanStep.Calc)) + settings.zone();
     RowFlow flow = translated.get(identity);
     if (flow == null) {
       underWay.push(new Frame(step, new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>()));
@@ -173,29 +173,29 @@ final class Translator implements Translation {
   }
 
   /** Equal for steps that give the same rows, whatever their columns are called. */
-  private static String structure(Step step) {
+  private static String structure(PlanStep step) {
     return Meanings.digest(
         new StepText(it -> "$" + it).of(step)
-            + (step instanceof Step.Scan scan ? scan.table().place() + "" + scan.paths() : "")
+            + (step instanceof PlanStep.Scan scan ? scan.table().place() + "" + scan.paths() : "")
             + step.fields().stream().map(it -> SqlTypes.text(it.type())).toList()
             + step.inputs().stream().map(Translator::structure).toList());
   }
 
-  private RowFlow dispatch(Step step, @Nullable Set<Integer> upsertKey, boolean exact) {
+  private RowFlow dispatch(PlanStep step, @Nullable Set<Integer> upsertKey, boolean exact) {
     var stateless = new StatelessSteps(this);
     return switch (step) {
-      case Step.Scan it -> scan(it, upsertKey != null);
-      case Step.Calc it -> stateless.calc(it, upsertKey, exact);
-      case Step.Union it -> stateless.union(it);
-      case Step.Unnest it -> stateless.unnest(it);
-      case Step.Values it -> {
+      case PlanStep.Scan it -> scan(it, upsertKey != null);
+      case PlanStep.Calc it -> stateless.calc(it, upsertKey, exact);
+      case PlanStep.Union it -> stateless.union(it);
+      case PlanStep.Unnest it -> stateless.unnest(it);
+      case PlanStep.Values it -> {
         String name = operatorNames.take(it.origin().owner(), "-values");
         outline.addInput(name, it.origin().place(), "sequence://1", StepText.named(it));
         RowFlow rows = stateless.values(it, TableReader.oneRecord(name));
         feeds.put(rows.variable(), new PipelineOutline.Feed(name, List.of()));
         yield rows;
       }
-      case Step.Normalize it -> {
+      case PlanStep.Normalize it -> {
         RowFlow upserts = translate(it.input(), new TreeSet<>(it.key()), true);
         yield upsertKey != null
             ? upserts
@@ -212,7 +212,7 @@ final class Translator implements Translation {
     };
   }
 
-  private RowFlow scan(Step.Scan scan, boolean upserts) {
+  private RowFlow scan(PlanStep.Scan scan, boolean upserts) {
     NamedReader input = readers.computeIfAbsent(scan.table(), this::read);
     RowFlow rows = input.reader.scan(scan, upserts);
     feeds.put(
@@ -251,7 +251,7 @@ final class Translator implements Translation {
 
   /** Puts a step that has been translated in the outline. */
   private void note(Frame frame, RowFlow result) {
-    Step step = frame.step;
+    PlanStep step = frame.step;
     List<PipelineOutline.Feed> inputs = frame.flows.stream().map(this::feed).toList();
     var meaning =
         new StringBuilder(
@@ -260,7 +260,7 @@ final class Translator implements Translation {
     for (int i = 0; i < frame.inputs.size(); i++) {
       updates.add(retractions(frame.inputs.get(i), frame.flows.get(i)));
       // Stored rows are read by their fields' names. An aggregate stores none.
-      if (!(step instanceof Step.Aggregate || step instanceof Step.WindowAggregate)) {
+      if (!(step instanceof PlanStep.Aggregate || step instanceof PlanStep.WindowAggregate)) {
         meaning.append(frame.flows.get(i).row().accessors());
       }
     }

@@ -3,10 +3,10 @@ package dev.reprise.sql.plan;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.Calcs;
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Pruner;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.Statement;
@@ -21,13 +21,13 @@ import org.apache.calcite.rex.RexNode;
  * One INSERT. Its query has a column for each that the table is written with, of that column's
  * type.
  */
-public record InsertPlan(Place place, Table target, Step query, ScriptSettings settings) {
+public record InsertPlan(Place place, Table target, PlanStep query, ScriptSettings settings) {
   /**
    * Fits a query to the table. {@code listed} is empty, or names the column for each of the
    * query's.
    */
   static InsertPlan of(
-      Place place, Table target, List<Statement.Name> listed, Step query, ScriptSettings settings) {
+      Place place, Table target, List<Statement.Name> listed, PlanStep query, ScriptSettings settings) {
     List<String> names = target.written().stream().map(it -> it.name().text()).toList();
     List<String> given =
         listed.isEmpty() ? names : listed.stream().map(Statement.Name::text).toList();
@@ -74,7 +74,7 @@ public record InsertPlan(Place place, Table target, Step query, ScriptSettings s
     return new InsertPlan(
         place,
         target,
-        Pruner.prune(Calcs.project(new Origin(place, target.name()), query, values, names)),
+        Pruner.prune(Calcs.project(new StepOrigin(place, target.name()), query, values, names)),
         settings);
   }
 }

@@ -6,7 +6,7 @@ import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.FunctionCatalog;
 import dev.reprise.sql.plan.query.QueryPlanner;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.Statement;
@@ -73,7 +73,7 @@ public final class SqlSession {
     return List.copyOf(
         switch (kind) {
           case TABLE ->
-              new TreeSet<>(Step.concat(List.copyOf(tables.keySet()), List.copyOf(views)));
+              new TreeSet<>(PlanStep.concat(List.copyOf(tables.keySet()), List.copyOf(views)));
           case VIEW -> views;
           case FUNCTION -> functions.names();
         });
@@ -156,7 +156,7 @@ public final class SqlSession {
     if (!table.columns().isEmpty()) {
       throw SqlRefused.unsupported(place, "CREATE TABLE AS with a list of columns");
     }
-    Step rows = planner.plan(query, table.name());
+    PlanStep rows = planner.plan(query, table.name());
     List<Statement.ColumnClause> columns =
         rows.fields().stream()
             .<Statement.ColumnClause>map(it ->

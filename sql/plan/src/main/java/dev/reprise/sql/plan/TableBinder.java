@@ -6,9 +6,9 @@ import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.query.QueryPlanner;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.Statement;
@@ -38,16 +38,16 @@ final class TableBinder {
   }
 
   /** What a query reads from the table. */
-  static Step rows(Table table, ScriptSettings settings) {
-    var origin = new Origin(table.place(), table.name());
-    Step rows = Step.Scan.whole(table);
+  static PlanStep rows(Table table, ScriptSettings settings) {
+    var origin = new StepOrigin(table.place(), table.name());
+    PlanStep rows = PlanStep.Scan.whole(table);
     if (table.changes() == Table.Changes.UPSERTS
         || (table.changes() == Table.Changes.RETRACTIONS && settings.repeatsChanges())) {
       if (table.primaryKey().isEmpty()) {
         throw new SqlRefused(
             table.place(), table.name() + " needs a PRIMARY KEY, since its changes go by key");
       }
-      rows = new Step.Normalize(origin, rows, table.primaryKey());
+      rows = new PlanStep.Normalize(origin, rows, table.primaryKey());
     }
     return Calcs.project(origin, rows, table.columns(), table.columnNames());
   }

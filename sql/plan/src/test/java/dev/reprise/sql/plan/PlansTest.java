@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.sql.plan.functions.FunctionCatalog;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.syntax.ScriptParser;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -51,7 +51,7 @@ class PlansTest {
     }
   }
 
-  private static String tree(Step step, String indent) {
+  private static String tree(PlanStep step, String indent) {
     return indent
         + StepText.named(step)
         + "\n"

@@ -1,7 +1,7 @@
 package dev.reprise.sql.compile.code;
 
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -44,7 +44,7 @@ public record RowClass(
     }
     List<String> accessors = distinct(fields.stream().map(it -> accessor(it.name())).toList());
     List<String> shown =
-        distinct(Step.concat(fields.stream().map(Field::name).toList(), List.of("_weight")));
+        distinct(PlanStep.concat(fields.stream().map(Field::name).toList(), List.of("_weight")));
     List<String> components = new ArrayList<>();
     for (int i = 0; i < fields.size(); i++) {
       components.add(
@@ -59,7 +59,7 @@ public record RowClass(
       components.add("@JsonName(%s) int weight".formatted(JavaSource.quote(shown.getLast())));
       methods =
           " public # withWeight(int w) { return w == weight ? this : new #(%s); }"
-              .formatted(JavaSource.list(Step.concat(accessors, List.of("w"))));
+              .formatted(JavaSource.list(PlanStep.concat(accessors, List.of("w"))));
     }
     if (fields.stream().map(Field::type).anyMatch(RowClass::hasBytes)) {
       methods +=
@@ -69,7 +69,7 @@ public record RowClass(
           public int hashCode() { return NestedValues.hash(all()); }\
           """
               .formatted(
-                  JavaSource.list(Step.concat(accessors, List.of(weighted ? "weight" : "1"))));
+                  JavaSource.list(PlanStep.concat(accessors, List.of(weighted ? "weight" : "1"))));
     }
     String text =
         "%spublic record #(%s)%s {%s }"
@@ -121,7 +121,7 @@ public record RowClass(
     return "new "
         + name
         + "("
-        + JavaSource.list(weighted ? Step.concat(values, List.of(weight)) : values)
+        + JavaSource.list(weighted ? PlanStep.concat(values, List.of(weight)) : values)
         + ")";
   }
 

@@ -6,7 +6,7 @@ import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,14 +21,14 @@ public interface Translation {
   ScriptSettings settings();
 
   /** Translates an input. Equal steps are translated once, and share their flow. */
-  RowFlow translate(Step step);
+  RowFlow translate(PlanStep step);
 
   /**
    * Translates an input for a consumer that keeps only the latest row for each value of {@code
    * key}. A step whose rows have exactly that unique key may then leave out each retraction that is
    * followed by its replacement, and says so with {@link RowFlow#upserts}.
    */
-  RowFlow upserts(Step step, Set<Integer> key);
+  RowFlow upserts(PlanStep step, Set<Integer> key);
 
   /**
    * Names an operator of the step that is being translated, and returns the name as a literal.

@@ -4,7 +4,7 @@ import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.Translation;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -17,12 +17,12 @@ import java.util.function.Function;
  */
 record AggregateCode(String code, List<JavaValue> results, boolean merges, boolean hasMaps) {
   /** {@code retracts} says whether rows may be taken out of the totals again. */
-  static AggregateCode of(Translation t, RowFlow input, List<Step.Call> calls, boolean retracts) {
+  static AggregateCode of(Translation t, RowFlow input, List<PlanStep.Call> calls, boolean retracts) {
     TotalsCode totals = new TotalsCode(t.source());
     List<String> conditions = CountedRows.conditions(t, totals, input.row(), calls, retracts);
     List<Function<RowClass, JavaValue>> results = new ArrayList<>();
     for (int i = 0; i < calls.size(); i++) {
-      Step.Call call = calls.get(i);
+      PlanStep.Call call = calls.get(i);
       List<JavaValue> arguments =
           call.arguments().stream().map(t.expressions(input.row().values("r"))::value).toList();
       results.add(

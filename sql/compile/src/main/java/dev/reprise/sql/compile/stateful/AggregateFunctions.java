@@ -5,7 +5,7 @@ import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.compile.stateful.TotalsCode.Slot;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import dev.reprise.sql.runtime.operators.Moments;
@@ -25,7 +25,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 record AggregateFunctions(
     Translation t,
     TotalsCode totals,
-    Step.Call call,
+    PlanStep.Call call,
     int number,
     List<JavaValue> arguments,
     String counts,

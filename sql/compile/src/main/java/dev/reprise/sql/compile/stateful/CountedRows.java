@@ -5,7 +5,7 @@ import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,10 +22,10 @@ final class CountedRows {
 
   /** Returns a Java condition for each call. DISTINCT calls of the same columns share one map. */
   static List<String> conditions(
-      Translation t, TotalsCode totals, RowClass row, List<Step.Call> calls, boolean retracts) {
+      Translation t, TotalsCode totals, RowClass row, List<PlanStep.Call> calls, boolean retracts) {
     List<String> conditions = new ArrayList<>();
     Map<List<Integer>, List<Integer>> sharing = new LinkedHashMap<>();
-    for (Step.Call call : calls) {
+    for (PlanStep.Call call : calls) {
       List<Integer> columns = List.copyOf(Rex.used(call.arguments()));
       boolean takesNulls = TAKING_NULLS.contains(call.function()) && !call.ignoreNulls();
       List<String> terms = new ArrayList<>();

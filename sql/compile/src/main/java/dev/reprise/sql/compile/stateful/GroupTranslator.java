@@ -5,14 +5,14 @@ import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.List;
 
 /** Translates GROUP BY. One whose keys include a window's bounds gives each result only once. */
 final class GroupTranslator {
   private GroupTranslator() {}
 
-  static RowFlow translate(Step.Aggregate step, boolean upserts, Translation t) {
+  static RowFlow translate(PlanStep.Aggregate step, boolean upserts, Translation t) {
     RowFlow input = t.translate(step.input());
     if (WindowColumns.among(input, step.keys()) instanceof WindowColumns window) {
       return inWindows(t, window, step.keys(), step.calls(), step.fields());
@@ -24,7 +24,7 @@ final class GroupTranslator {
             .map(it -> RowKey.canonical(t.source(), input.row().get("r", it)))
             .toList();
     ResultRow result =
-        ResultRow.of(t.source(), step.fields(), Step.concat(keys, totals.results()), updates);
+        ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, totals.results()), updates);
     return t.flow(
             result.type(),
             "GroupAggregate.of(%s, %s, %s, %s, (r, a, kind) -> %s)"
@@ -41,7 +41,7 @@ final class GroupTranslator {
       Translation t,
       WindowColumns window,
       List<Integer> keys,
-      List<Step.Call> calls,
+      List<PlanStep.Call> calls,
       List<Field> fields) {
     RowFlow input = window.flow();
     AggregateCode totals = AggregateCode.of(t, input, calls, input.updates());
@@ -49,7 +49,7 @@ final class GroupTranslator {
         ResultRow.of(
             t.source(),
             fields,
-            Step.concat(RowKey.type(input, keys).values("k"), totals.results()),
+            PlanStep.concat(RowKey.type(input, keys).values("k"), totals.results()),
             false);
     return t.flow(
             result.type(),

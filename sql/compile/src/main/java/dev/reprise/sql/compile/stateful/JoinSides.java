@@ -10,7 +10,7 @@ import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ record JoinSides(Translation t, RowFlow left, RowFlow right, RexNode condition) 
   }
 
   ExpressionCode expressions() {
-    return t.expressions(Step.concat(left.row().values("a"), right.row().values("b")));
+    return t.expressions(PlanStep.concat(left.row().values("a"), right.row().values("b")));
   }
 
   List<Equality> equalities() {
@@ -96,15 +96,15 @@ record JoinSides(Translation t, RowFlow left, RowFlow right, RexNode condition) 
     return ResultRow.of(
         t.source(),
         fields,
-        Step.concat(
+        PlanStep.concat(
             values(left, "a", type.generatesNullsOnLeft()),
             values(right, "b", type.generatesNullsOnRight())),
         updates);
   }
 
-  /** The code of a {@code Pairing}. */
-  String pairing(JoinRelType type, ResultRow result) {
-    return "new Pairing<%s, %s, %s>(%1$s.class, %2$s.class, %s, %s, (a, b) -> %s, %3$s.class, (a, b, w) -> %s)"
+  /** The code of a {@code JoinRule}. */
+  String rule(JoinRelType type, ResultRow result) {
+    return "new JoinRule<%s, %s, %s>(%1$s.class, %2$s.class, %s, %s, (a, b) -> %s, %3$s.class, (a, b, w) -> %s)"
         .formatted(
             left.row().name(),
             right.row().name(),

@@ -4,7 +4,7 @@ import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.List;
@@ -15,8 +15,8 @@ import java.util.TreeMap;
  * Translates a join. If its condition bounds how long a row can find partners, it is kept no
  * longer.
  */
-record JoinTranslator(Translation t, Step.Join step, JoinSides sides) {
-  static RowFlow translate(Step.Join step, Translation t) {
+record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
+  static RowFlow translate(PlanStep.Join step, Translation t) {
     JoinSides sides =
         new JoinSides(t, t.translate(step.left()), t.translate(step.right()), step.condition());
     return new JoinTranslator(t, step, sides).translate();
@@ -112,7 +112,7 @@ record JoinTranslator(Translation t, Step.Join step, JoinSides sides) {
                 sides.keyed(keys, true),
                 sides.keyed(keys, false),
                 t.operator("join", state),
-                sides.pairing(step.type(), result),
+                sides.rule(step.type(), result),
                 String.join(", ", more)));
   }
 

@@ -3,7 +3,7 @@ package dev.reprise.sql.compile.stateful;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowKey;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -16,9 +16,9 @@ final class OrderCode {
   private OrderCode() {}
 
   /** A {@code Sorting}. */
-  static String sorting(RowClass row, List<Step.Order> order) {
+  static String sorting(RowClass row, List<PlanStep.Order> order) {
     StringBuilder code = new StringBuilder("(r, key) -> {");
-    for (Step.Order term : order) {
+    for (PlanStep.Order term : order) {
       JavaValue value = value(row, "r", term);
       if (value.isNullable()) {
         code.append(
@@ -34,9 +34,9 @@ final class OrderCode {
    * A {@code BiPredicate} for whether its first row comes before its second, or with {@code orTied}
    * ties.
    */
-  static String precedes(RowClass row, List<Step.Order> order, boolean orTied) {
+  static String precedes(RowClass row, List<PlanStep.Order> order, boolean orTied) {
     StringBuilder code = new StringBuilder("(a, b) -> { int c;");
-    for (Step.Order term : order) {
+    for (PlanStep.Order term : order) {
       JavaValue a = value(row, term.descending() ? "b" : "a", term);
       JavaValue b = value(row, term.descending() ? "a" : "b", term);
       String comparison =
@@ -62,7 +62,7 @@ final class OrderCode {
     return SqlTypes.parts(type).isEmpty();
   }
 
-  private static JavaValue value(RowClass row, String variable, Step.Order term) {
+  private static JavaValue value(RowClass row, String variable, PlanStep.Order term) {
     JavaValue value = row.get(variable, term.column());
     if (!isOrdered(value.type())) {
       throw SqlRefused.unsupported(

@@ -4,7 +4,7 @@ import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 
@@ -12,7 +12,7 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 final class OverTranslator {
   private OverTranslator() {}
 
-  static RowFlow translate(Step.Over step, Translation t) {
+  static RowFlow translate(PlanStep.Over step, Translation t) {
     RowFlow input = t.translate(step.input());
     if (input.updates()) {
       throw SqlRefused.unsupported(
@@ -35,7 +35,7 @@ final class OverTranslator {
         ResultRow.of(
             t.source(),
             step.fields(),
-            Step.concat(input.row().values("r"), totals.results()),
+            PlanStep.concat(input.row().values("r"), totals.results()),
             false);
     String frame =
         "new OverAggregate<>(%s, %s, %s)"

@@ -6,7 +6,7 @@ import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.calcite.sql.type.SqlTypeName;
 
 /** Translates a filter on ROW_NUMBER into a deduplication, a top-N or a window's top-N. */
-record RankTranslator(Translation t, Step.Rank step, RowFlow input, boolean upserts) {
+record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean upserts) {
   RowFlow translate() {
     if (WindowColumns.among(input, step.partition()) instanceof WindowColumns window) {
       ResultRow result = result("rank", false);
@@ -53,7 +53,7 @@ record RankTranslator(Translation t, Step.Rank step, RowFlow input, boolean upse
   }
 
   private RowFlow deduplicate() {
-    boolean ascending = step.order().stream().noneMatch(Step.Order::descending);
+    boolean ascending = step.order().stream().noneMatch(PlanStep.Order::descending);
     if (step.order().isEmpty() || (ascending && isBy(TimeRole.PROCESSING_TIME))) {
       return numbered(
               "Deduplication.first(%s, %s, %s)"
@@ -98,15 +98,15 @@ record RankTranslator(Translation t, Step.Rank step, RowFlow input, boolean upse
   }
 
   private String topN() {
-    List<Step.Order> order = new ArrayList<>(order());
+    List<PlanStep.Order> order = new ArrayList<>(order());
     if (input.updates() && !isBy(TimeRole.PROCESSING_TIME) && !isBy(TimeRole.EVENT_TIME)) {
       // A retraction searches the rows that tie with it, so the other columns keep those few.
       List<Integer> settled =
-          Step.concat(step.partition(), order.stream().map(Step.Order::column).toList());
+          PlanStep.concat(step.partition(), order.stream().map(PlanStep.Order::column).toList());
       List<Field> fields = input.row().fields();
       IntStream.range(0, fields.size())
           .filter(i -> !settled.contains(i) && OrderCode.isOrdered(fields.get(i).type()))
-          .forEach(i -> order.add(new Step.Order(i, false, false)));
+          .forEach(i -> order.add(new PlanStep.Order(i, false, false)));
     }
     return "new TopN<%s>(%s, %s, %dL, %s)"
         .formatted(
@@ -118,7 +118,7 @@ record RankTranslator(Translation t, Step.Rank step, RowFlow input, boolean upse
   }
 
   /** Processing time is the order of arrival, which breaks ties anyway. */
-  private List<Step.Order> order() {
+  private List<PlanStep.Order> order() {
     return isBy(TimeRole.PROCESSING_TIME) ? List.of() : step.order();
   }
 
@@ -138,7 +138,7 @@ record RankTranslator(Translation t, Step.Rank step, RowFlow input, boolean upse
             ? List.of()
             : List.of(JavaValue.notNull(rank, SqlTypes.of(SqlTypeName.BIGINT)));
     return ResultRow.of(
-        t.source(), step.fields(), Step.concat(input.row().values("r"), added), updates);
+        t.source(), step.fields(), PlanStep.concat(input.row().values("r"), added), updates);
   }
 
   private String skipping() {

@@ -2,7 +2,7 @@ package dev.reprise.sql.compile.stateful;
 
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.Translation;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,18 +14,18 @@ public final class StatefulSteps {
   /**
    * {@code upsertKey} is as for {@link Translation#upserts}, or null if every retraction is needed.
    */
-  public static RowFlow translate(Step step, @Nullable Set<Integer> upsertKey, Translation t) {
+  public static RowFlow translate(PlanStep step, @Nullable Set<Integer> upsertKey, Translation t) {
     boolean upserts = upsertKey != null && upsertKey.equals(UniqueKey.of(step));
     return switch (step) {
-      case Step.Aggregate it -> GroupTranslator.translate(it, upserts, t);
-      case Step.Window it ->
+      case PlanStep.Aggregate it -> GroupTranslator.translate(it, upserts, t);
+      case PlanStep.Window it ->
           new WindowTranslator(t, t.translate(it.input()), it.window(), it.time()).assign(it);
-      case Step.WindowAggregate it ->
+      case PlanStep.WindowAggregate it ->
           new WindowTranslator(t, t.translate(it.input()), it.window(), it.time()).aggregate(it);
-      case Step.Rank it -> new RankTranslator(t, it, t.translate(it.input()), upserts).translate();
-      case Step.Over it -> OverTranslator.translate(it, t);
-      case Step.Join it -> JoinTranslator.translate(it, t);
-      case Step.TemporalJoin it -> TemporalJoinTranslator.translate(it, t);
+      case PlanStep.Rank it -> new RankTranslator(t, it, t.translate(it.input()), upserts).translate();
+      case PlanStep.Over it -> OverTranslator.translate(it, t);
+      case PlanStep.Join it -> JoinTranslator.translate(it, t);
+      case PlanStep.TemporalJoin it -> TemporalJoinTranslator.translate(it, t);
       default -> throw new IllegalArgumentException(step + " keeps no state");
     };
   }

@@ -5,7 +5,7 @@ import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -21,7 +21,7 @@ import java.util.TreeMap;
 final class TemporalJoinTranslator {
   private TemporalJoinTranslator() {}
 
-  static RowFlow translate(Step.TemporalJoin step, Translation t) {
+  static RowFlow translate(PlanStep.TemporalJoin step, Translation t) {
     RowFlow left = t.translate(step.left());
     if (left.has(step.time(), TimeRole.PROCESSING_TIME)) {
       return lookup(step, left, t);
@@ -83,7 +83,7 @@ final class TemporalJoinTranslator {
         .withRoles(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0)), null);
   }
 
-  private static RowFlow lookup(Step.TemporalJoin step, RowFlow left, Translation t) {
+  private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
     if (!isFixed(step.right())) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
@@ -106,7 +106,7 @@ final class TemporalJoinTranslator {
                     sides.keyed(sides.equalities(), true),
                     sides.keyed(sides.equalities(), false),
                     t.operator("lookup", "the whole right table"),
-                    sides.pairing(step.type(), result)))
+                    sides.rule(step.type(), result)))
         .withRoles(roles, left.window());
   }
 
@@ -122,10 +122,10 @@ final class TemporalJoinTranslator {
             + " latest row and its time");
   }
 
-  private static boolean isFixed(Step step) {
+  private static boolean isFixed(PlanStep step) {
     return switch (step) {
-      case Step.Calc it -> isFixed(it.input());
-      case Step.Scan it ->
+      case PlanStep.Calc it -> isFixed(it.input());
+      case PlanStep.Scan it ->
           isBoundedFile(it.table())
               && it.table().watermark() == null
               && it.table().changes() == Table.Changes.INSERTS;
@@ -134,8 +134,8 @@ final class TemporalJoinTranslator {
   }
 
   /** Whether each table beneath the step either has a watermark or comes to an end. */
-  private static boolean advances(Step step) {
-    return step instanceof Step.Scan it
+  private static boolean advances(PlanStep step) {
+    return step instanceof PlanStep.Scan it
         ? it.table().watermark() != null
             || isBoundedFile(it.table())
             || !it.table().options().get("number-of-rows", "").isEmpty()

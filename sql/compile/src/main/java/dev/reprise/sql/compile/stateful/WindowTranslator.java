@@ -9,7 +9,7 @@ import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -37,11 +37,11 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
     }
   }
 
-  RowFlow assign(Step.Window step) {
+  RowFlow assign(PlanStep.Window step) {
     return assign(step.partition());
   }
 
-  RowFlow aggregate(Step.WindowAggregate step) {
+  RowFlow aggregate(PlanStep.WindowAggregate step) {
     AggregateCode totals = AggregateCode.of(t, input, step.calls(), input.updates());
     if (input.has(time, TimeRole.PROCESSING_TIME)) {
       return onTheClock(step, totals);
@@ -60,7 +60,7 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
     return GroupTranslator.inWindows(
         t,
         new WindowColumns(assign(step.keys()), start, start + 1),
-        Step.concat(step.keys(), Rex.range(start, start + 3)),
+        PlanStep.concat(step.keys(), Rex.range(start, start + 3)),
         step.calls(),
         step.fields());
   }
@@ -68,12 +68,12 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
   /** Gives each row once for each of its windows. */
   private RowFlow assign(List<Integer> partition) {
     RowClass row = input.row();
-    List<Field> fields = Step.concat(row.fields(), WindowSpec.fields(timeType()));
+    List<Field> fields = PlanStep.concat(row.fields(), WindowSpec.fields(timeType()));
     ResultRow result =
         ResultRow.of(
             t.source(),
             fields,
-            Step.concat(row.values("r"), isSession() ? boundsFromMillis() : bounds()),
+            PlanStep.concat(row.values("r"), isSession() ? boundsFromMillis() : bounds()),
             input.updates());
     String created = result.type().create(result.values(), row.weight("r"));
     if (isSession()) {
@@ -97,7 +97,7 @@ return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, 
   }
 
   /** Uses the engine's own windows, which add a row once however many windows it is in. */
-  private RowFlow inPanes(Step.WindowAggregate step, AggregateCode totals) {
+  private RowFlow inPanes(PlanStep.WindowAggregate step, AggregateCode totals) {
     ResultRow result = result(step, RowKey.type(input, step.keys()), boundsFromMillis(), totals);
     return closing(
         step,
@@ -112,7 +112,7 @@ return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, 
                 totals));
   }
 
-  private RowFlow cumulating(Step.WindowAggregate step, AggregateCode totals) {
+  private RowFlow cumulating(PlanStep.WindowAggregate step, AggregateCode totals) {
     List<JavaValue> keys =
         step.keys().stream()
             .map(it -> RowKey.canonical(t.source(), input.row().get("r", it)))
@@ -122,7 +122,7 @@ return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, 
             "%s.cycleStart(%s)".formatted(cuts(), localTime()),
             SqlTypes.of(SqlTypeName.TIMESTAMP, 3));
     ResultRow key =
-        ResultRow.of(t.source(), step.fields(), Step.concat(keys, List.of(start)), false);
+        ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, List.of(start)), false);
     return closing(
         step,
         result(step, key.type(), bounds(), totals),
@@ -139,7 +139,7 @@ return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, 
                 totals));
   }
 
-  private RowFlow sessions(Step.WindowAggregate step, AggregateCode totals) {
+  private RowFlow sessions(PlanStep.WindowAggregate step, AggregateCode totals) {
     ResultRow result = result(step, RowKey.type(input, step.keys()), boundsFromMillis(), totals);
     return closing(
         step,
@@ -153,7 +153,7 @@ return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, 
                 totals));
   }
 
-  private RowFlow onTheClock(Step.WindowAggregate step, AggregateCode totals) {
+  private RowFlow onTheClock(PlanStep.WindowAggregate step, AggregateCode totals) {
     if (totals.hasMaps() && spec.kind() != WindowSpec.Kind.TUMBLE) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
@@ -174,14 +174,14 @@ return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, 
   }
 
   private ResultRow result(
-      Step.WindowAggregate step, RowClass key, List<JavaValue> bounds, AggregateCode totals) {
+      PlanStep.WindowAggregate step, RowClass key, List<JavaValue> bounds, AggregateCode totals) {
     List<JavaValue> keys = key.values("k").subList(0, step.keys().size());
     return ResultRow.of(
-        t.source(), step.fields(), Step.concat(Step.concat(keys, bounds), totals.results()), false);
+        t.source(), step.fields(), PlanStep.concat(PlanStep.concat(keys, bounds), totals.results()), false);
   }
 
   /** Ends a call of a window aggregate with the two arguments that they all end with. */
-  private RowFlow closing(Step.WindowAggregate step, ResultRow result, String openCall) {
+  private RowFlow closing(PlanStep.WindowAggregate step, ResultRow result, String openCall) {
     return t.flow(
             result.type(),
             "%s, %s, (k, start, end, a) -> %s)"

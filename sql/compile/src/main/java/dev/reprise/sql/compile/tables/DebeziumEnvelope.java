@@ -7,7 +7,7 @@ import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.TypeParser;
@@ -46,7 +46,7 @@ final class DebeziumEnvelope {
     inPayload = rows.format instanceof JsonTableFormat json && json.isInPayload();
     RelDataType change =
         WireRecord.rowOf(
-            Step.concat(
+            PlanStep.concat(
                 List.of(
                     new Field("before", rows.type()),
                     new Field("after", rows.type()),

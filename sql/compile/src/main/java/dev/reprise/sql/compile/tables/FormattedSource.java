@@ -9,7 +9,7 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.Statement;
@@ -42,7 +42,7 @@ final class FormattedSource implements RecordSource {
   private final boolean whole;
 
   FormattedSource(
-      List<Step.Scan> scans, TableOptions options, boolean kafka, Translation translation) {
+      List<PlanStep.Scan> scans, TableOptions options, boolean kafka, Translation translation) {
     this.table = scans.getFirst().table();
     this.translation = translation;
     url =
@@ -122,7 +122,7 @@ final class FormattedSource implements RecordSource {
   }
 
   @Override
-  public List<Change> changes(Step.Scan scan, boolean upserts) {
+  public List<Change> changes(PlanStep.Scan scan, boolean upserts) {
     if (envelope == null) {
       return table.changes() == Table.Changes.INSERTS
           ? List.of(new Change("true", values(scan, value()), false))
@@ -148,7 +148,7 @@ final class FormattedSource implements RecordSource {
   }
 
   /** {@code row} is the code of a wire record, or null for a tombstone. */
-  private List<JavaValue> values(Step.Scan scan, @Nullable String row) {
+  private List<JavaValue> values(PlanStep.Scan scan, @Nullable String row) {
     List<JavaValue> values = new ArrayList<>();
     for (Field column : scan.fields()) {
       Statement.Stored stored = table.stored().get(scan.columns().get(values.size()));

@@ -5,7 +5,7 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class GeneratedSource implements RecordSource {
     this.translation = translation;
     rate = within("rows-per-second", 10_000, 1, Long.MAX_VALUE);
     rows = within("number-of-rows", Long.MAX_VALUE, 0, Long.MAX_VALUE);
-    for (Field column : Step.Scan.whole(table).fields()) {
+    for (Field column : PlanStep.Scan.whole(table).fields()) {
       columns.add(
           value(
               "fields." + column.name() + ".",
@@ -55,7 +55,7 @@ final class GeneratedSource implements RecordSource {
   }
 
   @Override
-  public List<Change> changes(Step.Scan scan, boolean upserts) {
+  public List<Change> changes(PlanStep.Scan scan, boolean upserts) {
     return List.of(new Change("true", scan.columns().stream().map(columns::get).toList(), false));
   }
 

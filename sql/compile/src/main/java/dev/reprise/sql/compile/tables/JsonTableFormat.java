@@ -6,7 +6,7 @@ import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.TableOptions;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
@@ -75,7 +75,7 @@ final class JsonTableFormat implements TableFormat {
               "row(%s)"
                   .formatted(
                       JavaSource.list(
-                          Step.concat(
+                          PlanStep.concat(
                               List.of(
                                   "List.of("
                                       + JavaSource.list(

@@ -4,7 +4,7 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record MessageLayout(List<Field> key, List<Field> value, String keyPrefix) {
   static MessageLayout of(Table table, TableOptions options, boolean kafka) {
-    List<Field> all = Step.Scan.whole(table).fields();
+    List<Field> all = PlanStep.Scan.whole(table).fields();
     List<Field> physical =
         IntStream.range(0, all.size())
             .filter(i -> table.stored().get(i).metadataKey() == null)

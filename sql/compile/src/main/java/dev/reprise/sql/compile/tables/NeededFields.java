@@ -1,7 +1,7 @@
 package dev.reprise.sql.compile.tables;
 
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,11 +9,11 @@ import java.util.List;
 record NeededFields(List<List<String>> paths) {
   static final NeededFields ALL = new NeededFields(List.of(List.of()));
 
-  static NeededFields by(List<Step.Scan> scans) {
+  static NeededFields by(List<PlanStep.Scan> scans) {
     List<List<String>> paths = new ArrayList<>();
-    for (Step.Scan scan : scans) {
+    for (PlanStep.Scan scan : scans) {
       for (List<Integer> path : scan.paths()) {
-        List<Field> fields = Step.Scan.whole(scan.table()).fields();
+        List<Field> fields = PlanStep.Scan.whole(scan.table()).fields();
         List<String> names = new ArrayList<>();
         for (int index : path) {
           Field field = fields.get(index);

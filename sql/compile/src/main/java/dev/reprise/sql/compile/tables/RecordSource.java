@@ -1,7 +1,7 @@
 package dev.reprise.sql.compile.tables;
 
 import dev.reprise.sql.compile.code.JavaValue;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.List;
 
 /**
@@ -27,5 +27,5 @@ interface RecordSource {
    *
    * @param upserts whether to leave out the retraction of a row whose key gets another
    */
-  List<Change> changes(Step.Scan scan, boolean upserts);
+  List<Change> changes(PlanStep.Scan scan, boolean upserts);
 }

@@ -12,7 +12,7 @@ import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.Pruner;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -28,20 +28,20 @@ public final class TableReader {
   /**
    * Adds the input. {@code scans} are all those of the table, so that it reads only what they need.
    */
-  public TableReader(String name, List<Step.Scan> scans, Translation translation) {
+  public TableReader(String name, List<PlanStep.Scan> scans, Translation translation) {
     this.table = scans.getFirst().table();
     this.translation = translation;
-    Step time =
+    PlanStep time =
         table.watermark() == null
             ? null
             : Pruner.prune(
                 Calcs.project(
                     scans.getFirst().origin(),
-                    Step.Scan.whole(table),
+                    PlanStep.Scan.whole(table),
                     List.of(table.columns().get(table.watermark().column())),
                     List.of("")));
-    List<Step.Scan> all =
-        time == null ? scans : Step.concat(scans, List.of((Step.Scan) time.inputs().getFirst()));
+    List<PlanStep.Scan> all =
+        time == null ? scans : PlanStep.concat(scans, List.of((PlanStep.Scan) time.inputs().getFirst()));
     TableOptions options = table.options();
     String connector = TableUrls.connector(table, options);
     records =
@@ -61,7 +61,7 @@ public final class TableReader {
                     JavaSource.quote(name),
                     records.arguments(),
                     future,
-                    time == null ? ".untimed()" : eventTime((Step.Calc) time)));
+                    time == null ? ".untimed()" : eventTime((PlanStep.Calc) time)));
   }
 
   public String url() {
@@ -69,13 +69,13 @@ public final class TableReader {
   }
 
   /** A record has the time of the row that it adds, or else of the one that it retracts. */
-  private String eventTime(Step.Calc time) {
+  private String eventTime(PlanStep.Calc time) {
     Table.Watermark watermark = requireNonNull(table.watermark());
     String complaint =
         "%s.%s is NULL, but is the table's event time"
             .formatted(table.name(), table.columnNames().get(watermark.column()));
     String micros = null;
-    for (RecordSource.Change change : records.changes((Step.Scan) time.input(), false)) {
+    for (RecordSource.Change change : records.changes((PlanStep.Scan) time.input(), false)) {
       JavaValue value = translation.expressions(change.values()).value(time.values().getFirst());
       // A tombstone has no time, unless that is in its key or its metadata.
       String own =
@@ -99,7 +99,7 @@ public final class TableReader {
   }
 
   /** {@code upserts} is whether the consumer keeps only the latest row of each primary key. */
-  public RowFlow scan(Step.Scan scan, boolean upserts) {
+  public RowFlow scan(PlanStep.Scan scan, boolean upserts) {
     boolean tombstones = table.changes() == Table.Changes.UPSERTS;
     List<Field> declared = scan.fields();
     List<Field> fields =

@@ -2,9 +2,9 @@ package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;
@@ -25,8 +25,8 @@ import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 
 /** Turns a join whose right side refers to its left into an UNNEST or a temporal join. */
-record LateralLowering(LogicalCorrelate join, Step left, Origin origin) {
-  Step lower() {
+record LateralLowering(LogicalCorrelate join, PlanStep left, StepOrigin origin) {
+  PlanStep lower() {
     RelNode right = join.getRight();
     int split = left.fields().size();
     List<RexNode> conditions = new ArrayList<>();
@@ -45,8 +45,8 @@ record LateralLowering(LogicalCorrelate join, Step left, Origin origin) {
         throw new SqlRefused(
             origin.place(), "FOR SYSTEM_TIME AS OF needs the time column of the left table");
       }
-      return new Step.TemporalJoin(
-          new Origin(Place.of(condition).orElse(origin.place()), origin.owner()),
+      return new PlanStep.TemporalJoin(
+          new StepOrigin(Place.of(condition).orElse(origin.place()), origin.owner()),
           left,
           Lowering.of(snapshot.getInput(), origin),
           join.getJoinType(),
@@ -71,18 +71,18 @@ record LateralLowering(LogicalCorrelate join, Step left, Origin origin) {
   }
 
   /** An UNNEST that is joined with nothing. {@code collections} has its operand as a column. */
-  static Step alone(Uncollect unnest, Step collections, Origin origin) {
-    Step both =
+  static PlanStep alone(Uncollect unnest, PlanStep collections, StepOrigin origin) {
+    PlanStep both =
         unnest(unnest, collections, Rex.columns(collections.fields()).getFirst(), false, origin);
     return Calcs.select(both, Rex.range(1, both.fields().size()));
   }
 
-  private static Step unnest(
-      Uncollect unnest, Step input, RexNode collection, boolean outer, Origin origin) {
+  private static PlanStep unnest(
+      Uncollect unnest, PlanStep input, RexNode collection, boolean outer, StepOrigin origin) {
     if (unnest.getInput().getRowType().getFieldCount() != 1) {
       throw SqlRefused.unsupported(origin.place(), "UNNEST of several collections at once");
     }
-    return new Step.Unnest(
+    return new PlanStep.Unnest(
         origin,
         input,
         collection,

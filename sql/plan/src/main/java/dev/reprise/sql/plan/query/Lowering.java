@@ -3,9 +3,9 @@ package dev.reprise.sql.plan.query;
 import dev.reprise.sql.plan.steps.EmptyTotals;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.WindowGrouping;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -39,14 +39,14 @@ final class Lowering {
   private Lowering() {}
 
   /** {@code outer} is the origin of a node that knows none of its own. */
-  static Step of(RelNode node, Origin outer) {
-    Origin origin = Objects.requireNonNullElse(OriginHints.read(node), outer);
+  static PlanStep of(RelNode node, StepOrigin outer) {
+    StepOrigin origin = Objects.requireNonNullElse(OriginHints.read(node), outer);
     return switch (node) {
       case StepRel it -> it.rows.get();
       case WindowRel it ->
-          new Step.Window(it.origin, of(it.getInput(), origin), it.spec, it.time, it.partition);
+          new PlanStep.Window(it.origin, of(it.getInput(), origin), it.spec, it.time, it.partition);
       case LogicalValues it ->
-          new Step.Values(
+          new PlanStep.Values(
               origin,
               Field.of(it.getRowType()),
               it.getTuples().stream().map(List::<RexNode>copyOf).toList());
@@ -60,8 +60,8 @@ final class Lowering {
               it.getRowType().getFieldNames());
       case LogicalUnion it -> union(it, origin);
       case LogicalAggregate it -> aggregate(it, origin);
-      case LogicalJoin it -> EmptyTotals.keptIn(new Step.Join(
-              new Origin(Place.of(it.getCondition()).orElse(origin.place()), origin.owner()),
+      case LogicalJoin it -> EmptyTotals.keptIn(new PlanStep.Join(
+              new StepOrigin(Place.of(it.getCondition()).orElse(origin.place()), origin.owner()),
               of(it.getLeft(), origin),
               of(it.getRight(), origin),
               it.getJoinType(), plain(it.getCondition(), origin)));
@@ -78,7 +78,7 @@ final class Lowering {
   }
 
   /** Spells out Calcite's ranges, and refuses the subqueries that no rule has made joins of. */
-  static RexNode plain(RexNode node, Origin origin) {
+  static RexNode plain(RexNode node, StepOrigin origin) {
     if (Rex.parts(node)
         .anyMatch(it -> it instanceof RexSubQuery || it instanceof RexCorrelVariable)) {
       throw correlated(origin);
@@ -86,19 +86,19 @@ final class Lowering {
     return RexUtil.expandSearch(SqlTypes.REX, null, node);
   }
 
-  static SqlRefused correlated(Origin origin) {
+  static SqlRefused correlated(StepOrigin origin) {
     return new SqlRefused(
         origin.place(),
         "a subquery in ON, or one that refers to the query around it, is not supported; write it as"
             + " a join");
   }
 
-  private static Step union(LogicalUnion union, Origin origin) {
+  private static PlanStep union(LogicalUnion union, StepOrigin origin) {
     List<Field> fields = Field.of(union.getRowType());
     List<Integer> all = Rex.range(0, fields.size());
-    List<Step> inputs = new ArrayList<>();
+    List<PlanStep> inputs = new ArrayList<>();
     for (RelNode node : union.getInputs()) {
-      Step input = of(node, origin);
+      PlanStep input = of(node, origin);
       List<RexNode> columns = Rex.columns(input.fields());
       inputs.add(
           Calcs.project(
@@ -109,18 +109,18 @@ final class Lowering {
     }
     List<List<RexNode>> constants =
         inputs.stream().map(Lowering::onlyRow).flatMap(Optional::stream).toList();
-    Step rows =
+    PlanStep rows =
         constants.size() == inputs.size()
-            ? new Step.Values(origin, fields, constants)
-            : new Step.Union(origin, inputs, fields);
-    return union.all ? rows : new Step.Aggregate(origin, rows, all, List.of());
+            ? new PlanStep.Values(origin, fields, constants)
+            : new PlanStep.Union(origin, inputs, fields);
+    return union.all ? rows : new PlanStep.Aggregate(origin, rows, all, List.of());
   }
 
   /** Calcite makes a union of a VALUES that has any expression in it. This finds its rows again. */
-  private static Optional<List<RexNode>> onlyRow(Step step) {
+  private static Optional<List<RexNode>> onlyRow(PlanStep step) {
     return switch (step) {
-      case Step.Values it when it.rows().size() == 1 -> Optional.of(it.rows().getFirst());
-      case Step.Calc it when it.condition().isAlwaysTrue() ->
+      case PlanStep.Values it when it.rows().size() == 1 -> Optional.of(it.rows().getFirst());
+      case PlanStep.Calc it when it.condition().isAlwaysTrue() ->
           onlyRow(it.input())
               .filter(row -> row.stream().allMatch(RexUtil::isDeterministic))
               .map(row ->
@@ -131,20 +131,20 @@ final class Lowering {
     };
   }
 
-  private static Step aggregate(LogicalAggregate node, Origin origin) {
+  private static PlanStep aggregate(LogicalAggregate node, StepOrigin origin) {
     if (node.getGroupSets().size() != 1) {
       throw SqlRefused.unsupported(origin.place(), "grouping by GROUPING SETS, ROLLUP or CUBE");
     }
-    Step input = of(node.getInput(), origin);
+    PlanStep input = of(node.getInput(), origin);
     List<RexNode> columns = Rex.columns(input.fields());
     List<Field> fields = Field.of(node.getRowType());
-    List<Step.Call> calls = new ArrayList<>();
+    List<PlanStep.Call> calls = new ArrayList<>();
     for (AggregateCall call : node.getAggCallList()) {
       List<RexNode> arguments = new ArrayList<>();
       for (int column : call.getArgList()) {
         arguments.add(
             !arguments.isEmpty()
-                    && input instanceof Step.Calc calc
+                    && input instanceof PlanStep.Calc calc
                     && calc.values().get(column) instanceof RexLiteral literal
                 ? literal
                 : columns.get(column));
@@ -155,7 +155,7 @@ final class Lowering {
         throw SqlRefused.unsupported(place, "ORDER BY or WITHIN in " + name);
       }
       calls.add(
-          new Step.Call(
+          new PlanStep.Call(
               place,
               name,
               arguments,
@@ -164,23 +164,23 @@ final class Lowering {
               call.filterArg,
               fields.get(node.getGroupCount() + calls.size())));
     }
-    return WindowGrouping.of(new Step.Aggregate(origin, input, node.getGroupSet().asList(), calls));
+    return WindowGrouping.of(new PlanStep.Aggregate(origin, input, node.getGroupSet().asList(), calls));
   }
 
-  private static Step limit(LogicalSort sort, Origin origin) {
+  private static PlanStep limit(LogicalSort sort, StepOrigin origin) {
     if (!(sort.fetch instanceof RexLiteral fetch) || RexLiteral.longValue(fetch) == 0) {
       throw SqlRefused.unsupported(origin.place(), "ORDER BY without a positive LIMIT");
     }
     long skipped = sort.offset == null ? 0 : RexLiteral.longValue(sort.offset);
-    List<Step.Order> order =
+    List<PlanStep.Order> order =
         sort.getCollation().getFieldCollations().stream()
             .map(it ->
-                new Step.Order(
+                new PlanStep.Order(
                     it.getFieldIndex(),
                     it.direction.isDescending(),
                     it.nullDirection == RelFieldCollation.NullDirection.LAST))
             .toList();
-    return new Step.Rank(
+    return new PlanStep.Rank(
         origin,
         of(sort.getInput(), origin),
         List.of(),

@@ -1,6 +1,6 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.syntax.Place;
 import java.util.List;
 import org.apache.calcite.rel.RelNode;
@@ -9,7 +9,7 @@ import org.apache.calcite.rel.hint.Hintable;
 import org.apache.calcite.rel.hint.RelHint;
 import org.jspecify.annotations.Nullable;
 
-/** Carries each node's {@link Origin} through Calcite's rules, as a hint. */
+/** Carries each node's {@link StepOrigin} through Calcite's rules, as a hint. */
 final class OriginHints {
   private static final String NAME = "ORIGIN";
 
@@ -20,7 +20,7 @@ final class OriginHints {
   private OriginHints() {}
 
   /** Gives the origin to each node in the tree that has none yet. */
-  static RelNode mark(RelNode node, Origin origin) {
+  static RelNode mark(RelNode node, StepOrigin origin) {
     if (read(node) != null) {
       return node;
     }
@@ -37,12 +37,12 @@ final class OriginHints {
         : node;
   }
 
-  static @Nullable Origin read(RelNode node) {
+  static @Nullable StepOrigin read(RelNode node) {
     if (!(node instanceof Hintable hintable) || hintable.getHints().isEmpty()) {
       return null;
     }
     List<String> parts = hintable.getHints().getFirst().listOptions;
-    return new Origin(
+    return new StepOrigin(
         new Place(Integer.parseInt(parts.get(0)), Integer.parseInt(parts.get(1))), parts.get(2));
   }
 }

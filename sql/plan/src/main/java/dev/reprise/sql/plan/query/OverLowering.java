@@ -2,9 +2,9 @@ package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;
@@ -23,21 +23,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the OVER calls out of a projection, and makes a step of each window that they use. */
 final class OverLowering {
-  private final Origin origin;
-  private final Step input;
+  private final StepOrigin origin;
+  private final PlanStep input;
 
   /**
    * The input's columns, and then the expressions that the window and its calls need as columns.
    */
   private final List<RexNode> columns;
 
-  private OverLowering(Origin origin, Step input) {
+  private OverLowering(StepOrigin origin, PlanStep input) {
     this.origin = origin;
     this.input = input;
     this.columns = new ArrayList<>(Rex.columns(input.fields()));
   }
 
-  static Step project(Origin origin, Step input, List<RexNode> values, List<String> names) {
+  static PlanStep project(StepOrigin origin, PlanStep input, List<RexNode> values, List<String> names) {
     List<RexOver> all =
         values.stream()
             .flatMap(Rex::parts)
@@ -50,7 +50,7 @@ final class OverLowering {
     }
     List<RexOver> calls =
         all.stream().filter(it -> it.getWindow().equals(all.getFirst().getWindow())).toList();
-    Step over =
+    PlanStep over =
         new OverLowering(origin, input)
             .over(
                 calls,
@@ -71,7 +71,7 @@ final class OverLowering {
     return project(origin, over, toColumns.visitList(values), names);
   }
 
-  private Step over(List<RexOver> overs, Function<RexOver, String> name) {
+  private PlanStep over(List<RexOver> overs, Function<RexOver, String> name) {
     RexWindow window = overs.getFirst().getWindow();
     Place place = Place.of(overs.getFirst()).orElse(origin.place());
     if (!window.getUpperBound().isCurrentRow()
@@ -80,15 +80,15 @@ final class OverLowering {
           place, "an OVER window that does not end at the CURRENT ROW, or that has EXCLUDE,");
     }
     List<Integer> partition = window.partitionKeys.stream().map(this::column).toList();
-    List<Step.Order> order =
+    List<PlanStep.Order> order =
         window.orderKeys.stream()
             .map(it ->
-                new Step.Order(
+                new PlanStep.Order(
                     column(it.left),
                     it.getDirection().isDescending(),
                     it.getNullDirection() == RelFieldCollation.NullDirection.LAST))
             .toList();
-    List<Step.Call> calls = new ArrayList<>();
+    List<PlanStep.Call> calls = new ArrayList<>();
     for (RexOver over : overs) {
       List<RexNode> arguments = new ArrayList<>();
       for (RexNode operand : over.getOperands()) {
@@ -98,7 +98,7 @@ final class OverLowering {
                 : new RexInputRef(column(operand), operand.getType()));
       }
       calls.add(
-          new Step.Call(
+          new PlanStep.Call(
               Place.of(over).orElse(place),
               over.getOperator().getName(),
               arguments,
@@ -108,11 +108,11 @@ final class OverLowering {
               new Field(name.apply(over), over.getType())));
     }
     List<String> names =
-        Step.concat(
+        PlanStep.concat(
             Calcs.names(input),
             Rex.range(input.fields().size(), columns.size()).stream().map(i -> "$f" + i).toList());
-    return new Step.Over(
-        new Origin(place, origin.owner()),
+    return new PlanStep.Over(
+        new StepOrigin(place, origin.owner()),
         Calcs.project(origin, input, columns, names),
         partition,
         order,

@@ -1,7 +1,7 @@
 package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.functions.FlinkOperators;
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -63,13 +63,13 @@ final class QueryConverter extends SqlToRelConverter {
 
   @Override
   public RelNode convertSelect(SqlSelect select, boolean top) {
-    var origin = new Origin(Place.of(select), owners.apply(select));
+    var origin = new StepOrigin(Place.of(select), owners.apply(select));
     return OriginHints.mark(
         withWindows(super.convertSelect(select, top), List.of(), origin), origin);
   }
 
   /** {@code keys} are the columns by which the node's parent groups it. */
-  private RelNode withWindows(RelNode node, List<Integer> keys, Origin origin) {
+  private RelNode withWindows(RelNode node, List<Integer> keys, StepOrigin origin) {
     if (OriginHints.read(node) != null) {
       return node;
     }

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.FunctionCatalog;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.QueryParser;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -118,7 +118,7 @@ private RelNode withoutSubqueries(RelNode plan) {
 }
 
   /** Makes rows known by a name. They are asked for anew whenever a query reads them. */
-  public void addTable(String name, Supplier<Step> rows) {
+  public void addTable(String name, Supplier<PlanStep> rows) {
     add(name, new StepRel(cluster, rows));
   }
 
@@ -158,8 +158,8 @@ private RelNode withoutSubqueries(RelNode plan) {
   }
 
   /** {@code owner} is what the query fills, which its operators are named for. */
-  public Step plan(SqlNode query, String owner) {
-    var origin = new Origin(Place.of(query), owner);
+  public PlanStep plan(SqlNode query, String owner) {
+    var origin = new StepOrigin(Place.of(query), owner);
     RelNode converted = convert(query, owner);
     return refusing(
         origin.place(),
@@ -169,8 +169,8 @@ private RelNode withoutSubqueries(RelNode plan) {
   /** Plans one expression over these columns. */
   public RexNode expression(SqlNode expression, List<Field> columns) {
     SqlParserPos at = expression.getParserPosition();
-    var origin = new Origin(Place.of(at), "");
-    var rows = new Step.Values(origin, columns, List.of());
+    var origin = new StepOrigin(Place.of(at), "");
+    var rows = new PlanStep.Values(origin, columns, List.of());
     String name = "the table's stored columns";
     addTable(name, () -> rows);
     try {
@@ -190,8 +190,8 @@ private RelNode withoutSubqueries(RelNode plan) {
               null,
               null);
       return switch (plan(select, "")) {
-        case Step.Calc calc when calc.input().equals(rows) -> calc.values().getFirst();
-        case Step.Values _ -> Rex.columns(columns).getFirst();
+        case PlanStep.Calc calc when calc.input().equals(rows) -> calc.values().getFirst();
+        case PlanStep.Values _ -> Rex.columns(columns).getFirst();
         default ->
             throw new SqlRefused(
                 origin.place(), "this must be an expression of the table's own columns");

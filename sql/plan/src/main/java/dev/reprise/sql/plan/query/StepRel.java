@@ -1,6 +1,6 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,9 +13,9 @@ import org.apache.calcite.rel.type.RelDataType;
 
 /** A leaf of Calcite's plan, which stands for a table's rows. */
 final class StepRel extends AbstractRelNode {
-  final Supplier<Step> rows;
+  final Supplier<PlanStep> rows;
 
-  StepRel(RelOptCluster cluster, Supplier<Step> rows) {
+  StepRel(RelOptCluster cluster, Supplier<PlanStep> rows) {
     super(cluster, cluster.traitSet());
     this.rows = rows;
   }

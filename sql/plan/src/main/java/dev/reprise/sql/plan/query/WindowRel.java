@@ -1,6 +1,6 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.sql.plan.steps.Origin;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
@@ -13,12 +13,12 @@ import org.apache.calcite.rel.type.RelDataTypeField;
 
 /** A window function in Calcite's plan. No rule knows it, so nothing is moved past it. */
 final class WindowRel extends SingleRel {
-  final Origin origin;
+  final StepOrigin origin;
   final WindowSpec spec;
   final int time;
   final List<Integer> partition;
 
-  WindowRel(RelNode input, Origin origin, WindowSpec spec, int time, List<Integer> partition) {
+  WindowRel(RelNode input, StepOrigin origin, WindowSpec spec, int time, List<Integer> partition) {
     super(input.getCluster(), input.getCluster().traitSet(), input);
     this.origin = origin;
     this.spec = spec;

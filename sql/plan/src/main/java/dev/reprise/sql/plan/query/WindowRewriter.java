@@ -3,7 +3,7 @@ package dev.reprise.sql.plan.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.Step;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -133,7 +133,7 @@ final class WindowRewriter extends SqlShuttle {
   private SqlNode tableFunction(WindowSpec.Kind kind, SqlCall call) {
     SqlParserPos at = call.getParserPosition();
     List<SqlNode> arguments =
-        inOrder(call, Step.concat(List.of("DATA", "TIMECOL"), WindowCall.spans(kind)));
+        inOrder(call, PlanStep.concat(List.of("DATA", "TIMECOL"), WindowCall.spans(kind)));
     if (arguments.size() < 2
         || !(arguments.get(1) instanceof SqlCall time)
         || !time.getOperator().isName("DESCRIPTOR", false)

@@ -18,19 +18,19 @@ public final class Calcs {
 
   private Calcs() {}
 
-  public static List<String> names(Step step) {
+  public static List<String> names(PlanStep step) {
     return step.fields().stream().map(Field::name).toList();
   }
 
-  public static Step filter(Origin origin, Step input, RexNode condition) {
+  public static PlanStep filter(StepOrigin origin, PlanStep input, RexNode condition) {
     return of(origin, input, condition, Rex.columns(input.fields()), names(input));
   }
 
-  public static Step project(Origin origin, Step input, List<RexNode> values, List<String> names) {
+  public static PlanStep project(StepOrigin origin, PlanStep input, List<RexNode> values, List<String> names) {
     return of(origin, input, Rex.TRUE, values, names);
   }
 
-  public static Step rename(Step input, List<String> names) {
+  public static PlanStep rename(PlanStep input, List<String> names) {
     return project(input.origin(), input, Rex.columns(input.fields()), names);
   }
 
@@ -40,7 +40,7 @@ public final class Calcs {
   }
 
   /** Keeps these columns, in this order. */
-  public static Step select(Step input, List<Integer> columns) {
+  public static PlanStep select(PlanStep input, List<Integer> columns) {
     return project(
         input.origin(),
         input,
@@ -48,10 +48,10 @@ public final class Calcs {
         columns.stream().map(names(input)::get).toList());
   }
 
-  public static Step of(
-      Origin origin, Step input, RexNode condition, List<RexNode> values, List<String> names) {
-    if (input instanceof Step.Calc below
-        && mayMerge(below, Step.concat(values, List.of(condition)))) {
+  public static PlanStep of(
+      StepOrigin origin, PlanStep input, RexNode condition, List<RexNode> values, List<String> names) {
+    if (input instanceof PlanStep.Calc below
+        && mayMerge(below, PlanStep.concat(values, List.of(condition)))) {
       UnaryOperator<RexNode> inlined =
           node -> Rex.replace(node, ref -> below.values().get(ref.getIndex()));
       return of(
@@ -61,10 +61,10 @@ public final class Calcs {
           values.stream().map(inlined).toList(),
           names);
     }
-    if (input instanceof Step.Over over
+    if (input instanceof PlanStep.Over over
         && RankBounds.of(over, condition) instanceof RankBounds bounds) {
       var rank =
-          new Step.Rank(
+          new PlanStep.Rank(
               over.origin(),
               over.input(),
               over.partition(),
@@ -82,11 +82,11 @@ public final class Calcs {
                 .equals(Rex.range(0, names.size()));
     return same && condition.isAlwaysTrue()
         ? input
-        : new Step.Calc(origin, input, condition, List.copyOf(values), List.copyOf(names));
+        : new PlanStep.Calc(origin, input, condition, List.copyOf(values), List.copyOf(names));
   }
 
   /** A random value that is used twice must be drawn once. */
-  private static boolean mayMerge(Step.Calc below, List<RexNode> above) {
+  private static boolean mayMerge(PlanStep.Calc below, List<RexNode> above) {
     Set<Integer> seen = new HashSet<>();
     long growth = 0;
     for (RexNode part : above.stream().flatMap(Rex::parts).toList()) {

@@ -17,22 +17,22 @@ public final class EmptyTotals {
   private EmptyTotals() {}
 
   /** If the right side is such an aggregate, pads the join with its totals of nothing. */
-  public static Step keptIn(Step.Join join) {
-    Step.Calc above = join.right() instanceof Step.Calc it ? it : new Step.Calc(join.origin(), join.right(), Rex.TRUE, Rex.columns(join.right().fields()), Calcs.names(join.right()));
+  public static PlanStep keptIn(PlanStep.Join join) {
+    PlanStep.Calc above = join.right() instanceof PlanStep.Calc it ? it : new PlanStep.Calc(join.origin(), join.right(), Rex.TRUE, Rex.columns(join.right().fields()), Calcs.names(join.right()));
     boolean alwaysPairs = join.type() == JoinRelType.LEFT && join.condition().isAlwaysTrue() && above.condition().isAlwaysTrue();
-    if (!(above.input() instanceof Step.Aggregate totals) || !totals.keys().isEmpty() || (join.type() != JoinRelType.INNER && !alwaysPairs)) {
+    if (!(above.input() instanceof PlanStep.Aggregate totals) || !totals.keys().isEmpty() || (join.type() != JoinRelType.INNER && !alwaysPairs)) {
       return join;
     }
-    Step padded = new Step.Join(join.origin(), join.left(), totals, JoinRelType.LEFT, Rex.TRUE);
+    PlanStep padded = new PlanStep.Join(join.origin(), join.left(), totals, JoinRelType.LEFT, Rex.TRUE);
     List<RexNode> columns = Rex.columns(padded.fields());
     int split = join.left().fields().size();
     UnaryOperator<RexNode> ofTotals = node -> Rex.replace(node, ref -> orEmpty(columns.get(split + ref.getIndex()), totals.calls().get(ref.getIndex())));
-    List<RexNode> values = Step.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
+    List<RexNode> values = PlanStep.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
     RexNode condition = Rex.and(List.of(ofTotals.apply(above.condition()), Rex.replace(join.condition(), ref -> values.get(ref.getIndex()))));
     return Calcs.of(join.origin(), padded, condition, values, Calcs.names(join));
   }
 
-  private static RexNode orEmpty(RexNode total, Step.Call call) {
+  private static RexNode orEmpty(RexNode total, PlanStep.Call call) {
     if (!call.function().equals("COUNT")) {
       return total;
     }

@@ -20,7 +20,7 @@ public final class Pruner {
   /**
    * A step that has only some of the columns of another: those whose old indexes are {@code kept}.
    */
-  private record Pruned(Step step, List<Integer> kept) {
+  private record Pruned(PlanStep step, List<Integer> kept) {
     int at(int old) {
       return kept.indexOf(old);
     }
@@ -37,9 +37,9 @@ public final class Pruner {
      * Names each expression that is aggregated after its result, so that a fix to it keeps its
      * name.
      */
-    Step namedFor(List<Step.Call> old) {
+    PlanStep namedFor(List<PlanStep.Call> old) {
       List<String> names = new ArrayList<>(Calcs.names(step));
-      for (Step.Call call : calls(old)) {
+      for (PlanStep.Call call : calls(old)) {
         String result =
             Calcs.isGenerated(call.result().name())
                 ? call.function().toLowerCase(Locale.ROOT)
@@ -51,16 +51,16 @@ public final class Pruner {
       return Calcs.rename(step, names);
     }
 
-    List<Step.Order> order(List<Step.Order> old) {
+    List<PlanStep.Order> order(List<PlanStep.Order> old) {
       return old.stream()
-          .map(it -> new Step.Order(at(it.column()), it.descending(), it.nullsLast()))
+          .map(it -> new PlanStep.Order(at(it.column()), it.descending(), it.nullsLast()))
           .toList();
     }
 
-    List<Step.Call> calls(List<Step.Call> old) {
+    List<PlanStep.Call> calls(List<PlanStep.Call> old) {
       return old.stream()
           .map(it ->
-              new Step.Call(
+              new PlanStep.Call(
                   it.place(),
                   it.function(),
                   it.arguments().stream().map(this::in).toList(),
@@ -72,27 +72,27 @@ public final class Pruner {
     }
   }
 
-  public static Step prune(Step root) {
+  public static PlanStep prune(PlanStep root) {
     return Calcs.rename(exactly(root, Rex.range(0, root.fields().size())).step, Calcs.names(root));
   }
 
-  static List<Integer> usedBy(Step.Call call) {
-    return Step.concat(
+  static List<Integer> usedBy(PlanStep.Call call) {
+    return PlanStep.concat(
         List.copyOf(Rex.used(call.arguments())),
         call.filter() < 0 ? List.of() : List.of(call.filter()));
   }
 
-  private static List<Integer> usedBy(List<Step.Call> calls) {
+  private static List<Integer> usedBy(List<PlanStep.Call> calls) {
     return calls.stream().flatMap(it -> usedBy(it).stream()).toList();
   }
 
-  private static List<Integer> sortedBy(List<Step.Order> order) {
-    return order.stream().map(Step.Order::column).toList();
+  private static List<Integer> sortedBy(List<PlanStep.Order> order) {
+    return order.stream().map(PlanStep.Order::column).toList();
   }
 
   /** Keeps just the step's columns that are in any of the lists. Higher indexes are passed over. */
   @SafeVarargs
-  private static Pruned exactly(Step step, Collection<Integer>... lists) {
+  private static Pruned exactly(PlanStep step, Collection<Integer>... lists) {
     SortedSet<Integer> all = new TreeSet<>();
     for (Collection<Integer> list : lists) {
       all.addAll(list);
@@ -102,17 +102,17 @@ public final class Pruner {
     return new Pruned(Calcs.select(pruned.step, pruned.at(needed)), needed);
   }
 
-  private static Pruned atLeast(Step step, List<Integer> needed) {
+  private static Pruned atLeast(PlanStep step, List<Integer> needed) {
     int width = step.fields().size();
-    Origin origin = step.origin();
+    StepOrigin origin = step.origin();
     return switch (step) {
-      case Step.Scan it -> scan(it, needed.stream().map(Rex.columns(it.fields())::get).toList());
-      case Step.Values _ -> new Pruned(step, Rex.range(0, width));
-      case Step.Calc it -> {
+      case PlanStep.Scan it -> scan(it, needed.stream().map(Rex.columns(it.fields())::get).toList());
+      case PlanStep.Values _ -> new Pruned(step, Rex.range(0, width));
+      case PlanStep.Calc it -> {
         List<RexNode> values = needed.stream().map(it.values()::get).toList();
-        List<RexNode> all = Step.concat(values, List.of(it.condition()));
+        List<RexNode> all = PlanStep.concat(values, List.of(it.condition()));
         Pruned in =
-            it.input() instanceof Step.Scan scan
+            it.input() instanceof PlanStep.Scan scan
                 ? scan(scan, all)
                 : exactly(it.input(), Rex.used(all));
         yield new Pruned(
@@ -124,43 +124,43 @@ public final class Pruner {
                 needed.stream().map(i -> lastingName(it, i)).toList()),
             needed);
       }
-      case Step.Union it ->
+      case PlanStep.Union it ->
           new Pruned(
-              new Step.Union(
+              new PlanStep.Union(
                   origin,
                   it.inputs().stream().map(in -> exactly(in, needed).step).toList(),
                   needed.stream().map(it.fields()::get).toList()),
               needed);
-      case Step.Normalize it -> {
+      case PlanStep.Normalize it -> {
         Pruned in = exactly(it.input(), needed, it.key());
-        yield new Pruned(new Step.Normalize(origin, in.step, in.at(it.key())), in.kept);
+        yield new Pruned(new PlanStep.Normalize(origin, in.step, in.at(it.key())), in.kept);
       }
-      case Step.Unnest it -> {
+      case PlanStep.Unnest it -> {
         Pruned in = exactly(it.input(), needed, Rex.used(List.of(it.collection())));
         yield extending(
             it,
             in,
-            new Step.Unnest(
+            new PlanStep.Unnest(
                 origin, in.step, in.in(it.collection()), it.ordinality(), it.outer(), it.added()));
       }
-      case Step.Window it -> {
+      case PlanStep.Window it -> {
         Pruned in = exactly(it.input(), needed, it.partition(), List.of(it.time()));
         yield extending(
             it,
             in,
-            new Step.Window(origin, in.step, it.window(), in.at(it.time()), in.at(it.partition())));
+            new PlanStep.Window(origin, in.step, it.window(), in.at(it.time()), in.at(it.partition())));
       }
-      case Step.Aggregate it -> {
+      case PlanStep.Aggregate it -> {
         Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()));
         yield new Pruned(
-            new Step.Aggregate(
+            new PlanStep.Aggregate(
                 origin, in.namedFor(it.calls()), in.at(it.keys()), in.calls(it.calls())),
             Rex.range(0, width));
       }
-      case Step.WindowAggregate it -> {
+      case PlanStep.WindowAggregate it -> {
         Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()), List.of(it.time()));
         yield new Pruned(
-            new Step.WindowAggregate(
+            new PlanStep.WindowAggregate(
                 origin,
                 in.namedFor(it.calls()),
                 it.window(),
@@ -169,13 +169,13 @@ public final class Pruner {
                 in.calls(it.calls())),
             Rex.range(0, width));
       }
-      case Step.Rank it -> {
+      case PlanStep.Rank it -> {
         Pruned in = exactly(it.input(), needed, it.partition(), sortedBy(it.order()));
         String rankName = needed.contains(it.input().fields().size()) ? it.rankName() : null;
         yield extending(
             it,
             in,
-            new Step.Rank(
+            new PlanStep.Rank(
                 origin,
                 in.step,
                 in.at(it.partition()),
@@ -184,13 +184,13 @@ public final class Pruner {
                 it.last(),
                 rankName));
       }
-      case Step.Over it -> {
+      case PlanStep.Over it -> {
         Pruned in =
             exactly(it.input(), needed, it.partition(), sortedBy(it.order()), usedBy(it.calls()));
         yield extending(
             it,
             in,
-            new Step.Over(
+            new PlanStep.Over(
                 origin,
                 in.step,
                 in.at(it.partition()),
@@ -199,11 +199,11 @@ public final class Pruner {
                 it.preceding(),
                 in.calls(it.calls())));
       }
-      case Step.Join it -> {
+      case PlanStep.Join it -> {
         Sides sides =
-            Sides.of(it, Step.concat(needed, List.copyOf(Rex.used(List.of(it.condition())))));
+            Sides.of(it, PlanStep.concat(needed, List.copyOf(Rex.used(List.of(it.condition())))));
         yield new Pruned(
-            new Step.Join(
+            new PlanStep.Join(
                 origin,
                 sides.left,
                 sides.right,
@@ -211,7 +211,7 @@ public final class Pruner {
                 Rex.renumber(it.condition(), sides.kept::indexOf)),
             sides.kept);
       }
-      case Step.TemporalJoin it -> {
+      case PlanStep.TemporalJoin it -> {
         // The right side keeps its key and its time, which no expression need mention.
         List<Integer> used = new ArrayList<>(Rex.range(it.left().fields().size(), width));
         used.addAll(needed);
@@ -219,7 +219,7 @@ public final class Pruner {
         used.add(it.time());
         Sides sides = Sides.of(it, used);
         yield new Pruned(
-            new Step.TemporalJoin(
+            new PlanStep.TemporalJoin(
                 origin,
                 sides.left,
                 sides.right,
@@ -234,37 +234,37 @@ public final class Pruner {
   /**
    * A column that is only passed on keeps its name, so that stored rows don't depend on its alias.
    */
-  private static String lastingName(Step.Calc calc, int column) {
+  private static String lastingName(PlanStep.Calc calc, int column) {
     int source = Rex.column(calc.values().get(column));
     String own = source < 0 ? null : Calcs.names(calc.input()).get(source);
     return own == null || Calcs.isGenerated(own) ? calc.names().get(column) : own;
   }
 
-  private record Sides(Step left, Step right, List<Integer> kept) {
-    static Sides of(Step join, List<Integer> used) {
+  private record Sides(PlanStep left, PlanStep right, List<Integer> kept) {
+    static Sides of(PlanStep join, List<Integer> used) {
       int split = join.inputs().getFirst().fields().size();
       Pruned left = exactly(join.inputs().getFirst(), used);
       Pruned right = exactly(join.inputs().getLast(), used.stream().map(it -> it - split).toList());
       return new Sides(
           left.step,
           right.step,
-          Step.concat(left.kept, right.kept.stream().map(it -> it + split).toList()));
+          PlanStep.concat(left.kept, right.kept.stream().map(it -> it + split).toList()));
     }
   }
 
   /** For a step whose rows are its input's columns and then some of its own. */
-  private static Pruned extending(Step.Unary old, Pruned in, Step now) {
+  private static Pruned extending(PlanStep.Unary old, Pruned in, PlanStep now) {
     int from = old.input().fields().size();
     return new Pruned(
-        now, Step.concat(in.kept, Rex.range(from, from + now.fields().size() - in.kept.size())));
+        now, PlanStep.concat(in.kept, Rex.range(from, from + now.fields().size() - in.kept.size())));
   }
 
-  private static Pruned scan(Step.Scan scan, List<RexNode> uses) {
+  private static Pruned scan(PlanStep.Scan scan, List<RexNode> uses) {
     List<Integer> needed = List.copyOf(Rex.used(uses));
     Set<List<Integer>> paths = new LinkedHashSet<>();
     uses.forEach(it -> addPaths(it, List.of(), scan, paths));
     return new Pruned(
-        new Step.Scan(
+        new PlanStep.Scan(
             scan.origin(),
             scan.table(),
             needed.stream().map(scan.columns()::get).toList(),
@@ -273,14 +273,14 @@ public final class Pruner {
   }
 
   private static void addPaths(
-      RexNode node, List<Integer> within, Step.Scan scan, Set<List<Integer>> paths) {
+      RexNode node, List<Integer> within, PlanStep.Scan scan, Set<List<Integer>> paths) {
     switch (node) {
       case RexInputRef ref ->
-          paths.add(Step.concat(List.of(scan.columns().get(ref.getIndex())), within));
+          paths.add(PlanStep.concat(List.of(scan.columns().get(ref.getIndex())), within));
       case RexFieldAccess access ->
           addPaths(
               access.getReferenceExpr(),
-              Step.concat(List.of(access.getField().getIndex()), within),
+              PlanStep.concat(List.of(access.getField().getIndex()), within),
               scan,
               paths);
       case RexCall call -> call.getOperands().forEach(it -> addPaths(it, List.of(), scan, paths));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The range of ROW_NUMBER that a filter keeps, and the rest of that filter. */
 record RankBounds(long first, long last, RexNode rest) {
   /** Null unless the step only numbers its rows, and the condition puts an upper bound on that. */
-  static @Nullable RankBounds of(Step.Over over, RexNode condition) {
+  static @Nullable RankBounds of(PlanStep.Over over, RexNode condition) {
     if (over.calls().size() != 1 || !over.calls().getFirst().function().equals("ROW_NUMBER")) {
       return null;
     }

@@ -18,52 +18,52 @@ public record StepText(IntFunction<String> column) {
           "\\bCAST\\((-?\\d+|'[^']*') AS (?:STRING|BIGINT|DOUBLE|DECIMAL\\([^)]*\\))\\)");
 
   /** For people. A column goes by its name, or by its expression if the step before computes it. */
-  public static String named(Step step) {
+  public static String named(PlanStep step) {
     List<String> names = new ArrayList<>();
-    for (Step input : step.inputs()) {
+    for (PlanStep input : step.inputs()) {
       String side = step.inputs().size() == 1 ? "" : names.isEmpty() ? "left." : "right.";
-      List<String> beneath = Calcs.names(input instanceof Step.Calc calc ? calc.input() : input);
+      List<String> beneath = Calcs.names(input instanceof PlanStep.Calc calc ? calc.input() : input);
       for (RexNode value :
-          input instanceof Step.Calc calc ? calc.values() : Rex.columns(input.fields())) {
+          input instanceof PlanStep.Calc calc ? calc.values() : Rex.columns(input.fields())) {
         names.add(Rex.text(value, it -> side + beneath.get(it)));
       }
     }
     return CAST_OF_LITERAL.matcher(new StepText(names::get).of(step)).replaceAll("$1");
   }
 
-  public String of(Step step) {
+  public String of(PlanStep step) {
     return switch (step) {
-      case Step.Scan it ->
+      case PlanStep.Scan it ->
           "read " + it.table().name() + " (" + String.join(", ", Calcs.names(it)) + ")";
-      case Step.Values it ->
+      case PlanStep.Values it ->
           it.rows().stream().map(this::values).collect(joining("), (", "values (", ")"));
-      case Step.Normalize it -> "latest row" + clause("of each", it.key());
-      case Step.Calc it ->
+      case PlanStep.Normalize it -> "latest row" + clause("of each", it.key());
+      case PlanStep.Calc it ->
           "select "
               + values(it.values())
               + (it.condition().isAlwaysTrue() ? "" : " where " + text(it.condition()));
-      case Step.Union _ -> "union all";
-      case Step.Unnest it ->
+      case PlanStep.Union _ -> "union all";
+      case PlanStep.Unnest it ->
           (it.outer() ? "outer unnest " : "unnest ")
               + text(it.collection())
               + (it.ordinality() ? " with ordinality" : "");
-      case Step.Window it ->
+      case PlanStep.Window it ->
           window(it.window(), it.time()) + clause("partition by", it.partition());
-      case Step.Aggregate it -> "aggregate" + calls(it.calls()) + clause("group by", it.keys());
-      case Step.WindowAggregate it ->
+      case PlanStep.Aggregate it -> "aggregate" + calls(it.calls()) + clause("group by", it.keys());
+      case PlanStep.WindowAggregate it ->
           "aggregate"
               + calls(it.calls())
               + clause("group by", it.keys())
               + " in "
               + window(it.window(), it.time());
-      case Step.Rank it ->
+      case PlanStep.Rank it ->
           (it.rankName() == null ? "rows " : "numbered rows ")
               + it.first()
               + " to "
               + it.last()
               + clause("partition by", it.partition())
               + order(it.order());
-      case Step.Over it ->
+      case PlanStep.Over it ->
           "aggregate"
               + calls(it.calls())
               + " over"
@@ -72,8 +72,8 @@ public record StepText(IntFunction<String> column) {
               + (it.rows() ? " rows " : " range ")
               + (it.preceding() == null ? "unbounded" : it.preceding() + (it.rows() ? "" : " ms"))
               + " preceding";
-      case Step.Join it -> it.type().lowerName + " join on " + text(it.condition());
-      case Step.TemporalJoin it ->
+      case PlanStep.Join it -> it.type().lowerName + " join on " + text(it.condition());
+      case PlanStep.TemporalJoin it ->
           it.type().lowerName
               + " join as of "
               + column.apply(it.time())
@@ -82,7 +82,7 @@ public record StepText(IntFunction<String> column) {
     };
   }
 
-  public String call(Step.Call call) {
+  public String call(PlanStep.Call call) {
     return call.function()
         + "("
         + (call.distinct() ? "DISTINCT " : "")
@@ -92,7 +92,7 @@ public record StepText(IntFunction<String> column) {
         + (call.filter() < 0 ? "" : " FILTER " + column.apply(call.filter()));
   }
 
-  private String calls(List<Step.Call> calls) {
+  private String calls(List<PlanStep.Call> calls) {
     return calls.stream().map(it -> " " + call(it)).collect(joining(","));
   }
 
@@ -110,7 +110,7 @@ public record StepText(IntFunction<String> column) {
         + (window.legacy() ? ", as a group)" : ")");
   }
 
-  private String order(List<Step.Order> order) {
+  private String order(List<PlanStep.Order> order) {
     return order.isEmpty()
         ? ""
         : order.stream()

@@ -14,19 +14,19 @@ public final class UniqueKey {
   private UniqueKey() {}
 
   /** Null if none are known. An empty set means that there is one row at most. */
-  public static @Nullable Set<Integer> of(Step step) {
+  public static @Nullable Set<Integer> of(PlanStep step) {
     return switch (step) {
-      case Step.Scan it ->
+      case PlanStep.Scan it ->
           it.table().primaryKey().isEmpty() ? null : within(it.table().primaryKey(), it.columns());
-      case Step.Normalize it -> new TreeSet<>(it.key());
-      case Step.Calc it ->
+      case PlanStep.Normalize it -> new TreeSet<>(it.key());
+      case PlanStep.Calc it ->
           of(it.input()) instanceof Set<Integer> key
               ? within(key, it.values().stream().map(UniqueKey::source).toList())
               : null;
-      case Step.Aggregate it -> new TreeSet<>(Rex.range(0, it.keys().size()));
-      case Step.Rank it when it.first() == it.last() -> new TreeSet<>(it.partition());
-      case Step.Rank it when it.rankName() != null ->
-          new TreeSet<>(Step.concat(it.partition(), List.of(it.input().fields().size())));
+      case PlanStep.Aggregate it -> new TreeSet<>(Rex.range(0, it.keys().size()));
+      case PlanStep.Rank it when it.first() == it.last() -> new TreeSet<>(it.partition());
+      case PlanStep.Rank it when it.rankName() != null ->
+          new TreeSet<>(PlanStep.concat(it.partition(), List.of(it.input().fields().size())));
       default -> null;
     };
   }

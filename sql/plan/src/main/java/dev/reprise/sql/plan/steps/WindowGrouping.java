@@ -16,17 +16,17 @@ public final class WindowGrouping {
   /**
    * Returns a step with the same rows, which is the aggregate itself unless the two can be joined.
    */
-  public static Step of(Step.Aggregate aggregate) {
-    Step.Calc calc =
-        aggregate.input() instanceof Step.Calc given
+  public static PlanStep of(PlanStep.Aggregate aggregate) {
+    PlanStep.Calc calc =
+        aggregate.input() instanceof PlanStep.Calc given
             ? given
-            : new Step.Calc(
+            : new PlanStep.Calc(
                 aggregate.origin(),
                 aggregate.input(),
                 Rex.TRUE,
                 Rex.columns(aggregate.input().fields()),
                 Calcs.names(aggregate.input()));
-    if (!(calc.input() instanceof Step.Window window)) {
+    if (!(calc.input() instanceof PlanStep.Window window)) {
       return aggregate;
     }
     List<RexNode> columns = Rex.columns(window.input().fields());
@@ -47,18 +47,18 @@ public final class WindowGrouping {
         || (window.window().kind() == WindowSpec.Kind.SESSION && !keysArePartition)) {
       return aggregate;
     }
-    Step input =
+    PlanStep input =
         Calcs.of(
             calc.origin(),
             window.input(),
             calc.condition(),
-            Step.concat(
+            PlanStep.concat(
                 calc.values().stream().map(it -> usesWindow.test(it) ? Rex.TRUE : it).toList(),
                 List.of(columns.get(window.time()))),
-            Step.concat(calc.names(), List.of(Calcs.names(window).get(window.time()))));
+            PlanStep.concat(calc.names(), List.of(Calcs.names(window).get(window.time()))));
     var joined =
-        new Step.WindowAggregate(
-            new Origin(window.origin().place(), aggregate.origin().owner()),
+        new PlanStep.WindowAggregate(
+            new StepOrigin(window.origin().place(), aggregate.origin().owner()),
             input,
             window.window(),
             calc.values().size(),

@@ -23,20 +23,20 @@ public final class RegularJoin {
       KeyedFlow<K, L> lefts,
       KeyedFlow<K, R> rights,
       String name,
-      Pairing<L, R, O> pairing,
+      JoinRule<L, R, O> rule,
       Predicate<L> leftCanPair,
       Predicate<R> rightCanPair) {
-    JoinedRows<L> leftRows = JoinedRows.of("left", pairing.leftType(), pairing.leftOuter());
-    JoinedRows<R> rightRows = JoinedRows.of("right", pairing.rightType(), pairing.rightOuter());
-    Side<L, R, O> left = new Side<>(leftRows, rightRows, pairing, leftCanPair);
-    Side<R, L, O> right = new Side<>(rightRows, leftRows, pairing.mirrored(), rightCanPair);
+    JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter());
+    JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter());
+    Side<L, R, O> left = new Side<>(leftRows, rightRows, rule, leftCanPair);
+    Side<R, L, O> right = new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair);
     return lefts
         .connect(rights)
         .keeping(leftRows.field(), rightRows.field())
         .process(
             name,
             Boolean.class,
-            pairing.resultType(),
+            rule.resultType(),
             (either, state, out) -> {
               switch (either) {
                 case Either.Left<L, R>(L row) -> left.take(row, state, out);
@@ -47,7 +47,7 @@ public final class RegularJoin {
 
   /** One side's view of the join, in which it is the left. */
   private record Side<L, R, O>(
-      JoinedRows<L> own, JoinedRows<R> others, Pairing<L, R, O> pairing, Predicate<L> canPair) {
+      JoinedRows<L> own, JoinedRows<R> others, JoinRule<L, R, O> rule, Predicate<L> canPair) {
     void take(L change, KeyState<?> state, Emitter<O> out) {
       int weight = Weights.of(change);
       L row = Weights.inserted(change);
@@ -59,28 +59,28 @@ public final class RegularJoin {
         others.forEach(
             state,
             (other, counts) -> {
-              if (pairing.condition().test(row, other)) {
+              if (rule.condition().test(row, other)) {
                 partners[0] += counts.copies();
                 pair(row, weight, other, counts, state, out);
               }
             });
-        own.add(state, row, weight, pairing.leftOuter() ? partners[0] : 0);
+        own.add(state, row, weight, rule.leftOuter() ? partners[0] : 0);
       }
-      if (pairing.leftOuter() && partners[0] == 0) {
-        out.emit(pairing.result().of(row, null, weight));
+      if (rule.leftOuter() && partners[0] == 0) {
+        out.emit(rule.result().of(row, null, weight));
       }
     }
 
     private void pair(
         L row, int weight, R other, JoinedRows.Counts counts, KeyState<?> state, Emitter<O> out) {
-      boolean outer = pairing.rightOuter();
+      boolean outer = rule.rightOuter();
       for (int i = 0; i < counts.copies(); i++) {
         if (outer && counts.partners() == 0) {
-          out.emit(pairing.result().of(null, other, -1));
+          out.emit(rule.result().of(null, other, -1));
         }
-        out.emit(pairing.result().of(row, other, weight));
+        out.emit(rule.result().of(row, other, weight));
         if (outer && counts.partners() + weight == 0) {
-          out.emit(pairing.result().of(null, other, 1));
+          out.emit(rule.result().of(null, other, 1));
         }
       }
       if (outer) {

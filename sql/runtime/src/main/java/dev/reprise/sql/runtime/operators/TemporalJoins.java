@@ -95,20 +95,20 @@ public final class TemporalJoins {
    * input holds the watermark back until it ends, so records wait for the first watermark.
    */
   public static <K, L, R, O> Flow<O> lookup(
-      KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, Pairing<L, R, O> pairing) {
-    StateField<ListState<L>> waiting = StateField.list("waiting", pairing.leftType());
-    StateField<ListState<R>> rows = StateField.list("table", pairing.rightType());
+      KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, JoinRule<L, R, O> rule) {
+    StateField<ListState<L>> waiting = StateField.list("waiting", rule.leftType());
+    StateField<ListState<R>> rows = StateField.list("table", rule.rightType());
     return records
         .connect(table)
         .keeping(waiting, rows)
         .process(
             name,
             Boolean.class,
-            pairing.resultType(),
+            rule.resultType(),
             (either, state, out) -> {
               switch (either) {
                 case Either.Left<L, R>(L record) when state.watermark() > Long.MIN_VALUE ->
-                    pairing.joinAll(List.of(record), state.get(rows), out);
+                    rule.joinAll(List.of(record), state.get(rows), out);
                 case Either.Left<L, R>(L record) -> {
                   state.get(waiting).add(record);
                   state.wakeAt(Long.MIN_VALUE);
@@ -117,7 +117,7 @@ public final class TemporalJoins {
               }
             },
             (_, state, out) -> {
-              pairing.joinAll(state.get(waiting), state.get(rows), out);
+              rule.joinAll(state.get(waiting), state.get(rows), out);
               state.get(waiting).clear();
             });
   }

@@ -26,21 +26,21 @@ public final class TimedJoins {
       KeyedFlow<K, L> lefts,
       KeyedFlow<K, R> rights,
       String name,
-      Pairing<L, R, O> pairing,
+      JoinRule<L, R, O> rule,
       ToLongFunction<L> leftTime,
       ToLongFunction<R> rightTime,
       long lower,
       long upper) {
-    IntervalSide<L, R, O> left = new IntervalSide<>("left", pairing, leftTime, lower, upper);
+    IntervalSide<L, R, O> left = new IntervalSide<>("left", rule, leftTime, lower, upper);
     IntervalSide<R, L, O> right =
-        new IntervalSide<>("right", pairing.mirrored(), rightTime, -upper, -lower);
+        new IntervalSide<>("right", rule.mirrored(), rightTime, -upper, -lower);
     return lefts
         .connect(rights)
         .keeping(left.rows.field(), left.unpaired, right.rows.field(), right.unpaired)
         .process(
             name,
             Long.class,
-            pairing.resultType(),
+            rule.resultType(),
             (either, state, out) -> {
               switch (either) {
                 case Either.Left<L, R>(L row) -> left.take(row, right, state, out);
@@ -62,18 +62,18 @@ public final class TimedJoins {
       KeyedFlow<K, L> lefts,
       KeyedFlow<K, R> rights,
       String name,
-      Pairing<L, R, O> pairing,
+      JoinRule<L, R, O> rule,
       ToLongFunction<L> leftClosesAt,
       ToLongFunction<R> rightClosesAt) {
-    StateField<ListState<L>> left = StateField.list("left", pairing.leftType());
-    StateField<ListState<R>> right = StateField.list("right", pairing.rightType());
+    StateField<ListState<L>> left = StateField.list("left", rule.leftType());
+    StateField<ListState<R>> right = StateField.list("right", rule.rightType());
     return lefts
         .connect(rights)
         .keeping(left, right)
         .process(
             name,
             Boolean.class,
-            pairing.resultType(),
+            rule.resultType(),
             (either, state, _) -> {
               switch (either) {
                 case Either.Left<L, R>(L row) -> hold(row, leftClosesAt, state, left);
@@ -81,7 +81,7 @@ public final class TimedJoins {
               }
             },
             (_, state, out) -> {
-              pairing.joinAll(state.get(left), state.get(right), out);
+              rule.joinAll(state.get(left), state.get(right), out);
               state.get(left).clear();
               state.get(right).clear();
             });
@@ -101,16 +101,16 @@ public final class TimedJoins {
   private record IntervalSide<L, R, O>(
       TimeQueue<L> rows,
       StateField<MapState<Arrival, Boolean>> unpaired,
-      Pairing<L, R, O> pairing,
+      JoinRule<L, R, O> rule,
       ToLongFunction<L> time,
       long lower,
       long upper) {
     IntervalSide(
-        String name, Pairing<L, R, O> pairing, ToLongFunction<L> time, long lower, long upper) {
+        String name, JoinRule<L, R, O> rule, ToLongFunction<L> time, long lower, long upper) {
       this(
-          new TimeQueue<>(name, pairing.leftType()),
+          new TimeQueue<>(name, rule.leftType()),
           StateField.map(name + "_unpaired", Arrival.class, Boolean.class),
-          pairing,
+          rule,
           time,
           lower,
           upper);
@@ -123,15 +123,15 @@ public final class TimedJoins {
       }
       boolean paired = false;
       for (Map.Entry<Arrival, R> other : others.rows.between(state, at + lower, at + upper)) {
-        if (pairing.condition().test(row, other.getValue())) {
+        if (rule.condition().test(row, other.getValue())) {
           paired = true;
-          out.emit(pairing.result().of(row, other.getValue(), 1));
-          if (pairing.rightOuter()) {
+          out.emit(rule.result().of(row, other.getValue(), 1));
+          if (rule.rightOuter()) {
             state.get(others.unpaired).remove(other.getKey());
           }
         }
       }
-      boolean alone = pairing.leftOuter() && !paired;
+      boolean alone = rule.leftOuter() && !paired;
       if (at + upper > state.watermark()) {
         Arrival arrival = rows.add(state, at, row);
         if (alone) {
@@ -139,7 +139,7 @@ public final class TimedJoins {
         }
         TimeQueue.wakeBy(at + upper, state);
       } else if (alone) {
-        out.emit(pairing.result().of(row, null, 1));
+        out.emit(rule.result().of(row, null, 1));
       }
     }
 
@@ -151,8 +151,8 @@ public final class TimedJoins {
           TimeQueue.wakeBy(arrival.time() + upper, state);
           return;
         }
-        if (pairing.leftOuter() && state.get(unpaired).remove(arrival) != null) {
-          out.emit(pairing.result().of(entry.getValue(), null, 1));
+        if (rule.leftOuter() && state.get(unpaired).remove(arrival) != null) {
+          out.emit(rule.result().of(entry.getValue(), null, 1));
         }
         kept.remove(arrival);
       }

@@ -12,21 +12,21 @@ import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
 
 /** A node of a query's plan. Columns are given by their indexes in the step's input. */
-public sealed interface Step {
+public sealed interface PlanStep {
   List<Field> fields();
 
-  default List<Step> inputs() {
+  default List<PlanStep> inputs() {
     return List.of();
   }
 
-  Origin origin();
+  StepOrigin origin();
 
   /** A step with one input. */
-  sealed interface Unary extends Step {
-    Step input();
+  sealed interface Unary extends PlanStep {
+    PlanStep input();
 
     @Override
-    default List<Step> inputs() {
+    default List<PlanStep> inputs() {
       return List.of(input());
     }
   }
@@ -56,12 +56,12 @@ public sealed interface Step {
    * @param paths the values that are needed, each as a stored column and then fields of rows within
    *     it. Other fields of those rows are left NULL
    */
-  record Scan(Origin origin, Table table, List<Integer> columns, List<List<Integer>> paths)
-      implements Step {
+  record Scan(StepOrigin origin, Table table, List<Integer> columns, List<List<Integer>> paths)
+      implements PlanStep {
     public static Scan whole(Table table) {
       List<Integer> all = Rex.range(0, table.stored().size());
       return new Scan(
-          new Origin(table.place(), table.name()), table, all, all.stream().map(List::of).toList());
+          new StepOrigin(table.place(), table.name()), table, all, all.stream().map(List::of).toList());
     }
 
     @Override
@@ -73,10 +73,10 @@ public sealed interface Step {
     }
   }
 
-  record Values(Origin origin, List<Field> fields, List<List<RexNode>> rows) implements Step {}
+  record Values(StepOrigin origin, List<Field> fields, List<List<RexNode>> rows) implements PlanStep {}
 
   /** Turns upserts and deletions by key into retractions of whole rows. */
-  record Normalize(Origin origin, Step input, List<Integer> key) implements Unary {
+  record Normalize(StepOrigin origin, PlanStep input, List<Integer> key) implements Unary {
     @Override
     public List<Field> fields() {
       return input.fields();
@@ -85,7 +85,7 @@ public sealed interface Step {
 
   /** Keeps the rows for which {@code condition} is true, and computes other columns from them. */
   record Calc(
-      Origin origin, Step input, RexNode condition, List<RexNode> values, List<String> names)
+      StepOrigin origin, PlanStep input, RexNode condition, List<RexNode> values, List<String> names)
       implements Unary {
     @Override
     public List<Field> fields() {
@@ -96,7 +96,7 @@ public sealed interface Step {
   }
 
   /** UNION ALL. Its inputs have the same types, but for NOT NULL. */
-  record Union(Origin origin, List<Step> inputs, List<Field> fields) implements Step {}
+  record Union(StepOrigin origin, List<PlanStep> inputs, List<Field> fields) implements PlanStep {}
 
   /**
    * Gives a row for each element of an array or a map: the input's columns, and then those added.
@@ -104,8 +104,8 @@ public sealed interface Step {
    * @param outer whether a row with no elements is kept, with NULLs
    */
   record Unnest(
-      Origin origin,
-      Step input,
+      StepOrigin origin,
+      PlanStep input,
       RexNode collection,
       boolean ordinality,
       boolean outer,
@@ -121,7 +121,7 @@ public sealed interface Step {
    * A window function on its own: the input's columns, and then the start, end and time of each
    * window.
    */
-  record Window(Origin origin, Step input, WindowSpec window, int time, List<Integer> partition)
+  record Window(StepOrigin origin, PlanStep input, WindowSpec window, int time, List<Integer> partition)
       implements Unary {
     @Override
     public List<Field> fields() {
@@ -131,7 +131,7 @@ public sealed interface Step {
   }
 
   /** GROUP BY: the keys, and then the calls. */
-  record Aggregate(Origin origin, Step input, List<Integer> keys, List<Call> calls)
+  record Aggregate(StepOrigin origin, PlanStep input, List<Integer> keys, List<Call> calls)
       implements Unary {
     @Override
     public List<Field> fields() {
@@ -141,7 +141,7 @@ public sealed interface Step {
 
   /** GROUP BY a window: the keys, the window's start, end and time, and then the calls. */
   record WindowAggregate(
-      Origin origin, Step input, WindowSpec window, int time, List<Integer> keys, List<Call> calls)
+      StepOrigin origin, PlanStep input, WindowSpec window, int time, List<Integer> keys, List<Call> calls)
       implements Unary {
     @Override
     public List<Field> fields() {
@@ -158,8 +158,8 @@ public sealed interface Step {
    * @param rankName the name of a last column with that number, or null if nothing needs one
    */
   record Rank(
-      Origin origin,
-      Step input,
+      StepOrigin origin,
+      PlanStep input,
       List<Integer> partition,
       List<Order> order,
       long first,
@@ -180,8 +180,8 @@ public sealed interface Step {
    * @param preceding how many rows or milliseconds the frame reaches back, or null for all
    */
   record Over(
-      Origin origin,
-      Step input,
+      StepOrigin origin,
+      PlanStep input,
       List<Integer> partition,
       List<Order> order,
       boolean rows,
@@ -198,15 +198,15 @@ public sealed interface Step {
    * The left columns, and then the right. Each equality between the sides in {@code condition}
    * compares two plain columns. The type is INNER, LEFT, RIGHT or FULL.
    */
-  record Join(Origin origin, Step left, Step right, JoinRelType type, RexNode condition)
-      implements Step {
+  record Join(StepOrigin origin, PlanStep left, PlanStep right, JoinRelType type, RexNode condition)
+      implements PlanStep {
     @Override
     public List<Field> fields() {
       return joined(left, right, type);
     }
 
     @Override
-    public List<Step> inputs() {
+    public List<PlanStep> inputs() {
       return List.of(left, right);
     }
   }
@@ -216,20 +216,20 @@ public sealed interface Step {
    * expressions.
    */
   record TemporalJoin(
-      Origin origin, Step left, Step right, JoinRelType type, RexNode condition, int time)
-      implements Step {
+      StepOrigin origin, PlanStep left, PlanStep right, JoinRelType type, RexNode condition, int time)
+      implements PlanStep {
     @Override
     public List<Field> fields() {
       return joined(left, right, type);
     }
 
     @Override
-    public List<Step> inputs() {
+    public List<PlanStep> inputs() {
       return List.of(left, right);
     }
   }
 
-  private static List<Field> joined(Step left, Step right, JoinRelType type) {
+  private static List<Field> joined(PlanStep left, PlanStep right, JoinRelType type) {
     return concat(
         left.fields().stream()
             .map(it -> type.generatesNullsOnLeft() ? it.nullable(true) : it)

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leftOuter whether a left row with no partner gives a result, with null for the right one
  */
-public record Pairing<L, R, O>(
+public record JoinRule<L, R, O>(
     Class<L> leftType,
     Class<R> rightType,
     boolean leftOuter,
@@ -25,8 +25,8 @@ public record Pairing<L, R, O>(
   }
 
   /** The same join with its sides exchanged, so that one piece of code serves both. */
-  Pairing<R, L, O> mirrored() {
-    return new Pairing<>(
+  JoinRule<R, L, O> mirrored() {
+    return new JoinRule<>(
         rightType,
         leftType,
         rightOuter,

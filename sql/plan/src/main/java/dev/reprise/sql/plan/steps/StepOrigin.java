@@ -7,4 +7,4 @@ import dev.reprise.sql.plan.syntax.Place;
  *
  * @param owner the NAME hint of its SELECT, or else the view or the table that its statement fills
  */
-public record Origin(Place place, String owner) {}
+public record StepOrigin(Place place, String owner) {}
