@@ -1,6 +1,8 @@
 package dev.reprise.sql.plan.steps;
 
+import org.apache.calcite.util.ImmutableBitSet;
 import java.math.BigDecimal;
+import org.apache.calcite.plan.Strong;
 import org.apache.calcite.rel.core.JoinRelType;
 import java.util.List;
 import org.apache.calcite.rex.RexBuilder;
@@ -29,7 +31,8 @@ public final class EmptyTotals {
     UnaryOperator<RexNode> ofTotals = node -> Rex.replace(node, ref -> orEmpty(columns.get(split + ref.getIndex()), totals.calls().get(ref.getIndex())));
     List<RexNode> values = PlanStep.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
     RexNode condition = Rex.and(List.of(ofTotals.apply(above.condition()), Rex.replace(join.condition(), ref -> values.get(ref.getIndex()))));
-    return Calcs.of(join.origin(), padded, condition, values, Calcs.names(join));
+    boolean emptyNeverPairs = Strong.isNotTrue(condition, ImmutableBitSet.range(split, columns.size()));
+return emptyNeverPairs ? join : Calcs.of(join.origin(), padded, condition, values, Calcs.names(join));
   }
 
   private static RexNode orEmpty(RexNode total, PlanStep.Call call) {

@@ -1,5 +1,8 @@
 package dev.reprise.sql.runtime.functions;
 
+import dev.reprise.sql.runtime.values.JsonTree;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -38,7 +41,21 @@ public final class JsonPath {
     return new JsonPath(List.copyOf(steps));
   }
 
-  List<Object> steps() {
-    return steps;
+  /** The part of the text's {@link JsonTree} at this path, or null if it has none or is not JSON. */
+@Nullable Object find(String text) {
+  Object value;
+  try {
+    value = JsonTree.parse(text);
+  } catch (IllegalArgumentException notJson) {
+    return null;
   }
+  for (Object step : steps) {
+    value = switch (value) {
+      case Map<?, ?> object -> object.get(step);
+      case List<?> array when step instanceof Integer index && index < array.size() -> array.get(index);
+      case null, default -> null;
+    };
+  }
+  return value;
+}
 }
