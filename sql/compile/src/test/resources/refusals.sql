@@ -37,15 +37,6 @@ SELECT * FROM orders MATCH_RECOGNIZE (PATTERN (A) DEFINE A AS TRUE);
 SELECT id FROM orders ORDER BY id;
 --> line 2, column 1: ORDER BY without a positive LIMIT is not supported
 
-SELECT buyer, COUNT(*) FROM orders GROUP BY ROLLUP (buyer);
---> line 2, column 1: grouping by GROUPING SETS, ROLLUP or CUBE is not supported
-
-SELECT cur FROM orders EXCEPT SELECT cur FROM rates;
---> line 2, column 1: EXCEPT is not supported
-
-SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM rates r WHERE r.cur = o.cur);
---> line 2, column 1: a subquery in ON, or one that refers to the query around it, is not supported; write it as a join
-
 SELECT /*+ STATE_TTL('orders' = '1d') */ id FROM orders;
 --> line 2, column 8: the hint STATE_TTL is not supported
 

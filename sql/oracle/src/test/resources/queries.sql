@@ -243,3 +243,11 @@ SELECT k, s, GROUPING(k, s), COUNT(DISTINCT n) FROM t GROUP BY CUBE (k, s)
 
 -- values
 SELECT t.id, v.word FROM t JOIN (VALUES (1, 'one'), (2, 'second'), (CAST(NULL AS INT), 'none')) AS v (k, word) ON t.k = v.k
+
+-- window-of-a-union
+SELECT window_start, COUNT(*) FROM TABLE(TUMBLE((SELECT * FROM (SELECT ts FROM t UNION ALL SELECT ts FROM u)), DESCRIPTOR(ts), INTERVAL '1' HOUR)) GROUP BY window_start, window_end
+
+-- repeated-changes
+SET 'table.exec.source.cdc-events-duplicate' = 'true';
+CREATE TABLE g (PRIMARY KEY (id) NOT ENFORCED) LIKE c;
+SELECT k, COUNT(*), SUM(n) FROM g GROUP BY k

@@ -145,7 +145,7 @@ inputs.put(input.getKey(), url.equals(VALUES) ? url : folder(url) + "?rate=" + M
   }
 
   private static String textOf(String url) throws IOException {
-return url.equals(VALUES) ? "0\n" : Files.readString(folder(url).resolve("rows.json"));
+return url.equals(VALUES) ? "{\"n\":0}\n" : Files.readString(folder(url).resolve("rows.json"));
 }
 
 private static Path folder(String url) { return Path.of(url.replaceFirst("\\?.*", ""));

@@ -1,7 +1,6 @@
 package dev.reprise.sql.runtime.functions;
 
 import java.math.BigDecimal;
-import dev.reprise.sql.runtime.values.JsonTree;
 import org.jspecify.annotations.Nullable;
 
 /** Reads values out of JSON text. */

@@ -1,6 +1,5 @@
 package dev.reprise.sql.runtime.functions;
 
-import dev.reprise.sql.runtime.values.JsonTree;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;

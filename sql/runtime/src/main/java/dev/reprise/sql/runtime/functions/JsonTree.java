@@ -1,4 +1,4 @@
-package dev.reprise.sql.runtime.values;
+package dev.reprise.sql.runtime.functions;
 
 import static java.util.stream.Collectors.joining;
 
