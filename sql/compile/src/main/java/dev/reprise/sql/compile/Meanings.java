@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.IdentityHashMap;

@@ -81,7 +81,9 @@ final class PipelineOutline {
                   Meanings.digest(a.updates() + b.updates())));
     }
     describe(
-        "output " + name, place, PlanStep.concat(takes(List.of(feed)), List.of("writes " + changes)));
+        "output " + name,
+        place,
+        PlanStep.concat(takes(List.of(feed)), List.of("writes " + changes)));
   }
 
   static List<String> updaters(List<Feed> feeds) {

@@ -122,8 +122,8 @@ final class RandomQuery {
           "SELECT %s, a.ts FROM (%s) a %s JOIN r FOR SYSTEM_TIME AS OF a.ts AS b ON a.k = b.k%s"
               .formatted(pair(), input, pick("", "LEFT"), residue());
       // Flink reads only the first branch of a union that is itself a window's argument.
-default -> "SELECT * FROM ((%s) UNION ALL (%s))"
-              .formatted(input, timed(random.nextInt(depth)));
+      default ->
+          "SELECT * FROM ((%s) UNION ALL (%s))".formatted(input, timed(random.nextInt(depth)));
     };
   }
 

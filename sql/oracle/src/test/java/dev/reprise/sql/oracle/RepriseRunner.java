@@ -37,8 +37,8 @@ final class RepriseRunner implements AutoCloseable {
   private static final Duration EPOCH = Duration.ofSeconds(1);
   private static final int SECONDS_OF_INPUT = 4;
 
-/** The input that sets a VALUES off. */
-private static final String VALUES = "sequence://1";
+  /** The input that sets a VALUES off. */
+  private static final String VALUES = "sequence://1";
 
   private final Store store;
   private final Node node;
@@ -93,8 +93,12 @@ private static final String VALUES = "sequence://1";
     long lines = 0;
     for (Map.Entry<String, String> input : script.inputs().entrySet()) {
       String url = input.getValue();
-long count = textOf(url).lines().count();
-inputs.put(input.getKey(), url.equals(VALUES) ? url : folder(url) + "?rate=" + Math.ceilDiv(count, SECONDS_OF_INPUT));
+      long count = textOf(url).lines().count();
+      inputs.put(
+          input.getKey(),
+          url.equals(VALUES)
+              ? url
+              : folder(url) + "?rate=" + Math.ceilDiv(count, SECONDS_OF_INPUT));
       lines += count;
     }
     int parallelism = 1 + Math.floorMod(name.hashCode(), 3);
@@ -145,10 +149,13 @@ inputs.put(input.getKey(), url.equals(VALUES) ? url : folder(url) + "?rate=" + M
   }
 
   private static String textOf(String url) throws IOException {
-return url.equals(VALUES) ? "{\"n\":0}\n" : Files.readString(folder(url).resolve("rows.json"));
-}
+    return url.equals(VALUES)
+        ? "{\"row\":0}\n"
+        : Files.readString(folder(url).resolve("rows.json"));
+  }
 
-private static Path folder(String url) { return Path.of(url.replaceFirst("\\?.*", ""));
+  private static Path folder(String url) {
+    return Path.of(url.replaceFirst("\\?.*", ""));
   }
 
   @Override

@@ -3,10 +3,10 @@ package dev.reprise.sql.plan;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.Calcs;
-import dev.reprise.sql.plan.steps.StepOrigin;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Pruner;
 import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.Statement;
@@ -27,7 +27,11 @@ public record InsertPlan(Place place, Table target, PlanStep query, ScriptSettin
    * query's.
    */
   static InsertPlan of(
-      Place place, Table target, List<Statement.Name> listed, PlanStep query, ScriptSettings settings) {
+      Place place,
+      Table target,
+      List<Statement.Name> listed,
+      PlanStep query,
+      ScriptSettings settings) {
     List<String> names = target.written().stream().map(it -> it.name().text()).toList();
     List<String> given =
         listed.isEmpty() ? names : listed.stream().map(Statement.Name::text).toList();

@@ -17,7 +17,8 @@ import java.util.function.Function;
  */
 record AggregateCode(String code, List<JavaValue> results, boolean merges, boolean hasMaps) {
   /** {@code retracts} says whether rows may be taken out of the totals again. */
-  static AggregateCode of(Translation t, RowFlow input, List<PlanStep.Call> calls, boolean retracts) {
+  static AggregateCode of(
+      Translation t, RowFlow input, List<PlanStep.Call> calls, boolean retracts) {
     TotalsCode totals = new TotalsCode(t.source());
     List<String> conditions = CountedRows.conditions(t, totals, input.row(), calls, retracts);
     List<Function<RowClass, JavaValue>> results = new ArrayList<>();

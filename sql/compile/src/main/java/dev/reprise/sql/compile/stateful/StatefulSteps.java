@@ -22,7 +22,8 @@ public final class StatefulSteps {
           new WindowTranslator(t, t.translate(it.input()), it.window(), it.time()).assign(it);
       case PlanStep.WindowAggregate it ->
           new WindowTranslator(t, t.translate(it.input()), it.window(), it.time()).aggregate(it);
-      case PlanStep.Rank it -> new RankTranslator(t, it, t.translate(it.input()), upserts).translate();
+      case PlanStep.Rank it ->
+          new RankTranslator(t, it, t.translate(it.input()), upserts).translate();
       case PlanStep.Over it -> OverTranslator.translate(it, t);
       case PlanStep.Join it -> JoinTranslator.translate(it, t);
       case PlanStep.TemporalJoin it -> TemporalJoinTranslator.translate(it, t);

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.util.TreeMap;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
@@ -8,8 +7,8 @@ import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -17,6 +16,7 @@ import dev.reprise.sql.plan.types.SqlTypes;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -91,9 +91,16 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
           .withRoles(roles(row.fields().size(), false), spec);
     }
     Map<Integer, TimeRole> roles = new TreeMap<>(roles(row.fields().size(), false));
-roles.put(time, role().isOfWindow() ? TimeRole.EVENT_TIME.behind(role().delayMillis(), role().exact()) : role());
-return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, end) -> out.emit(%s)))"
-                .formatted(input, result.token(), cuts(), localTime(), created)).withRoles(roles, spec);
+    roles.put(
+        time,
+        role().isOfWindow()
+            ? TimeRole.EVENT_TIME.behind(role().delayMillis(), role().exact())
+            : role());
+    return t.flow(
+            result.type(),
+            "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, end) -> out.emit(%s)))"
+                .formatted(input, result.token(), cuts(), localTime(), created))
+        .withRoles(roles, spec);
   }
 
   /** Uses the engine's own windows, which add a row once however many windows it is in. */
@@ -177,7 +184,10 @@ return t.flow(result.type(), "%s.flatMap(%s, (r, out) -> %s.forEach(%s, (start, 
       PlanStep.WindowAggregate step, RowClass key, List<JavaValue> bounds, AggregateCode totals) {
     List<JavaValue> keys = key.values("k").subList(0, step.keys().size());
     return ResultRow.of(
-        t.source(), step.fields(), PlanStep.concat(PlanStep.concat(keys, bounds), totals.results()), false);
+        t.source(),
+        step.fields(),
+        PlanStep.concat(PlanStep.concat(keys, bounds), totals.results()),
+        false);
   }
 
   /** Ends a call of a window aggregate with the two arguments that they all end with. */

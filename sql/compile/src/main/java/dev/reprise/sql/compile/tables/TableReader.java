@@ -11,8 +11,8 @@ import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.Pruner;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Pruner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -41,7 +41,9 @@ public final class TableReader {
                     List.of(table.columns().get(table.watermark().column())),
                     List.of("")));
     List<PlanStep.Scan> all =
-        time == null ? scans : PlanStep.concat(scans, List.of((PlanStep.Scan) time.inputs().getFirst()));
+        time == null
+            ? scans
+            : PlanStep.concat(scans, List.of((PlanStep.Scan) time.inputs().getFirst()));
     TableOptions options = table.options();
     String connector = TableUrls.connector(table, options);
     records =

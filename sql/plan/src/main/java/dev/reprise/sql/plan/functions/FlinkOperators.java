@@ -83,7 +83,9 @@ public final class FlinkOperators implements SqlOperatorTable {
   /** Calcite's own, except that these calls are not restated in terms of others. */
   public static final SqlRexConvertletTable CONVERTLETS =
       call ->
-          call.getOperator().isAggregator() || call.getOperator().getName().startsWith("REGEXP") || call.isA(
+          call.getOperator().isAggregator()
+                  || call.getOperator().getName().startsWith("REGEXP")
+                  || call.isA(
                       Set.of(
                           SqlKind.TIMESTAMP_DIFF,
                           SqlKind.IS_NOT_DISTINCT_FROM,
@@ -95,7 +97,11 @@ public final class FlinkOperators implements SqlOperatorTable {
                           it.getParserPosition(),
                           context.getValidator().getValidatedNodeType(it),
                           it.getOperator(),
-                          it.getOperandList().stream().filter(operand -> !(operand instanceof SqlIdentifier name && name.isStar())).map(context::convertExpression).toList())
+                          it.getOperandList().stream()
+                              .filter(operand ->
+                                  !(operand instanceof SqlIdentifier name && name.isStar()))
+                              .map(context::convertExpression)
+                              .toList())
               : StandardConvertletTable.INSTANCE.get(call);
 
   private final FunctionCatalog functions;

@@ -2,9 +2,9 @@ package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.StepOrigin;
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;

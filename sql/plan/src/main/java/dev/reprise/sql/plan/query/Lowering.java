@@ -1,11 +1,11 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.sql.plan.steps.EmptyTotals;
 import dev.reprise.sql.plan.steps.Calcs;
+import dev.reprise.sql.plan.steps.EmptyTotals;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.StepOrigin;
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.WindowGrouping;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -60,11 +60,15 @@ final class Lowering {
               it.getRowType().getFieldNames());
       case LogicalUnion it -> union(it, origin);
       case LogicalAggregate it -> aggregate(it, origin);
-      case LogicalJoin it -> EmptyTotals.keptIn(new PlanStep.Join(
-              new StepOrigin(Place.of(it.getCondition()).orElse(origin.place()), origin.owner()),
-              of(it.getLeft(), origin),
-              of(it.getRight(), origin),
-              it.getJoinType(), plain(it.getCondition(), origin)));
+      case LogicalJoin it ->
+          EmptyTotals.keptIn(
+              new PlanStep.Join(
+                  new StepOrigin(
+                      Place.of(it.getCondition()).orElse(origin.place()), origin.owner()),
+                  of(it.getLeft(), origin),
+                  of(it.getRight(), origin),
+                  it.getJoinType(),
+                  plain(it.getCondition(), origin)));
       case LogicalCorrelate it -> new LateralLowering(it, of(it.getLeft(), origin), origin).lower();
       case LogicalSort it -> limit(it, origin);
       case Uncollect it when it.getInput() instanceof LogicalProject _ ->
@@ -164,7 +168,8 @@ final class Lowering {
               call.filterArg,
               fields.get(node.getGroupCount() + calls.size())));
     }
-    return WindowGrouping.of(new PlanStep.Aggregate(origin, input, node.getGroupSet().asList(), calls));
+    return WindowGrouping.of(
+        new PlanStep.Aggregate(origin, input, node.getGroupSet().asList(), calls));
   }
 
   private static PlanStep limit(LogicalSort sort, StepOrigin origin) {

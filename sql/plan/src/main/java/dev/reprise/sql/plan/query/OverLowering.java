@@ -2,9 +2,9 @@ package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.StepOrigin;
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ final class OverLowering {
     this.columns = new ArrayList<>(Rex.columns(input.fields()));
   }
 
-  static PlanStep project(StepOrigin origin, PlanStep input, List<RexNode> values, List<String> names) {
+  static PlanStep project(
+      StepOrigin origin, PlanStep input, List<RexNode> values, List<String> names) {
     List<RexOver> all =
         values.stream()
             .flatMap(Rex::parts)

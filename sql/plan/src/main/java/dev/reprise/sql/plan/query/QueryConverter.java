@@ -1,8 +1,8 @@
 package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.functions.FlinkOperators;
-import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.FunctionCatalog;
 import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.plan.steps.StepOrigin;
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.QueryParser;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -57,12 +57,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans queries over the tables and views that it has been given. */
 public final class QueryPlanner {
-  private static final HepProgram SUBQUERIES = HepProgram.builder().addRuleCollection(List.of(CoreRules.FILTER_SUB_QUERY_TO_CORRELATE, CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE)).build();
+  private static final HepProgram SUBQUERIES =
+      HepProgram.builder()
+          .addRuleCollection(
+              List.of(
+                  CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
+                  CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE))
+          .build();
 
-/** A fixed list of rules and no costs, so that one script always gives one plan. */
+  /** A fixed list of rules and no costs, so that one script always gives one plan. */
   private static final HepProgram REWRITES =
       HepProgram.builder()
-.addRuleCollection(List.of(CoreRules.INTERSECT_TO_DISTINCT, CoreRules.MINUS_TO_DISTINCT, CoreRules.AGGREGATE_GROUPING_SETS_TO_UNION))
+          .addRuleCollection(
+              List.of(
+                  CoreRules.INTERSECT_TO_DISTINCT,
+                  CoreRules.MINUS_TO_DISTINCT,
+                  CoreRules.AGGREGATE_GROUPING_SETS_TO_UNION))
           .addRuleCollection(
               List.of(
                   CoreRules.FILTER_INTO_JOIN,
@@ -103,19 +113,27 @@ public final class QueryPlanner {
     cluster.setMetadataQuerySupplier(() -> new RelMetadataQuery(handlers));
   }
 
-  private static HepPlanner rewriter(HepProgram rules) { return new HepPlanner(rules, Contexts.of(QueryConverter.AS_WRITTEN)); }
+  private static HepPlanner rewriter(HepProgram rules) {
+    return new HepPlanner(rules, Contexts.of(QueryConverter.AS_WRITTEN));
+  }
 
-private static RelNode rewrite(RelNode plan, HepProgram rules) {
-  HepPlanner rewriter = rewriter(rules);
-  rewriter.setRoot(plan);
-  return rewriter.findBestExp();
-}
+  private static RelNode rewrite(RelNode plan, HepProgram rules) {
+    HepPlanner rewriter = rewriter(rules);
+    rewriter.setRoot(plan);
+    return rewriter.findBestExp();
+  }
 
-/** Makes joins of subqueries. A plan that has none is left alone, since UNNEST is a correlation too. */
-private RelNode withoutSubqueries(RelNode plan) {
-  RelNode joined = rewrite(plan, SUBQUERIES);
-  return joined.deepEquals(plan) ? plan : RelDecorrelator.decorrelateQuery(joined, RelBuilder.proto(QueryConverter.AS_WRITTEN).create(cluster, null));
-}
+  /**
+   * Makes joins of subqueries. A plan that has none is left alone, since UNNEST is a correlation
+   * too.
+   */
+  private RelNode withoutSubqueries(RelNode plan) {
+    RelNode joined = rewrite(plan, SUBQUERIES);
+    return joined.deepEquals(plan)
+        ? plan
+        : RelDecorrelator.decorrelateQuery(
+            joined, RelBuilder.proto(QueryConverter.AS_WRITTEN).create(cluster, null));
+  }
 
   /** Makes rows known by a name. They are asked for anew whenever a query reads them. */
   public void addTable(String name, Supplier<PlanStep> rows) {
@@ -162,8 +180,7 @@ private RelNode withoutSubqueries(RelNode plan) {
     var origin = new StepOrigin(Place.of(query), owner);
     RelNode converted = convert(query, owner);
     return refusing(
-        origin.place(),
-        () -> Lowering.of(rewrite(withoutSubqueries(converted), REWRITES), origin));
+        origin.place(), () -> Lowering.of(rewrite(withoutSubqueries(converted), REWRITES), origin));
   }
 
   /** Plans one expression over these columns. */

@@ -26,7 +26,8 @@ final class QueryValidator extends SqlValidatorImpl {
         SqlValidator.Config.DEFAULT
             .withIdentifierExpansion(true)
             .withDefaultNullCollation(NullCollation.LOW)
-            .withTypeCoercionEnabled(false).withTypeCoercionRules(SqlTypeCoercionRule.lenientInstance())
+            .withTypeCoercionEnabled(false)
+            .withTypeCoercionRules(SqlTypeCoercionRule.lenientInstance())
             .withConformance(QueryParser.DIALECT));
   }
 

@@ -2,8 +2,8 @@ package dev.reprise.sql.plan.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;

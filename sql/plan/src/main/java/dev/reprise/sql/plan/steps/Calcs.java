@@ -26,7 +26,8 @@ public final class Calcs {
     return of(origin, input, condition, Rex.columns(input.fields()), names(input));
   }
 
-  public static PlanStep project(StepOrigin origin, PlanStep input, List<RexNode> values, List<String> names) {
+  public static PlanStep project(
+      StepOrigin origin, PlanStep input, List<RexNode> values, List<String> names) {
     return of(origin, input, Rex.TRUE, values, names);
   }
 
@@ -49,7 +50,11 @@ public final class Calcs {
   }
 
   public static PlanStep of(
-      StepOrigin origin, PlanStep input, RexNode condition, List<RexNode> values, List<String> names) {
+      StepOrigin origin,
+      PlanStep input,
+      RexNode condition,
+      List<RexNode> values,
+      List<String> names) {
     if (input instanceof PlanStep.Calc below
         && mayMerge(below, PlanStep.concat(values, List.of(condition)))) {
       UnaryOperator<RexNode> inlined =

@@ -61,7 +61,10 @@ public sealed interface PlanStep {
     public static Scan whole(Table table) {
       List<Integer> all = Rex.range(0, table.stored().size());
       return new Scan(
-          new StepOrigin(table.place(), table.name()), table, all, all.stream().map(List::of).toList());
+          new StepOrigin(table.place(), table.name()),
+          table,
+          all,
+          all.stream().map(List::of).toList());
     }
 
     @Override
@@ -73,7 +76,8 @@ public sealed interface PlanStep {
     }
   }
 
-  record Values(StepOrigin origin, List<Field> fields, List<List<RexNode>> rows) implements PlanStep {}
+  record Values(StepOrigin origin, List<Field> fields, List<List<RexNode>> rows)
+      implements PlanStep {}
 
   /** Turns upserts and deletions by key into retractions of whole rows. */
   record Normalize(StepOrigin origin, PlanStep input, List<Integer> key) implements Unary {
@@ -85,7 +89,11 @@ public sealed interface PlanStep {
 
   /** Keeps the rows for which {@code condition} is true, and computes other columns from them. */
   record Calc(
-      StepOrigin origin, PlanStep input, RexNode condition, List<RexNode> values, List<String> names)
+      StepOrigin origin,
+      PlanStep input,
+      RexNode condition,
+      List<RexNode> values,
+      List<String> names)
       implements Unary {
     @Override
     public List<Field> fields() {
@@ -121,7 +129,8 @@ public sealed interface PlanStep {
    * A window function on its own: the input's columns, and then the start, end and time of each
    * window.
    */
-  record Window(StepOrigin origin, PlanStep input, WindowSpec window, int time, List<Integer> partition)
+  record Window(
+      StepOrigin origin, PlanStep input, WindowSpec window, int time, List<Integer> partition)
       implements Unary {
     @Override
     public List<Field> fields() {
@@ -141,7 +150,12 @@ public sealed interface PlanStep {
 
   /** GROUP BY a window: the keys, the window's start, end and time, and then the calls. */
   record WindowAggregate(
-      StepOrigin origin, PlanStep input, WindowSpec window, int time, List<Integer> keys, List<Call> calls)
+      StepOrigin origin,
+      PlanStep input,
+      WindowSpec window,
+      int time,
+      List<Integer> keys,
+      List<Call> calls)
       implements Unary {
     @Override
     public List<Field> fields() {
@@ -216,7 +230,12 @@ public sealed interface PlanStep {
    * expressions.
    */
   record TemporalJoin(
-      StepOrigin origin, PlanStep left, PlanStep right, JoinRelType type, RexNode condition, int time)
+      StepOrigin origin,
+      PlanStep left,
+      PlanStep right,
+      JoinRelType type,
+      RexNode condition,
+      int time)
       implements PlanStep {
     @Override
     public List<Field> fields() {

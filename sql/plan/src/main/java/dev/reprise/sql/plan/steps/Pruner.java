@@ -106,7 +106,8 @@ public final class Pruner {
     int width = step.fields().size();
     StepOrigin origin = step.origin();
     return switch (step) {
-      case PlanStep.Scan it -> scan(it, needed.stream().map(Rex.columns(it.fields())::get).toList());
+      case PlanStep.Scan it ->
+          scan(it, needed.stream().map(Rex.columns(it.fields())::get).toList());
       case PlanStep.Values _ -> new Pruned(step, Rex.range(0, width));
       case PlanStep.Calc it -> {
         List<RexNode> values = needed.stream().map(it.values()::get).toList();
@@ -148,7 +149,8 @@ public final class Pruner {
         yield extending(
             it,
             in,
-            new PlanStep.Window(origin, in.step, it.window(), in.at(it.time()), in.at(it.partition())));
+            new PlanStep.Window(
+                origin, in.step, it.window(), in.at(it.time()), in.at(it.partition())));
       }
       case PlanStep.Aggregate it -> {
         Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()));
@@ -256,7 +258,8 @@ public final class Pruner {
   private static Pruned extending(PlanStep.Unary old, Pruned in, PlanStep now) {
     int from = old.input().fields().size();
     return new Pruned(
-        now, PlanStep.concat(in.kept, Rex.range(from, from + now.fields().size() - in.kept.size())));
+        now,
+        PlanStep.concat(in.kept, Rex.range(from, from + now.fields().size() - in.kept.size())));
   }
 
   private static Pruned scan(PlanStep.Scan scan, List<RexNode> uses) {

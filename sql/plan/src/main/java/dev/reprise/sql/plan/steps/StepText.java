@@ -22,7 +22,8 @@ public record StepText(IntFunction<String> column) {
     List<String> names = new ArrayList<>();
     for (PlanStep input : step.inputs()) {
       String side = step.inputs().size() == 1 ? "" : names.isEmpty() ? "left." : "right.";
-      List<String> beneath = Calcs.names(input instanceof PlanStep.Calc calc ? calc.input() : input);
+      List<String> beneath =
+          Calcs.names(input instanceof PlanStep.Calc calc ? calc.input() : input);
       for (RexNode value :
           input instanceof PlanStep.Calc calc ? calc.values() : Rex.columns(input.fields())) {
         names.add(Rex.text(value, it -> side + beneath.get(it)));

@@ -12,7 +12,8 @@ public final class JsonFunctions {
   public static @Nullable String value(String text, JsonPath path) {
     return switch (path.find(text)) {
       case String string -> string;
-      case JsonTree.Atom(String atom) -> Character.isLetter(atom.charAt(0)) ? atom : new BigDecimal(atom).toString();
+      case JsonTree.Atom(String atom) ->
+          Character.isLetter(atom.charAt(0)) ? atom : new BigDecimal(atom).toString();
       case null, default -> null;
     };
   }

@@ -1,11 +1,11 @@
 package dev.reprise.sql.runtime.functions;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A path of members and indexes into JSON, such as {@code $.stops[0]['hops left']}. */
 public final class JsonPath {
@@ -40,21 +40,25 @@ public final class JsonPath {
     return new JsonPath(List.copyOf(steps));
   }
 
-  /** The part of the text's {@link JsonTree} at this path, or null if it has none or is not JSON. */
-@Nullable Object find(String text) {
-  Object value;
-  try {
-    value = JsonTree.parse(text);
-  } catch (IllegalArgumentException notJson) {
-    return null;
+  /**
+   * The part of the text's {@link JsonTree} at this path, or null if it has none or is not JSON.
+   */
+  @Nullable Object find(String text) {
+    Object value;
+    try {
+      value = JsonTree.parse(text);
+    } catch (IllegalArgumentException notJson) {
+      return null;
+    }
+    for (Object step : steps) {
+      value =
+          switch (value) {
+            case Map<?, ?> object -> object.get(step);
+            case List<?> array when step instanceof Integer index && index < array.size() ->
+                array.get(index);
+            case null, default -> null;
+          };
+    }
+    return value;
   }
-  for (Object step : steps) {
-    value = switch (value) {
-      case Map<?, ?> object -> object.get(step);
-      case List<?> array when step instanceof Integer index && index < array.size() -> array.get(index);
-      case null, default -> null;
-    };
-  }
-  return value;
-}
 }

@@ -1,10 +1,9 @@
 package dev.reprise.sql.runtime.functions;
 
-import java.time.temporal.ChronoUnit;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.time.zone.ZoneRules;
 import org.jspecify.annotations.Nullable;
@@ -188,14 +187,20 @@ public final class TimeFunctions {
     return toDate(addMonths(fromDate(date), months));
   }
 
-  /** Whole months between the dates, less one if they are exactly that far apart and the second time of day is earlier. */
+  /**
+   * Whole months between the dates, less one if they are exactly that far apart and the second time
+   * of day is earlier.
+   */
   public static int monthsBetween(long from, long to) {
     LocalDate earlier = day(Math.min(from, to));
     LocalDate later = day(Math.max(from, to));
     int apart = (int) ChronoUnit.MONTHS.between(earlier.withDayOfMonth(1), later);
-    int months = Long.signum(to - from) * (earlier.plusMonths(apart).isAfter(later) ? apart - 1 : apart);
+    int months =
+        Long.signum(to - from) * (earlier.plusMonths(apart).isAfter(later) ? apart - 1 : apart);
     long reached = addMonths(from, months);
-    return toDate(reached) == toDate(to) && Micros.toMillis(reached) > Micros.toMillis(to) ? months - 1 : months;
+    return toDate(reached) == toDate(to) && Micros.toMillis(reached) > Micros.toMillis(to)
+        ? months - 1
+        : months;
   }
 
   private static long epochTick(int precision) {

@@ -1,9 +1,9 @@
 package dev.reprise.sql.runtime.tables;
 
-import dev.reprise.sql.runtime.functions.JsonTree;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.sql.runtime.functions.JsonTree;
 import java.math.BigDecimal;
 import java.util.Base64;
 import java.util.LinkedHashMap;
