@@ -125,9 +125,10 @@ class BackupIT {
     shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 2);
   }
 
+  /** Epochs that have committed already don't count, since a backup from now would have them. */
   private void awaitMoreOutput() throws Exception {
-    long published = history("cluster/store").published();
-    eventually("more output", () -> history("cluster/store").published() >= published + 5);
+    long committed = history("cluster/store").lastEpoch();
+    eventually("more output", () -> history("cluster/store").published() >= committed + 5);
   }
 
   private History history(String path) throws IOException {
