@@ -44,3 +44,17 @@ The same on 28 cores at `3d5efdda`, which has other gains too. Each series ran i
 Spreading now wins by 1.4 times, so the hot key's task was the next limit. Spreading every key is a little better still, because this input has so few cold records. We did not time that on even keys, where it
 multiplies the state by the parallelism. On average over a series only about ten cores were busy, so something else limits the spread runs, and we have not found what. Kernels for the spread steps
 are not built. parcel-eta as a whole would gain nothing, since its `estimate` has the same skew, and depends on the order of its records.
+
+## One task keeps its records in line
+
+At a parallelism of 1, records of one ordered partition must give the same results at any speed. A spread window broke that, since its two ways are a merge: of 200 overdue results, 25 were late in a
+fast run and 77 in a slow one, against 100 and 100 without spreading. With more tasks the input of any window is a merge already.
+
+| Option | Verdict |
+|---|---|
+| The window merges its two channels in the order of their stamps | Not built. A late record would wait for the other channel while their common sender waits for credit. |
+| Plan no adder for one task | Not built. A rescale keeps the graph, so the window would never be spread. |
+| No key is hot, and the window ignores the adder | Not built. After a rescale to one task the adder still holds totals, which the window must wait for. |
+| **Every record goes through the adder, which passes it on, and the window ignores the direct channel** | Built. The graph is then a line, so the stamps work as they do anywhere, and old totals arrive in their place. |
+
+The price is one more hop for each record, where spreading could gain nothing anyway. `SpreadInLineTest` holds a spread window to a plain one on seeded input, in large and in small batches.

@@ -1,6 +1,7 @@
 package dev.reprise.junit;
 
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Task;
@@ -35,7 +36,8 @@ final class SteppedKeyed extends SteppedTask {
     var start = new TaskStart(stepper.store, written, snapshots, stepper.plan, self);
     open(start, start.tables(), watermark);
     this.driver =
-        new KeyedDriver(stepper.define(), stepper.plan, self, inbox, task, clockTimerIndex);
+        new KeyedDriver(
+            stepper.define(), stepper.plan, self, inbox, task, clockTimerIndex, Rule.CURRENT);
     List<Plan.Channel> channels = stepper.plan.channels(self);
     for (int channel = 0; channel < channels.size(); channel++) {
       Plan.Task producer = channels.get(channel).producer();

@@ -2,6 +2,7 @@ package dev.reprise.runtime;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
@@ -93,7 +94,7 @@ final class KeyedRunner extends TaskRunner {
           return scout;
         });
 
-    driver = new KeyedDriver(dataflow, plan, self, inbox, task, clockTimerIndex);
+    driver = new KeyedDriver(dataflow, plan, self, inbox, task, clockTimerIndex, Rule.CURRENT);
     return task;
   }
 

@@ -28,6 +28,8 @@ public enum Rule {
   STATE_RENEWAL(4),
   /** Every function that may change a plain object has one of its own. */
   COPIES(4),
+  /** At a parallelism of 1, all of a spread window's records pass through its adder, in order. */
+  SPREAD_IN_LINE(5),
   /** A record that is still needed is made again, where release 0.4.0 copied it by reflection. */
   REMAKING(5),
   /** All that a task writes to one output takes one route, and so stays in order. */

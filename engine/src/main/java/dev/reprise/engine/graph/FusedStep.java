@@ -44,6 +44,18 @@ public sealed interface FusedStep {
     }
   }
 
+  /**
+   * Keeps the records that take one of the two ways to a spread window.
+   *
+   * @param inLine takes the place of {@code usual} if {@link Logic.PassingLate#isInLine}
+   */
+  record SpreadWay<T>(Predicate<T> usual, Predicate<T> inLine) implements Predicate<T> {
+    @Override
+    public boolean test(T record) {
+      return usual.test(record);
+    }
+  }
+
   /** The end of a tree. */
   interface Leaf {
     int port();

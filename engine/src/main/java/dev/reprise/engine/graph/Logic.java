@@ -9,8 +9,10 @@ import dev.reprise.api.StateField;
 import dev.reprise.api.WindowedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.record.Rule;
 import dev.reprise.formats.SetAside;
 import dev.reprise.state.collection.TreeSchemas;
+import dev.reprise.store.manifest.Plan;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -167,6 +169,15 @@ public sealed interface Logic {
 
     /** Whether it passes every record on, since the aggregates may read a table that it lacks. */
     boolean passesAll();
+
+    /**
+     * Whether all of a spread window's records pass through its adder, and none is added up there.
+     *
+     * @param operator the window, its adder or a sender
+     */
+    static boolean isInLine(Plan.Operator operator, int rules) {
+      return operator.parallelism() == 1 && Rule.SPREAD_IN_LINE.isIn(rules);
+    }
   }
 
   /**

@@ -27,6 +27,9 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * A record whose pane NAME-hot has closed is passed on as it is, and NAME says whether it is late.
+ *
+ * <p>With one task there is nobody to share with, and two ways would only lose the records' order.
+ * So NAME-hot is then given every record, and passes each on.
  */
 record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super K> hot) {
   /** The pipeline's functions are called once for a record, whichever way it goes. */
@@ -124,8 +127,10 @@ record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super
                   key, keying.value().apply(record), key != null && isHot.test(key));
             },
             List.of(
-                new FusedStep.Filtered<Sorted<K, T>>(Sorted::hot, List.of(toAdder)),
-                new FusedStep.Filtered<Sorted<K, T>>(it -> !it.hot, others))));
+                new FusedStep.Filtered<Sorted<K, T>>(
+                    new FusedStep.SpreadWay<>(Sorted::hot, it -> it.key != null), List.of(toAdder)),
+                new FusedStep.Filtered<Sorted<K, T>>(
+                    new FusedStep.SpreadWay<>(it -> !it.hot, it -> it.key == null), others))));
     return new Feeds.Feed<>(
         new Branch.Point(point.stage(), Void.class, others),
         new FusedStep.Keying<Sorted<K, T>, K, Either<T, List<Object>>>(

@@ -76,7 +76,8 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
       EventSlot slot,
       Outbox outbox,
       Emitter<R> out,
-      Emitter<T> late) {
+      Emitter<T> late,
+      boolean inLine) {
     this.edges = edges;
     this.lateness = windowed.latenessMillis();
     this.totalBytes = totalBytes;
@@ -96,7 +97,8 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
         newRules
             && edges.panesInWindow() > 2
             && !aggregates.stream().allMatch(TotalBytes::isOfLongs);
-    this.passesAll = newRules && result instanceof Logic.PassingLate<K, R> it && it.passesAll();
+    this.passesAll =
+        newRules && result instanceof Logic.PassingLate<K, R> it && (inLine || it.passesAll());
   }
 
   private void moveToPaneOf(long time) {

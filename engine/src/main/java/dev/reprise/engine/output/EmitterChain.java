@@ -10,6 +10,7 @@ import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.FusedStep;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sharing;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.values.Guard;
@@ -35,6 +36,9 @@ public final class EmitterChain {
    */
   public final @Nullable Remaking remaking;
 
+  /** As {@link Logic.PassingLate#isInLine}. */
+  public final boolean spreadsInLine;
+
   private final int keyGroups;
   private final LogHeader start;
   private final int taskIndex;
@@ -55,6 +59,8 @@ public final class EmitterChain {
     this.taskIndex = start.task();
     this.ports = plan.operator(stage.name()).ports();
     this.oneRoute = start.follows(Rule.ONE_ROUTE);
+    this.spreadsInLine =
+        Logic.PassingLate.isInLine(recorded.operator(start.operator()), start.rules());
     this.oldRules = start.hasOldRules();
     this.sharing = new Sharing(stage);
     this.remaking =
@@ -155,7 +161,12 @@ public final class EmitterChain {
       case FusedStep.Mapped<?, ?> map ->
           specialized.create(MapStep.class, map.function(), linkNext(map.next(), above));
       case FusedStep.Filtered<?> filter ->
-          specialized.create(FilterStep.class, filter.keep(), linkNext(filter.next(), above));
+          specialized.create(
+              FilterStep.class,
+              spreadsInLine && filter.keep() instanceof FusedStep.SpreadWay<?> way
+                  ? way.inLine()
+                  : filter.keep(),
+              linkNext(filter.next(), above));
       case FusedStep.FlatMapped<?, ?> flatMap ->
           specialized.create(
               FlatMapStep.class, flatMap.function(), linkFlattened(flatMap.next(), above));

@@ -147,7 +147,8 @@ public final class KeyedTask implements Task {
               out,
               own == null
                   ? chain.link(windowed.lateSteps())
-                  : own.givenTo(chain.link(windowed.lateSteps())));
+                  : own.givenTo(chain.link(windowed.lateSteps())),
+              chain.spreadsInLine);
       case Sessions<?, ?, ?> sessions ->
           chain.specialized.create(
               SessionLogic.class,

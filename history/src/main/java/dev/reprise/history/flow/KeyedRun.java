@@ -192,7 +192,13 @@ final class KeyedRun extends TaskRun {
       }
       driver =
           new KeyedDriver(
-              player().dataflow(), wiring.is, self, scheduler.inbox, task(), clockTimers);
+              player().dataflow(),
+              wiring.is,
+              self,
+              scheduler.inbox,
+              task(),
+              clockTimers,
+              production.rules());
     }
   }
 

@@ -52,22 +52,35 @@ class HotKeyPseudonymTest {
   @Test
   void aNumberThatIsASpreadKeyIsRefusedAndOtherFieldsAreNot(
       @TempDir Path dir, @TempDir Path project) throws Exception {
+    Path chain = chain(dir, 2);
+
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(() -> keep(chain, project, "id"))
+        .withMessageContaining("can't be replaced");
+    assertThat(Path.of(keep(chain, project, "account").files().get(2)))
+        .content()
+        .doesNotContain("ann smith");
+  }
+
+  /** A single task adds nothing up ahead of the window, so the test need not hold a spread key. */
+  @Test
+  void withOneTaskTheNumberIsReplaced(@TempDir Path dir, @TempDir Path project) throws Exception {
+    assertThat(Path.of(keep(chain(dir, 1), project, "id").files().get(2)))
+        .content()
+        .contains("\"total\":30")
+        .doesNotContain(Long.toString(CARD), "count-hot");
+  }
+
+  private static Path chain(Path dir, int tasks) throws Exception {
     try (var run =
-        new Recording(dir, 1, Cards.class).start(1, Set.of("in", "count-hot", "count"))) {
+        new Recording(dir, 1, Cards.class).start(tasks, Set.of("in", "count-hot", "count"))) {
       // Nothing is added up before the first watermark.
       run.feed(Collections.nCopies(3, new Bank.Payment(1, "first", "b", 1, 1))).commit();
       run.feed(Collections.nCopies(3, new Bank.Payment(CARD, "ann smith", "b", 5, 10))).commit();
       run.feed(Collections.nCopies(3, new Bank.Payment(2, "end", "b", 1000, 1)));
       run.awaitLines(9).commit().stop();
       String line = run.find("\"total\":33").getFirst().id();
-      Path chain = run.fetch(new Selection.Chain(line, null, Selection.Chain.Width.CHEAP));
-
-      assertThatExceptionOfType(CannotVerify.class)
-          .isThrownBy(() -> keep(chain, project, "id"))
-          .withMessageContaining("can't be replaced");
-      assertThat(Path.of(keep(chain, project, "account").files().get(2)))
-          .content()
-          .doesNotContain("ann smith");
+      return run.fetch(new Selection.Chain(line, null, Selection.Chain.Width.CHEAP));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.reprise.runtime.exchange;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
@@ -47,14 +48,19 @@ public final class KeyedDriver {
   /** What the task's own timers owe, if that has been asked since the last cause. */
   private @Nullable Long owedAfter;
 
-  /** The inbox may have been given batches, but must not have been polled. */
+  /**
+   * The inbox may have been given batches, but must not have been polled.
+   *
+   * @param sendersRules the earliest version of the rules by which any of its input is sent
+   */
   public KeyedDriver(
       Dataflow dataflow,
       Plan plan,
       Plan.Task self,
       Inbox inbox,
       KeyedTask task,
-      @Nullable ClockTimerIndex clockTimers) {
+      @Nullable ClockTimerIndex clockTimers,
+      int sendersRules) {
     Plan.Operator operator = self.operator();
     TimeUse use = TimeUse.of(dataflow, plan, operator);
     this.dataflow = dataflow;
@@ -83,9 +89,14 @@ public final class KeyedDriver {
     for (Plan.Operator table : TableCopies.timeless(dataflow, plan, operator)) {
       inbox.channelsOf(table.name()).forEach(inbox::ignoreTimeOf);
     }
+    boolean allThroughAdder =
+        Logic.PassingLate.isInLine(operator, sendersRules)
+            && senders.stream().anyMatch(it -> IdleTargets.mustGoFirst(dataflow, it));
     for (Plan.Operator sender : senders) {
       if (IdleTargets.mustGoFirst(dataflow, sender)) {
         inbox.channelsOf(sender.name()).forEach(inbox::noteLeading);
+      } else if (allThroughAdder) {
+        inbox.channelsOf(sender.name()).forEach(inbox::ignoreTimeOf);
       }
     }
   }
