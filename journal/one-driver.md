@@ -100,3 +100,20 @@ The design that would mend it has the replay run every upstream event, and still
 4. If the store or the captures are gone, the verdict on other code is "cannot verify". A kept test is not affected, since it claims only what its own events give.
 
 That would replace the rules for silent keys and dropped lines, with their limits. It costs a wide chain's reading for each fix, and a narrow bundle would no longer judge a fix without the store.
+
+## A channel that wakes behind its barrier
+
+`try` with an ignored parameter said that an idle operator's state differed, in about 6 of 9 runs. Printing each step beside its log's showed the same start in all three captures that were looked at: at the end of an epoch,
+production's sender said that it was awake, and the trial's did not.
+
+An operator upstream had passed the barrier and been moved on at once. Its batch reached a task that was still aligning. The inbox holds such a batch for the next epoch, but counts its channel as awake from that moment, and the task
+tells its consumers so. Its own log had no trace of that. So the trial left those consumers idle, moved one on where production had not, and fired its timers before a record that production took first.
+The same gap could change published lines: a woken channel holds the watermark back, and in the trial it did not, so its next record was late. `WokenBehindBarrierTest` stages that.
+
+| Option | Outcome |
+|---|---|
+| Let a held batch wake nothing until its epoch | Not built. A long alignment would make that channel's records late. |
+| Infer the waking from the closing snapshot | Not built. That says whether, but not when or on which channel. |
+| Have the inbox give out an empty batch for the waking, which is logged like any other | Chosen. It needs no new entry, and costs one step for each such waking. |
+
+If a fix's sender does not wake in the next epoch, the channel falls idle again there. Logs of 0.4.0 lack the batch, so the scheduler still presumes a waking where their records stop waiting within a grace.

@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
@@ -37,6 +38,9 @@ final class ChannelCursor {
   /** The last signal that has been passed. */
   private @Nullable Signal signal;
 
+  /** What the sender last said, if the log has since woken the channel behind its barrier. */
+  private @Nullable Signal idleAtBarrier;
+
   /** The highest watermark that has been passed, the same short of the end, and the idleness. */
   private long is = Long.MIN_VALUE;
 
@@ -67,8 +71,12 @@ final class ChannelCursor {
   }
 
   void beginEpoch(Passages sent) {
-    sent.carryOn(waiting);
+    sent.carryOn((Signal) waiting.peek());
     waiting = sent;
+    if (idleAtBarrier != null && (sent.peek() == null || (sent.peek() instanceof Signal it && it.idle()))) {
+      sent.carryOn(idleAtBarrier); // Only production's sender woke.
+    }
+    idleAtBarrier = null;
   }
 
   @Nullable Passage peek() {
@@ -93,6 +101,16 @@ final class ChannelCursor {
     } else {
       passToWatermark(said, step.events() > 0, clock, feed);
     }
+    if (said == Inbox.WOKE && idleness != Idleness.AWAKE && waiting.peek() == null) {
+      wakeBehindBarrier(clock);
+    }
+  }
+
+  /** The sender has yet to run the epoch in which it woke, so only the log can tell of that. */
+  private void wakeBehindBarrier(long clock) {
+    idleAtBarrier = new Signal(was, is, idleness, clock, true);
+    sentAt = clock;
+    raise(is);
   }
 
   /** Passes production's own batch, since the sender is not run. */

@@ -142,8 +142,8 @@ final class Passages {
   }
 
   /** Takes over the signal that is left of the epoch before, if there is one. */
-  void carryOn(Passages before) {
-    carried = (Signal) before.peek();
+  void carryOn(@Nullable Signal left) {
+    carried = left;
   }
 
   /** Whether the sender has yet to fall idle in this epoch. */

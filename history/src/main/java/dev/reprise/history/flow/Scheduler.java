@@ -68,7 +68,7 @@ final class Scheduler {
 
   /**
    * The idle channels that count as awake, since one of them woke behind its barrier. That ends a
-   * wait at once, but only the next epoch's log says which channel it was.
+   * wait at once, but up to release 0.4.0 only the next epoch's log says which channel it was.
    */
   private final Set<ChannelCursor> presumedAwake = new LinkedHashSet<>();
 

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Inbox {
   public record Arrival(int channel, Batch batch, long nanos) {}
 
+  /** The watermark of the empty batch which says that a channel has woken behind its barrier. */
+  public static final long WOKE = Long.MIN_VALUE;
+
   private final Queue<Arrival> arrived = new ConcurrentLinkedQueue<>();
   private final List<Plan.Channel> channels;
   private final @Nullable IntFunction<Peer> peers;
@@ -179,9 +182,14 @@ public final class Inbox {
         continue;
       }
       unheard.clear(next.channel);
-      watermarks.arrived(next.channel, next.batch.watermark(), next.nanos);
+      boolean woke = watermarks.arrived(next.channel, next.batch.watermark(), next.nanos);
       if (aligned[next.channel]) {
         held.add(next);
+        if (woke) {
+          // The batch belongs to the next epoch, but its channel holds the watermark back from now.
+          // This epoch's log must say so, or a trial would take the task for idle.
+          return new Arrival(next.channel, new Batch(new byte[0], WOKE, null), next.nanos);
+        }
       } else if (isEarly(next)) {
         early.add(next);
         if (Idleness.is(next.batch.watermark())) {

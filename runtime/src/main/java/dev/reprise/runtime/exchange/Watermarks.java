@@ -77,12 +77,13 @@ final class Watermarks {
     leading.set(channel);
   }
 
-  /** Notes that a batch has arrived, which may have to wait before it is taken. */
-  void arrived(int channel, long said, long nanos) {
+  /** Notes that a batch has arrived, which may have to wait, and says if that woke its channel. */
+  boolean arrived(int channel, long said, long nanos) {
     if (said <= Logic.MAX_TIME && byChannel[channel] != Long.MAX_VALUE) {
       awakeInEpoch.set(groups[channel]);
     }
-    if (idleChannels.get(channel) && !Idleness.is(said)) {
+    boolean wakes = idleChannels.get(channel) && !Idleness.is(said);
+    if (wakes) {
       idleChannels.clear(channel);
       if (idle) {
         inGrace = true;
@@ -91,6 +92,7 @@ final class Watermarks {
       merge();
     }
     passTime(nanos);
+    return wakes;
   }
 
   /** Ends the grace if it is over. All that arrived before this time must have been noted. */
