@@ -20,3 +20,8 @@ too, but could not take a definition that the test has set up, and was not built
 
 A trial at first shared classes among nodes with equal defaults, to save copies. Unchanged code then diverged if a lookup's client had set another zone on each node. A trial now goes by the node in the log, as an audit does.
 It holds a copy of the code's static data for each node, and that cost was not measured. A log of release 0.4.0 names no node, so like nodes still share classes there.
+
+## Logs that name no node
+
+A log of 0.4.0 does not say which tasks shared a node, so trials gave like nodes one copy of the classes. If a lookup's client had set another zone on each, a constant then had one node's zone for both, and unchanged code changed 19 of 50 lines.
+Each task's log does have what its node's constants read, so a copy for each task is always right. That costs loading and compiling for each task, so it is done only for a jar that has a call to set a default. Audits now use the same rule.

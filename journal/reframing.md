@@ -22,4 +22,17 @@ A row that spans production's reads is held back, and comes as events that produ
 ## The byte order mark
 
 The reader of text drops a file's mark before the log has it, so a fix to JSON or CSV got a dead letter without one. The log's bits for carriage returns now begin with one for the mark. Leaving the mark in the line for the
-decoder to drop was not built, since it would change what production's tasks are given. A log of release 0.4.0 has no such bit, and is read as having had no mark.
+decoder to drop was not built, since it would change what production's tasks are given. A log of release 0.4.0 has no such bit.
+
+## Logs that lack the bits
+
+Such a log was at first read as having had no mark, so `repair` published a wrong dead letter. A fix to JSON lost each dead letter's carriage return in the same way.
+
+| Option | Outcome |
+|---|---|
+| Refuse every such fix on an old log | Not built. Most fixes make no dead letter, and decoders pass over those bytes. |
+| Count the dropped bytes from the offsets | Dropped on paper. Three bytes are a mark or three carriage returns, and a last line with no line feed hides one more. |
+| Test a few spellings against the file's checksum | Chosen. |
+
+The snapshots of 0.4.0 already have the length and CRC32C of all that was read of each file. `DroppedBytes` tries an epoch's lines with and without a mark, with LF and with CRLF, and with and without the last line's end.
+If none fits, the lines are used as they are, and the run is refused only when one that may lack a byte becomes a dead letter. A bundle has no snapshots, so its replay still shows such a dead letter without those bytes. Its verdict is "diverged" either way.

@@ -1,11 +1,15 @@
 package dev.reprise.effects;
 
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.util.zip.ZipFile;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.List;
@@ -15,7 +19,7 @@ import java.util.stream.Stream;
  * Names the method that sets a default zone or locale, as in {@code com/example/Db.open}, so that a
  * replay can tell whether a fix has taken the call out.
  */
-final class Setters {
+public final class Setters {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -48,6 +52,32 @@ final class Setters {
   /** A lambda's number changes with the code around it. */
   private static String unnumbered(String method) {
     return method.replaceAll("\\$\\d+$", "");
+  }
+
+  /** Whether any class of a jar has a call that sets a default zone or locale. */
+  public static boolean anyIn(Path jar) throws IOException {
+    try (var zip = new ZipFile(jar.toFile())) {
+      for (var entry : zip.stream().filter(it -> it.getName().endsWith(".class")).toList()) {
+        try (InputStream in = zip.getInputStream(entry)) {
+          byte[] bytes = in.readAllBytes();
+          if (new String(bytes, StandardCharsets.ISO_8859_1).contains("setDefault") && namesASetter(bytes)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean namesASetter(byte[] classFile) {
+    for (var constant : ClassFile.of().parse(classFile).constantPool()) {
+      if (constant instanceof MemberRefEntry method
+          && method.name().equalsString("setDefault")
+          && method.type().stringValue().matches(".*Ljava/util/(TimeZone|Locale);\\)V")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static boolean isIn(ClassLoader code, String setter) {

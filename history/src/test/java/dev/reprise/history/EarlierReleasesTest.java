@@ -1,5 +1,12 @@
 package dev.reprise.history;
 
+import dev.reprise.incident.audit.Auditor;
+import dev.reprise.store.Json;
+import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -139,6 +146,60 @@ class EarlierReleasesTest {
     var same = new Trial.Subject(Recording.jar(dir, Rebuilt.class), new Answers());
     assertThat(attempt("0.4.0/features/operators.zip", same, from).toString())
         .startsWith("identical");
+  }
+
+  /** On each of two like nodes, a lookup's client set another zone, which a constant then kept. */
+  @Test
+  void nodesThatALogDoesNotNameKeepTheirOwnConstants() throws Exception {
+    Store store = open(Path.of("src/test/resources/zones-0.4.0.zip"));
+    for (var parameters : List.of(Map.<String, String>of(), Map.of("unused", ""))) {
+      var subject = new Trial.Subject(null, new Answers().set(parameters));
+      assertThat(Trial.run(store, "p", subject, EpochRange.fromEpoch(1), null, Progress.NONE).toString()).startsWith("identical");
+    }
+    assertThat(Auditor.audit(store, "p", _ -> {}).exitCode()).isZero();
+  }
+
+  /**
+   * The files were read as text, and no line is JSON. Each line says what it has: m for a byte order
+   * mark, and r for a carriage return. Some files lack their last line end, and the followed ones
+   * grew over several epochs.
+   */
+  @ParameterizedTest
+  @CsvSource({"bounded, 24", "followed, 16"})
+  void aDeadLetterHasTheBytesThatAnEarlierReaderDropped(String pipeline, int lines) throws Exception {
+    List<String> letters = deadLetters(pipeline, "json");
+    assertThat(letters).hasSize(lines).allSatisfy(it -> {
+      assertThat(it.startsWith("\uFEFF")).isEqualTo(it.contains("m"));
+      assertThat(it.endsWith("\r")).isEqualTo(it.contains("r"));
+    });
+  }
+
+  /** Its file mixes line ends. The first line is a number, and the second is not. */
+  @Test
+  void onlyADeadLetterThatMayLackSuchBytesIsRefused() throws Exception {
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(() -> deadLetters("mixed", "json"))
+        .withMessageContaining("dead letter of line 2");
+    assertThat(dir.resolve("json")).doesNotExist();
+    assertThat(deadLetters("mixed", "csv")).containsExactly("x");
+  }
+
+  private List<String> deadLetters(String pipeline, String format) throws Exception {
+    Store store = open(Path.of("src/test/resources/texts-0.4.0.zip"));
+    var fix = new Trial.Subject(null, new Answers().set(Map.of("format", format)));
+    Path corrections = dir.resolve(format);
+    Trial.run(store, pipeline, fix, EpochRange.fromEpoch(1), corrections, Progress.NONE);
+    List<String> letters = new ArrayList<>();
+    for (String line : Files.readAllLines(corrections)) {
+      if (parse(line).path("output").asText().equals("bad")) {
+        letters.add(parse(parse(line).path("line").asText()).path("text").asText());
+      }
+    }
+    return letters;
+  }
+
+  private static JsonNode parse(String json) throws IOException {
+    return Json.parse(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
   }
 
   /** The same code in another jar. */

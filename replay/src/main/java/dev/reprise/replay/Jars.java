@@ -15,10 +15,12 @@ import java.util.TreeMap;
 
 /** The code that some captures ran. As in production, each attempt has classes of its own. */
 public final class Jars implements Closeable {
-  private final Map<StoredObject, Path> files = new HashMap<>();
+  private record Loaded(PipelineCode jar, AttemptClasses nodes) {}
 
-  /** By attempt, and then by node. */
-  private final NavigableMap<Long, Map<String, PipelineCode>> loaded = new TreeMap<>();
+private final Map<StoredObject, Path> files = new HashMap<>();
+
+  /** By attempt. */
+  private final NavigableMap<Long, Loaded> loaded = new TreeMap<>();
 
   private final Scratch scratch;
 
@@ -27,22 +29,22 @@ public final class Jars implements Closeable {
   }
 
   public PipelineCode of(Capture capture) throws IOException {
-    return of(capture, "");
+    return attempt(capture).jar;
   }
 
   /** The classes of the node that wrote a log of the capture. */
   public PipelineCode of(Capture capture, LogHeader log) throws IOException {
-    return of(capture, log.environment().getOrDefault(LogHeader.CLASSES, ""));
+    return attempt(capture).nodes.of(log);
   }
 
-  private synchronized PipelineCode of(Capture capture, String node) throws IOException {
-    var byNode = loaded.computeIfAbsent(capture.epoch().attempt(), _ -> new HashMap<>());
-    PipelineCode code = byNode.get(node);
-    if (code == null) {
-      code = PipelineCode.load(file(capture));
-      byNode.put(node, code);
+  private synchronized Loaded attempt(Capture capture) throws IOException {
+    Loaded attempt = loaded.get(capture.epoch().attempt());
+    if (attempt == null) {
+      PipelineCode jar = PipelineCode.load(file(capture));
+      attempt = new Loaded(jar, new AttemptClasses(jar));
+      loaded.put(capture.epoch().attempt(), attempt);
     }
-    return code;
+    return attempt;
   }
 
   private Path file(Capture capture) throws IOException {
@@ -58,9 +60,10 @@ public final class Jars implements Closeable {
   /** Lets go of the classes of earlier attempts, which nothing may still be using. */
   public synchronized void closeBefore(long attempt) throws IOException {
     while (!loaded.isEmpty() && loaded.firstKey() < attempt) {
-      for (PipelineCode code : loaded.pollFirstEntry().getValue().values()) {
-        code.close();
-      }
+      Loaded oldest = loaded.pollFirstEntry().getValue();
+ try (var _ = oldest.jar) {
+ oldest.nodes.close();
+ }
     }
   }
 

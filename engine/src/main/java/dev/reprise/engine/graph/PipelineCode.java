@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.effects.Setters;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.effects.Confined;
 import dev.reprise.effects.ContextLoader;
@@ -31,6 +32,8 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
 
   /** The first is this one itself. */
   private final Map<Map<String, String>, PipelineCode> byParameters = new HashMap<>();
+
+  private @Nullable Boolean maySetDefaults;
 
   private PipelineCode(
       Path jar,
@@ -100,6 +103,14 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
   @Override
   public PipelineDefinition get() {
     return definition.get();
+  }
+
+  /** Whether the jar has a call that sets the default zone or locale. */
+  public synchronized boolean maySetDefaults() throws IOException {
+    if (maySetDefaults == null) {
+      maySetDefaults = Setters.anyIn(jar);
+    }
+    return maySetDefaults;
   }
 
   /** Loads the jar anew, as a node does for each attempt. The caller closes that copy. */

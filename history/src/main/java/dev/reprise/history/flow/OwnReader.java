@@ -1,5 +1,8 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.replay.verify.Player;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.connect.ledger.Ledger;
@@ -35,6 +38,8 @@ final class OwnReader {
 
   private record Place(long offset, long line) {}
 
+  private record LineRange(long first, long last) {}
+
   private record Stop(File name, Place place) {}
 
   private final Map<File, Reframing> files = new ConcurrentHashMap<>();
@@ -47,6 +52,9 @@ final class OwnReader {
 
   /** Where files went whose headers the run never saw. */
   private final Set<Stop> unseen = ConcurrentHashMap.newKeySet();
+
+  /** The lines of each file that may lack a byte order mark or a carriage return. */
+  private final Map<File, LineRange> inexact = new ConcurrentHashMap<>();
 
   private final Store store;
 
@@ -64,12 +72,12 @@ final class OwnReader {
    * @param place how many steps the task has had in the epoch
    * @param watermark the one that production had emitted before the step
    */
-  List<Step> steps(Plan.Operator was, Plan.Operator is, Step step, long place, long watermark)
+  List<Step> steps(DroppedBytes recorded, Plan.Operator is, Step step, long place, long watermark)
       throws IOException, CannotVerify {
     if (!(step.cause() instanceof LogEntry.Lines read)) {
       return List.of(step);
     }
-    LogEntry.Lines own = cut(was, is, read);
+    LogEntry.Lines own = cut(recorded, is, read);
     long carried = read.firstLine() - own.firstLine();
     if (carried == 0) {
       return List.of(step.causedBy(own));
@@ -92,9 +100,12 @@ final class OwnReader {
         rest);
   }
 
-  private LogEntry.Lines cut(Plan.Operator was, Plan.Operator is, LogEntry.Lines read)
-      throws IOException, CannotVerify {
+  private LogEntry.Lines cut(DroppedBytes recorded, Plan.Operator is, LogEntry.Lines read) throws IOException, CannotVerify {
+    Plan.Operator was = recorded.source();
     var name = new File(is.name(), read.nameIn(was));
+    if (read.firstLine() == 1) {
+      inexact.remove(name);
+    }
     boolean hasLines = read.lines().length() > 0;
     var place = new Place(read.offset(), read.firstLine());
     Place left = hasLines ? gone.remove(name) : null;
@@ -115,7 +126,11 @@ final class OwnReader {
         file = new Reframing(is, name.name, read);
         files.put(name, file);
       }
-      own = file.cut(read, was.encoding() != null);
+      LogEntry.Lines whole = recorded.restore(read);
+      if (hasLines && whole.returns() == null && was.encoding() != null) {
+        noteInexact(name, was, is, read);
+      }
+      own = file.cut(whole, was.encoding() != null);
     }
     if (read.then() == LogEntry.Lines.Then.GONE && files.containsKey(name)) {
       gone.putIfAbsent(name, place);
@@ -125,6 +140,42 @@ final class OwnReader {
       forget(name);
     }
     return own;
+  }
+
+  /** Only the reader of JSON keeps carriage returns, and only that of text drops the mark. */
+  private void noteInexact(File name, Plan.Operator was, Plan.Operator is, LogEntry.Lines read) {
+    if (is.encoding() == null) {
+      long count = new SourceLines(read.lines()).skip(Long.MAX_VALUE);
+      inexact.put(name, new LineRange(read.firstLine(), read.firstLine() + count - 1));
+    } else if (was.encoding() instanceof Encoding.Lines && read.firstLine() == 1) {
+      inexact.put(name, new LineRange(1, 1));
+    }
+  }
+
+  /** Decoders pass over the bytes that a line may lack, but a dead letter would publish them. */
+  void checkDeadLetters(Plan.Operator was, Player player, Step played) throws CannotVerify {
+    if (inexact.isEmpty() || !(played.cause() instanceof LogEntry.Lines read)) {
+      return;
+    }
+    Plan.Task source = player.opening.task();
+    var name = new File(source.operator().name(), read.nameIn(was));
+    LineRange lines = inexact.get(name);
+    Set<Integer> ports = Wakefulness.deadLetterPorts(player.dataflow(), source);
+    if (lines == null || ports.isEmpty()) {
+      return;
+    }
+    List<Plan.Route> routes = player.replay.routes();
+    long number = read.firstLine();
+    for (Event line : played.split(routes)) {
+      if (lines.first <= number && number <= lines.last
+          && line.outputs().stream().anyMatch(it -> ports.contains(routes.get(it.route()).port()))) {
+        long epoch = player.opening.header().epoch();
+        throw new CannotVerify(
+            "in epoch %s this code makes a dead letter of line %s of %s, and an earlier release's capture does not show whether that line has a byte order mark or a carriage return. Start from epoch %s, or read the input again with `reprise fork --from-epoch`"
+                .formatted(epoch, number, name.name, epoch + 1));
+      }
+      number++;
+    }
   }
 
   private static boolean needsHeader(Plan.Operator source) {

@@ -14,6 +14,7 @@ import dev.reprise.engine.task.TaskStart;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.host.Threads;
 import dev.reprise.replay.Answers;
+import dev.reprise.replay.AttemptClasses;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Jars;
 import dev.reprise.replay.Progress;

@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.replay.CannotVerify;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.capture.log.LogEntry;
@@ -210,7 +211,7 @@ final class SourceRun extends TaskRun {
   }
 
   @Override
-  void step(Step step, long clock, Frame next) throws IOException {
+  void step(Step step, long clock, Frame next) throws IOException, CannotVerify {
     letLapse(clock);
     Departures out = departures();
     out.clock = clock;
@@ -224,6 +225,7 @@ final class SourceRun extends TaskRun {
         wakefulness != null && step.cause() instanceof LogEntry.Lines lines
             ? playAwake(step, wakefulness, lines)
             : play(step);
+    setting.drift().files.checkDeadLetters(requireNonNull(recorded).operator(), player(), played);
     setting.addedInputs().noteSent(setting.wiring().is, self, played);
     out.addWhole(played);
     wasEmitted = step.result().watermark();

@@ -12,6 +12,7 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.AttemptClasses;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
@@ -100,7 +101,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   abstract void begin(EpochRun run, LogHeader production) throws IOException;
 
   /** Does what stands in place of a step, which {@link #departures} has yet to begin. */
-  abstract void step(Step step, long clock, Frame next) throws IOException;
+  abstract void step(Step step, long clock, Frame next) throws IOException, CannotVerify;
 
   /** {@code trailer} is null if production had no such task. */
   abstract void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException;
@@ -137,7 +138,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     }
     wasEmitted = production.emittedWatermark();
     isEmitted = start.emittedWatermark;
-    Plan.Operator folder = readerOfFiles(run.capture());
+    DroppedBytes folder = readerOfFiles(run.capture());
     long place = 0;
     try (var out = new Departures(run, recorded, self)) {
       if (departures != null) {
@@ -165,10 +166,10 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     }
   }
 
-  /** Production's source, if it read files, which this code may cut in another way. */
-  private Plan.@Nullable Operator readerOfFiles(Capture capture) {
+  /** Null unless production's task read files, which this code may cut in another way. */
+  private @Nullable DroppedBytes readerOfFiles(Capture capture) {
     String url = capture.version().submission().inputs().get(self.operator().name());
-    return recorded != null && url != null && Connectors.isFolder(url) ? recorded.operator() : null;
+    return recorded != null && url != null && Connectors.isFolder(url) ? new DroppedBytes(capture, recorded) : null;
   }
 
   abstract KeyedState state();

@@ -34,11 +34,10 @@ final class Wakefulness {
 
   /** How many of a step's lines became dead letters. */
   static long deadLetters(Dataflow dataflow, Plan plan, Plan.Task task, Step step) {
-    if (!(dataflow.stage(task.operator().name()).logic() instanceof Logic.Source<?> source)
-        || source.deadLetters() == null) {
+    Set<Integer> ports = deadLetterPorts(dataflow, task);
+    if (ports.isEmpty()) {
       return 0;
     }
-    Set<Integer> ports = FusedStep.ports(source.deadLetters().steps());
     List<Plan.Route> routes = plan.routes(task);
     long[] counts = new long[routes.size()];
     step.result().trace().count(counts);
@@ -47,6 +46,11 @@ final class Wakefulness {
       sum += ports.contains(routes.get(route).port()) ? counts[route] : 0;
     }
     return sum;
+  }
+
+  static Set<Integer> deadLetterPorts(Dataflow dataflow, Plan.Task task) {
+    return dataflow.stage(task.operator().name()).logic() instanceof Logic.Source<?> source && source.deadLetters() != null
+        ? FusedStep.ports(source.deadLetters().steps()) : Set.of();
   }
 
   /** A partition has brought a record with a time, or an attempt begins with it awake. */
