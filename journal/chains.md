@@ -66,3 +66,22 @@ changed and removed records, and no code.
   the code that has the bug. `keep` checks for that.
 - **Gaps.** The snapshots on either side show whether a key changed. If it did not, its state is carried across. If it did, its earlier events are a part of their own, so the cause can still be tested, without the line. Going on from the fix's state as if the gap had been empty would approve a line that
   no run could give.
+
+## Events that a narrow chain lacks
+
+A fix made another branch's payment count for the head office too. The head office's chain lacked that payment, so the replay said "identical". No replay of that bundle can tell such a fix from a rebuilt jar.
+
+| Option | Outcome |
+|---|---|
+| Say "cannot verify" of all other code | Not built. It refuses the usual fix. |
+| Take every key of an operator upstream, up to 10,000 events | Not built. The bug would stay in larger ones, and small bundles would hold other keys' data. |
+| Prove from the bytecode that only the last operator changed | Dropped on paper. Lambdas share a class and helpers, and codecs call types' methods by reflection, so most real fixes would come out as unknown. |
+| Always replay a wide chain in its place | Not built. Other keys' changes would fill every diff. |
+| Run the other events from the store, and show the wide chain only if one of them affects the narrow one | Chosen. |
+
+`fetch` counts the events that it leaves out, from the snapshots, so it reads nothing more. The bundle does not name its store, since a URL in a file from someone else should not choose where a command connects.
+The fetched event's log has a random seed, which tells the same run from a later pipeline of that name. Each part upstream is first run alone, which holds one step in memory. Only if a change heads towards the chain are the parts run together.
+
+A divergence is true whatever the other events do, so a replay does not wait long for them after one. It then says that it cannot verify the lines downstream. The two limits in `OmittedEvents` choose only between that sentence and the check.
+
+Left to try: a bound on `Splice`'s memory, which would lift the limit after a change upstream; and using the wide chain for the changed keys that `Strays` still refuses, after which the rules for silent keys and dropped lines would serve only `keep`.

@@ -63,7 +63,7 @@ Of those 108 trials, 8 changed hundreds of lines. All are identical after the fi
 
 The first mend at first also took records that were released by their own channel falling idle for such a waking. `MovedOnTest` caught that.
 
-Refusing all other code on a narrow chain would be sound, but would refuse the usual fix too. So an extra record from an event outside the chain can still be missed, and has a case in `faults/known`.
+Refusing all other code on a narrow chain would be sound, but would refuse the usual fix too. So an extra record from an event outside the chain could still be missed, until the replay [ran those events too](chains.md#events-that-a-narrow-chain-lacks).
 
 Two filter fixes were held against fresh runs on the same files. With the late records added back, every closed window of the two-stage sum was equal.
 
@@ -81,25 +81,6 @@ A trial of the three records on 0.4.0's capture was identical, so the change doe
 
 Both results are ones that a real run could give, so the code stays. Matching the old logs would take a second copy of the old rules, and would drop records that a real run keeps.
 A timer that fires in another step than production's could keep its random values, if `KeyedRun` paired timers by key and time over the whole epoch. That would have spared 103 of the 109 corrections, and is not built.
-
-## What would mend the narrow chain
-
-`faults/known/chains/narrow-chain-misses-an-extra-record.sh` stays open. Its bundle lacks the one event on which the fix differs, so no replay of it can tell that fix from a rebuilt jar.
-
-| Option, none of them built | Why it is no small mend |
-|---|---|
-| Say "cannot verify" whenever other code matches a narrow chain | That refuses a rebuilt jar too. |
-| The same, unless the jars' classes are equal | Another compiler or a harmless edit changes them. A fix that changes some of the chain's lines would still miss the extra record. |
-| Take every key of an upstream operator, up to 10,000 events | The case would pass, but the bug would stay in larger ones. Small chains would become wide, with other keys' data and changes. |
-
-The design that would mend it has the replay run every upstream event, and still show only the chain:
-
-1. `fetch` notes each operator and epoch that can send into the chain and that it took only in part, with the store and the captures that have the rest.
-2. Unless the classes, resources and parameters are production's, the replay runs those operators whole from the store, as `--wide` does. It keeps only their records for the chain's keys.
-3. If those records are production's, the verdict stands, as it would for a rebuilt jar. Otherwise `Splice` places the new ones, and the chain shows their effect.
-4. If the store or the captures are gone, the verdict on other code is "cannot verify". A kept test is not affected, since it claims only what its own events give.
-
-That would replace the rules for silent keys and dropped lines, with their limits. It costs a wide chain's reading for each fix, and a narrow bundle would no longer judge a fix without the store.
 
 ## A channel that wakes behind its barrier
 

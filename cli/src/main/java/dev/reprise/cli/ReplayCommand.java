@@ -5,15 +5,21 @@ import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.ProgressNotes;
+import dev.reprise.cli.terminal.StoreOption;
 import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.incident.trial.ChangeTally;
 import dev.reprise.incident.trial.EventChange;
 import dev.reprise.incident.trial.EventChanges;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.NoChangeHint;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
+import dev.reprise.replay.verify.WideChains;
+import dev.reprise.store.Store;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +35,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Run a bundle, and compare its output with production's.",
       "Exits with 0 if identical, 1 if diverged, and 3 if it cannot verify. It needs no cluster and"
-          + " no store, and runs the code in the bundle: replay only bundles that you trust."
+          + " no store, and runs the code in the bundle: replay only bundles that you trust.",
+      "Given the store, it also runs other code on the events upstream that a chain lacks."
     },
     footer = {
       "",
@@ -86,6 +93,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Mixin AnswersOption answers;
   @Mixin FormatOption format;
+  @Mixin StoreOption storeOption;
 
   private long changes;
 
@@ -103,23 +111,39 @@ final class ReplayCommand implements Callable<Integer> {
       }
     }
     var lines = new BufferedOutputStream(Terminal.RESULTS, 1 << 16);
-    Verdict verdict = Replay.run(bundle, code, answers.read(), print ? lines : null);
-    lines.flush();
-    say(verdict);
-    if (changed
-        && verdict.verdict() == Verdict.Outcome.DIVERGED
-        && (diff || !(format.json || print))) {
-      listChanges();
-    } else if (changed && verdict.verdict() == Verdict.Outcome.IDENTICAL && !format.json) {
-      Terminal.note("This code changes nothing here. " + NoChangeHint.of(bundle));
+    try (var scratch = new Scratch()) {
+      WideChains store =
+          storeOption.isGiven()
+              ? (pipeline, selection) -> fetch(pipeline, selection, scratch.file(".bundle"))
+              : WideChains.NONE;
+      Replay.Judged judged =
+          Replay.judge(bundle, code, answers.read(), print ? lines : null, store);
+      Verdict verdict = judged.verdict();
+      lines.flush();
+      say(verdict);
+      if (changed
+          && verdict.verdict() == Verdict.Outcome.DIVERGED
+          && (diff || !(format.json || print))) {
+        listChanges(judged.bundle());
+      } else if (changed && verdict.verdict() == Verdict.Outcome.IDENTICAL && !format.json) {
+        Terminal.note("This code changes nothing here. " + NoChangeHint.of(bundle));
+      }
+      return verdict.exitCode();
     }
-    return verdict.exitCode();
   }
 
-  private void listChanges() throws IOException {
+  private Path fetch(String pipeline, Selection selection, Path file)
+      throws IOException, CannotVerify {
+    try (Store store = storeOption.open()) {
+      BundleFetcher.fetch(store, pipeline, selection, file, new ProgressNotes());
+      return file;
+    }
+  }
+
+  private void listChanges(Path judged) throws IOException {
     try {
       ChangeTally tally =
-          EventChanges.list(bundle, code, answers.read(), this::list, new ProgressNotes());
+          EventChanges.list(judged, code, answers.read(), this::list, new ProgressNotes());
       if (!diff && changes > CHANGES_SHOWN) {
         say("...and " + Plurals.of(changes - CHANGES_SHOWN, "more event") + "; --diff lists all.");
       }

@@ -1,19 +1,19 @@
 package dev.reprise.effects;
 
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.util.zip.ZipFile;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 
 /**
  * Names the method that sets a default zone or locale, as in {@code com/example/Db.open}, so that a
@@ -60,7 +60,8 @@ public final class Setters {
       for (var entry : zip.stream().filter(it -> it.getName().endsWith(".class")).toList()) {
         try (InputStream in = zip.getInputStream(entry)) {
           byte[] bytes = in.readAllBytes();
-          if (new String(bytes, StandardCharsets.ISO_8859_1).contains("setDefault") && namesASetter(bytes)) {
+          if (new String(bytes, StandardCharsets.ISO_8859_1).contains("setDefault")
+              && namesASetter(bytes)) {
             return true;
           }
         }

@@ -1,28 +1,27 @@
 package dev.reprise.history;
 
-import dev.reprise.incident.audit.Auditor;
-import dev.reprise.store.Json;
-import java.util.ArrayList;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.history.lines.OutputChange;
 import dev.reprise.incident.Recording;
+import dev.reprise.incident.audit.Auditor;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.sample.EveryOperator;
 import dev.reprise.replay.sample.Rated;
+import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trials and repairs over the stores that earlier releases left. */
@@ -154,24 +154,30 @@ class EarlierReleasesTest {
     Store store = open(Path.of("src/test/resources/zones-0.4.0.zip"));
     for (var parameters : List.of(Map.<String, String>of(), Map.of("unused", ""))) {
       var subject = new Trial.Subject(null, new Answers().set(parameters));
-      assertThat(Trial.run(store, "p", subject, EpochRange.fromEpoch(1), null, Progress.NONE).toString()).startsWith("identical");
+      assertThat(
+              Trial.run(store, "p", subject, EpochRange.fromEpoch(1), null, Progress.NONE)
+                  .toString())
+          .startsWith("identical");
     }
     assertThat(Auditor.audit(store, "p", _ -> {}).exitCode()).isZero();
   }
 
   /**
-   * The files were read as text, and no line is JSON. Each line says what it has: m for a byte order
-   * mark, and r for a carriage return. Some files lack their last line end, and the followed ones
-   * grew over several epochs.
+   * The files were read as text, and no line is JSON. Each line says what it has: m for a byte
+   * order mark, and r for a carriage return. Some files lack their last line end, and the followed
+   * ones grew over several epochs.
    */
   @ParameterizedTest
   @CsvSource({"bounded, 24", "followed, 16"})
-  void aDeadLetterHasTheBytesThatAnEarlierReaderDropped(String pipeline, int lines) throws Exception {
+  void aDeadLetterHasTheBytesThatAnEarlierReaderDropped(String pipeline, int lines)
+      throws Exception {
     List<String> letters = deadLetters(pipeline, "json");
-    assertThat(letters).hasSize(lines).allSatisfy(it -> {
-      assertThat(it.startsWith("\uFEFF")).isEqualTo(it.contains("m"));
-      assertThat(it.endsWith("\r")).isEqualTo(it.contains("r"));
-    });
+    assertThat(letters)
+        .hasSize(lines)
+        .allSatisfy(it -> {
+          assertThat(it.startsWith("\uFEFF")).isEqualTo(it.contains("m"));
+          assertThat(it.endsWith("\r")).isEqualTo(it.contains("r"));
+        });
   }
 
   /** Its file mixes line ends. The first line is a number, and the second is not. */

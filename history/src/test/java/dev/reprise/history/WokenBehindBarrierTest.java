@@ -1,28 +1,29 @@
 package dev.reprise.history;
 
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import java.util.concurrent.locks.LockSupport;
-import dev.reprise.api.Flow;
-import java.util.Set;
-import dev.reprise.api.Windows;
-import org.junit.jupiter.api.Timeout;
-import dev.reprise.replay.Answers;
-import dev.reprise.api.Aggregate;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.reprise.replay.sample.Bank;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.reprise.incident.Recording;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import dev.reprise.api.Pipeline;
-import java.time.Duration;
-import dev.reprise.replay.Progress;
-import java.util.Map;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Flow;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.Windows;
+import dev.reprise.incident.Recording;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.sample.Bank;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A channel that wakes behind its barrier holds a trial's watermark as it held production's. */
 @Timeout(120)
@@ -30,7 +31,9 @@ class WokenBehindBarrierTest {
   private static final long AHEAD = 9000;
   private static final long WAKING = 500;
 
-  /** The live input holds its line that is far ahead, and its barrier, until the quiet one wakes. */
+  /**
+   * The live input holds its line that is far ahead, and its barrier, until the quiet one wakes.
+   */
   public static final class Held extends Bank {
     @Override
     public void define(Pipeline pipeline) {
@@ -47,7 +50,10 @@ class WokenBehindBarrierTest {
     }
 
     private static Flow<Long> read(Pipeline pipeline, String input, String signs) {
-      return pipeline.read(input, Long.class).eventTime(it -> it, Duration.ZERO).filter(it -> pass(it, Path.of(signs)));
+      return pipeline
+          .read(input, Long.class)
+          .eventTime(it -> it, Duration.ZERO)
+          .filter(it -> pass(it, Path.of(signs)));
     }
 
     private static boolean pass(long time, Path signs) {
@@ -68,12 +74,21 @@ class WokenBehindBarrierTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aParameterThatNothingReadsChangesNothing(boolean between) throws Exception {
-    Path quiet = Files.writeString(Files.createDirectory(dir.resolve("quiet")).resolve("a"), "100\n");
+    Path quiet =
+        Files.writeString(Files.createDirectory(dir.resolve("quiet")).resolve("a"), "100\n");
     Path live = Files.writeString(Files.createDirectory(dir.resolve("live")).resolve("a"), "200\n");
     try (var run = new Recording(dir, 1)) {
       run.set(Map.of("signs", dir.toString(), "between", "" + between))
-          .use(Held.class, Map.of("in", quiet.getParent() + "?follow=true&idle=500ms", "live", live.getParent() + "?follow=true&idle=never"))
-          .start(1, between ? Set.of("in", "live", "between", "count") : Set.of("in", "live", "count"));
+          .use(
+              Held.class,
+              Map.of(
+                  "in",
+                  quiet.getParent() + "?follow=true&idle=500ms",
+                  "live",
+                  live.getParent() + "?follow=true&idle=never"))
+          .start(
+              1,
+              between ? Set.of("in", "live", "between", "count") : Set.of("in", "live", "count"));
       awaitRead(100);
       awaitRead(200);
       run.awaitIdle("in").commitAfter(0).commitAfter(0);
@@ -84,7 +99,9 @@ class WokenBehindBarrierTest {
       run.commitInjected().commitAfter(0).stop();
 
       var unused = new Trial.Subject(null, new Answers().set(Map.of("unused", "")));
-      Trial trial = Trial.run(run.store, Recording.NAME, unused, EpochRange.fromEpoch(1), null, Progress.NONE);
+      Trial trial =
+          Trial.run(
+              run.store, Recording.NAME, unused, EpochRange.fromEpoch(1), null, Progress.NONE);
       assertThat(trial.toString()).startsWith("identical");
     }
   }

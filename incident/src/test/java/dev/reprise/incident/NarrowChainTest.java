@@ -126,8 +126,9 @@ class NarrowChainTest {
   @Test
   void itRefusesToGiveADroppedRecordsRandomValuesToAnother() {
     Path chain = Path.of("src/test/resources/tickets/0.4.0.bundle");
-    assertThat(Replay.run(chain, null, new Answers().set(Map.of("least", "-1")), null).exitCode())
-        .isZero();
+    assertThat(Replay.run(chain, null, new Answers().set(Map.of("least", "-1")), null).toString())
+        .contains("every event matched")
+        .doesNotContain("random values");
     assertThat(Replay.run(chain, null, new Answers().set(Map.of("least", "1")), null).toString())
         .contains("cannot verify", "shared its random values");
     assertThat(Replay.run(chain, null, new Answers().set(Map.of("least", "9")), null).verdict())

@@ -4,11 +4,14 @@ import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.manifest.Plan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The bundles of one operator each that a chain is made of. Any other bundle is its only part. */
@@ -56,6 +59,7 @@ public final class ChainParts implements Closeable {
       List<Path> files,
       Contents.@Nullable Focus focus,
       List<String> limits,
+      @Nullable Map<String, Long> omitted,
       List<byte[]> jars,
       Path file)
       throws IOException {
@@ -75,7 +79,8 @@ public final class ChainParts implements Closeable {
               parts.events(),
               focus,
               null,
-              new Contents.Chain(each.stream().map(Contents::operator).distinct().toList(), limits),
+              new Contents.Chain(
+                  each.stream().map(Contents::operator).distinct().toList(), limits, omitted),
               last.edits());
       for (Path part : files) {
         out.add(part);
@@ -95,8 +100,16 @@ public final class ChainParts implements Closeable {
       return files.getFirst();
     }
     Path file = scratch.file(".bundle");
-    chain(files, focus, List.of(), List.of(), file);
+    chain(files, focus, List.of(), null, List.of(), file);
     return file;
+  }
+
+  /** Whether an operator's records can reach any of the others. */
+  public static boolean feeds(Plan plan, Plan.Operator operator, Collection<String> others) {
+    return operator.ports().stream()
+        .filter(port -> !port.sink())
+        .anyMatch(port ->
+            others.contains(port.target()) || feeds(plan, plan.operator(port.target()), others));
   }
 
   /** Upstream first. */

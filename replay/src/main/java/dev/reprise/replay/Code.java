@@ -11,10 +11,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /** The code for a replay. Production's is a jar for each version, if a chain crosses an upgrade. */
@@ -58,6 +61,27 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
 
   public static PipelineCode of(byte[] jar, Scratch scratch) throws IOException {
     return PipelineCode.load(Files.write(scratch.file(".jar"), jar));
+  }
+
+  /** Whether a jar holds just the files of the one that all of a bundle's epochs ran. */
+  public static boolean isProductions(Path jar, Bundle bundle, Scratch scratch) throws IOException {
+    List<byte[]> jars = bundle.jars();
+    if (jars.size() != 1) {
+      return false;
+    }
+    try (var ran = new ZipFile(Files.write(scratch.file(".jar"), jars.getFirst()).toFile());
+        var given = new ZipFile(jar.toFile())) {
+      for (var entry : Collections.list(ran.entries())) {
+        var other = given.getEntry(entry.getName());
+        if (other == null
+            || !Arrays.equals(
+                ran.getInputStream(entry).readAllBytes(),
+                given.getInputStream(other).readAllBytes())) {
+          return false;
+        }
+      }
+      return ran.size() == given.size();
+    }
   }
 
   /** What the code builds for an epoch of production's. */

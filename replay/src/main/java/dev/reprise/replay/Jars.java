@@ -17,7 +17,7 @@ import java.util.TreeMap;
 public final class Jars implements Closeable {
   private record Loaded(PipelineCode jar, AttemptClasses nodes) {}
 
-private final Map<StoredObject, Path> files = new HashMap<>();
+  private final Map<StoredObject, Path> files = new HashMap<>();
 
   /** By attempt. */
   private final NavigableMap<Long, Loaded> loaded = new TreeMap<>();
@@ -61,9 +61,9 @@ private final Map<StoredObject, Path> files = new HashMap<>();
   public synchronized void closeBefore(long attempt) throws IOException {
     while (!loaded.isEmpty() && loaded.firstKey() < attempt) {
       Loaded oldest = loaded.pollFirstEntry().getValue();
- try (var _ = oldest.jar) {
- oldest.nodes.close();
- }
+      try (var _ = oldest.jar) {
+        oldest.nodes.close();
+      }
     }
   }
 

@@ -32,7 +32,7 @@ public final class NoChangeHint {
             : contents.chain() == null
                 ? "If the cause is upstream or came earlier, fetch all that led to it: %s -o FILE"
                     .formatted(fetch)
-                : "If the cause came earlier still, fetch with --epochs N. If the fix sends records that production did not, fetch everything upstream: %s --wide -o FILE"
+                : "If the cause came earlier still, go further back: %s --epochs N -o FILE"
                     .formatted(fetch);
     return "If it is a fix, check that the jar was rebuilt. "
         + further

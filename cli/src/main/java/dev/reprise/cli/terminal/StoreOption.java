@@ -13,6 +13,10 @@ public final class StoreOption {
       description = "The cluster's store: a folder or s3://BUCKET/PREFIX. Default: $REPRISE_STORE.")
   @Nullable String url = System.getenv("REPRISE_STORE");
 
+  public boolean isGiven() {
+    return url != null;
+  }
+
   public String url() {
     if (url == null) {
       throw new IllegalArgumentException(

@@ -1,9 +1,9 @@
 package dev.reprise.connect.source;
 
-import java.util.OptionalInt;
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.formats.InputCompression;
 import dev.reprise.store.manifest.Position;
-import dev.reprise.api.connect.Source.Cursor;
+import java.util.OptionalInt;
 
 /** Takes from a stored position in a folder's file the CRC32C of all the bytes before it. */
 public final class ReadChecksum {

@@ -1,10 +1,10 @@
 package dev.reprise.engine.graph;
 
-import dev.reprise.effects.Setters;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.effects.Confined;
 import dev.reprise.effects.ContextLoader;
 import dev.reprise.effects.OwnThreads;
+import dev.reprise.effects.Setters;
 import dev.reprise.effects.code.RedirectingLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
@@ -12,6 +11,7 @@ import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Idleness;
+import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.store.Damaged;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,8 @@ final class ChannelCursor {
   void beginEpoch(Passages sent) {
     sent.carryOn((Signal) waiting.peek());
     waiting = sent;
-    if (idleAtBarrier != null && (sent.peek() == null || (sent.peek() instanceof Signal it && it.idle()))) {
+    if (idleAtBarrier != null
+        && (sent.peek() == null || (sent.peek() instanceof Signal it && it.idle()))) {
       sent.carryOn(idleAtBarrier); // Only production's sender woke.
     }
     idleAtBarrier = null;

@@ -1,32 +1,32 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.data.bytes.Bytes;
-import java.util.HashMap;
-import dev.reprise.store.manifest.TaskSnapshot;
-import dev.reprise.replay.stored.StepReader;
-import dev.reprise.store.Checked;
-import org.jspecify.annotations.Nullable;
-import dev.reprise.replay.bundle.Step;
-import java.io.IOException;
-import dev.reprise.capture.log.LogEntry;
-import dev.reprise.formats.framing.Framing;
-import java.util.List;
-import java.util.BitSet;
-import dev.reprise.store.manifest.Plan;
-import java.util.Map;
-import dev.reprise.replay.stored.Capture;
-import dev.reprise.connect.source.ReadChecksum;
-import dev.reprise.formats.framing.FileText;
-import dev.reprise.replay.bundle.Frame;
-import dev.reprise.data.record.SourceLines;
-import dev.reprise.store.manifest.Position;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.connect.source.ReadChecksum;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.SourceLines;
+import dev.reprise.formats.framing.FileText;
+import dev.reprise.formats.framing.Framing;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.StepReader;
+import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the byte order marks and carriage returns that a source's reader dropped in one epoch, which
- * a log up to release 0.4.0 does not record. The snapshots on either side have the length and
+ * Finds the byte order marks and carriage returns that a source's reader dropped in one epoch,
+ * which a log up to release 0.4.0 does not record. The snapshots on either side have the length and
  * checksum of what was read of each file. Those confirm the bytes, if all of the lines end alike.
  */
 final class DroppedBytes {
@@ -143,15 +143,28 @@ final class DroppedBytes {
     Dropped dropped = found.get(read.partition());
     return dropped == null
         ? read
-        : new LogEntry.Lines(read.partition(), read.name(), read.offset(), read.firstLine(), read.then(), read.context(), read.lines(), dropped.bits(read));
+        : new LogEntry.Lines(
+            read.partition(),
+            read.name(),
+            read.offset(),
+            read.firstLine(),
+            read.then(),
+            read.context(),
+            read.lines(),
+            dropped.bits(read));
   }
 
   private Map<Integer, Dropped> find() throws IOException {
     Map<Integer, FileReads> files = new HashMap<>();
     var steps = new StepReader(capture, task);
     for (Frame frame; (frame = steps.next()) != null; ) {
-      if (frame instanceof Step step && step.cause() instanceof LogEntry.Lines read && read.lines().length() > 0) {
-        files.computeIfAbsent(read.partition(), _ -> new FileReads(read.nameIn(source()), read.offset())).add(read);
+      if (frame instanceof Step step
+          && step.cause() instanceof LogEntry.Lines read
+          && read.lines().length() > 0) {
+        files
+            .computeIfAbsent(
+                read.partition(), _ -> new FileReads(read.nameIn(source()), read.offset()))
+            .add(read);
       }
     }
     Map<String, Sum> starts = sums(capture.starting(), capture.startingPlan());

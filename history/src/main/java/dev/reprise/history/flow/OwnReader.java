@@ -1,14 +1,14 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.replay.verify.Player;
-import dev.reprise.replay.bundle.Event;
-import dev.reprise.data.record.SourceLines;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.verify.Player;
 import dev.reprise.replay.verify.Reframing;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
@@ -100,7 +100,8 @@ final class OwnReader {
         rest);
   }
 
-  private LogEntry.Lines cut(DroppedBytes recorded, Plan.Operator is, LogEntry.Lines read) throws IOException, CannotVerify {
+  private LogEntry.Lines cut(DroppedBytes recorded, Plan.Operator is, LogEntry.Lines read)
+      throws IOException, CannotVerify {
     Plan.Operator was = recorded.source();
     var name = new File(is.name(), read.nameIn(was));
     if (read.firstLine() == 1) {
@@ -167,8 +168,10 @@ final class OwnReader {
     List<Plan.Route> routes = player.replay.routes();
     long number = read.firstLine();
     for (Event line : played.split(routes)) {
-      if (lines.first <= number && number <= lines.last
-          && line.outputs().stream().anyMatch(it -> ports.contains(routes.get(it.route()).port()))) {
+      if (lines.first <= number
+          && number <= lines.last
+          && line.outputs().stream()
+              .anyMatch(it -> ports.contains(routes.get(it.route()).port()))) {
         long epoch = player.opening.header().epoch();
         throw new CannotVerify(
             "in epoch %s this code makes a dead letter of line %s of %s, and an earlier release's capture does not show whether that line has a byte order mark or a carriage return. Start from epoch %s, or read the input again with `reprise fork --from-epoch`"

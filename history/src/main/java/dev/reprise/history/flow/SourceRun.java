@@ -1,6 +1,5 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.replay.CannotVerify;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.capture.log.LogEntry;
@@ -14,6 +13,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.IdleWatermark;
 import dev.reprise.engine.task.SourceTask;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;

@@ -169,7 +169,9 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   /** Null unless production's task read files, which this code may cut in another way. */
   private @Nullable DroppedBytes readerOfFiles(Capture capture) {
     String url = capture.version().submission().inputs().get(self.operator().name());
-    return recorded != null && url != null && Connectors.isFolder(url) ? new DroppedBytes(capture, recorded) : null;
+    return recorded != null && url != null && Connectors.isFolder(url)
+        ? new DroppedBytes(capture, recorded)
+        : null;
   }
 
   abstract KeyedState state();

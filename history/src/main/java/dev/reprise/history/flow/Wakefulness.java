@@ -49,8 +49,10 @@ final class Wakefulness {
   }
 
   static Set<Integer> deadLetterPorts(Dataflow dataflow, Plan.Task task) {
-    return dataflow.stage(task.operator().name()).logic() instanceof Logic.Source<?> source && source.deadLetters() != null
-        ? FusedStep.ports(source.deadLetters().steps()) : Set.of();
+    return dataflow.stage(task.operator().name()).logic() instanceof Logic.Source<?> source
+            && source.deadLetters() != null
+        ? FusedStep.ports(source.deadLetters().steps())
+        : Set.of();
   }
 
   /** A partition has brought a record with a time, or an attempt begins with it awake. */

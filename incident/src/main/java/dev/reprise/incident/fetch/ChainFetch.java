@@ -25,6 +25,7 @@ import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,11 +131,13 @@ final class ChainFetch {
 
   private Contents write(Path file, Jars jars) throws IOException, CannotVerify {
     var focus = new Contents.Focus(selection.id().strip(), begin());
+    Set<String> ends = Set.copyOf(wanted.keySet());
     List<Path> parts = new ArrayList<>();
     for (Plan.Operator operator : plan.operators().reversed()) {
       List<Path> own = new ArrayList<>();
       String name = operator.name();
-      boolean wide = selection.width() == Selection.Chain.Width.ALL && feeds(operator);
+      boolean wide =
+          selection.width() == Selection.Chain.Width.ALL && ChainParts.feeds(plan, operator, ends);
       if (wide && (operator.kind() == Plan.Kind.SOURCE || window.versions(name).size() == 1)) {
         whole(name, own);
       } else if (operator.kind() == Plan.Kind.SOURCE) {
@@ -152,12 +155,40 @@ final class ChainFetch {
       }
       parts.addAll(0, own.stream().filter(Files::exists).toList());
     }
-    long from;
+    List<Contents> taken;
     try (ChainParts all = ChainParts.open(parts)) {
-      from = all.all().stream().mapToLong(it -> it.contents().firstEpoch()).min().orElseThrow();
+      taken = all.all().stream().map(Bundle::contents).toList();
     }
+    long from = taken.stream().mapToLong(Contents::firstEpoch).min().orElseThrow();
     List<byte[]> code = window.jars(Math.min(from, start.epoch()));
-    return ChainParts.chain(parts, focus, List.copyOf(limits), code, file);
+    return ChainParts.chain(
+        parts, focus, List.copyOf(limits), omitted(taken, ends, from), code, file);
+  }
+
+  /** As {@link Contents.Chain#omitted}, for a chain that leads to the operators in {@code ends}. */
+  private Map<String, Long> omitted(List<Contents> taken, Set<String> ends, long from) {
+    Map<String, Long> omitted = new TreeMap<>();
+    long to = taken.stream().mapToLong(Contents::lastEpoch).max().orElseThrow();
+    for (Plan.Operator operator : plan.operators()) {
+      if (selection.width() == Selection.Chain.Width.ALL
+          || !ChainParts.feeds(plan, operator, ends)) {
+        continue;
+      }
+      String name = operator.name();
+      List<Contents> own = taken.stream().filter(it -> it.operator().equals(name)).toList();
+      long recorded =
+          window.epochs(name).subSet(from, true, to, true).stream()
+              .flatMap(it -> window.capture(it).closing().stream())
+              .filter(it -> it.operator().equals(name))
+              .mapToLong(TaskSnapshot::events)
+              .sum();
+      long lacking = recorded - own.stream().mapToLong(Contents::events).sum();
+      // Several parts of one task each have its changes to a table, so their sum proves nothing.
+      if (lacking != 0 || (own.size() > 1 && !TableCopies.keys(plan, name).isEmpty())) {
+        omitted.put(name, Math.max(1, lacking));
+      }
+    }
+    return omitted;
   }
 
   private void keyed(String operator, Set<Seen> events, Jars jars, List<Path> files)
@@ -253,14 +284,6 @@ final class ChainFetch {
       }
     }
     return event.number;
-  }
-
-  /** Whether an operator's records can reach that of the event. */
-  private boolean feeds(Plan.Operator operator) {
-    return operator.ports().stream()
-        .anyMatch(port ->
-            !port.sink()
-                && (port.target().equals(start.operator()) || feeds(plan.operator(port.target()))));
   }
 
   private void whole(String operator, List<Path> files) throws IOException, CannotVerify {

@@ -52,6 +52,9 @@ class ChangedSpreadingTest {
 
   @TempDir Path dir;
 
+  /** The wide form of the last chain. */
+  private Path wide;
+
   private Path chain(String hot) throws Exception {
     Set<String> all = hot.isEmpty() ? Set.of("in", "count") : Set.of("in", "count-hot", "count");
     try (var run = new Recording(dir, 1).set(Map.of("hot", hot)).use(Counts.class, Map.of())) {
@@ -59,6 +62,7 @@ class ChangedSpreadingTest {
       run.feed(Collections.nCopies(3, new Bank.Payment(2, "end", "b", 1000, 1)));
       run.awaitLines(6).commit().stop();
       String line = run.find("\"account\":\"ann\",\"payments\":4").getFirst().id();
+      wide = run.fetch(new Selection.Chain(line, null, Selection.Chain.Width.ALL));
       return run.fetch(new Selection.Chain(line, null, Selection.Chain.Width.CHEAP));
     }
   }
@@ -66,7 +70,9 @@ class ChangedSpreadingTest {
   @ParameterizedTest
   @CsvSource({"'', ann", "'', bob", "bob, ''"})
   void theSameResultsAreIdentical(String was, String is) throws Exception {
-    Verdict verdict = Replay.run(chain(was), null, new Answers().set(Map.of("hot", is)), null);
+    Verdict verdict =
+        Replay.judge(chain(was), null, new Answers().set(Map.of("hot", is)), null, (_, _) -> wide)
+            .verdict();
 
     assertThat(verdict.verdict()).as("%s", verdict).isEqualTo(Verdict.Outcome.IDENTICAL);
   }

@@ -2,6 +2,7 @@ package dev.reprise.replay.bundle;
 
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,8 +64,11 @@ public record Contents(
    *
    * @param operators each comes after those that feed it
    * @param limits where the chain stops short, and why
+   * @param omitted how many events the chain lacks in its epochs, of each operator that can send
+   *     into it and that it lacks any of. Null if that was not counted, as up to release 0.4.0
    */
-  public record Chain(List<String> operators, List<String> limits) {
+  public record Chain(
+      List<String> operators, List<String> limits, @Nullable Map<String, Long> omitted) {
     /**
      * The limit of a wide chain that lacks an operator's whole tasks. Replay looks for its words.
      */

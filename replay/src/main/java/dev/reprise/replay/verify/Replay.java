@@ -15,6 +15,7 @@ import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.Divergence;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,13 +24,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replays a bundle, with no store and no cluster. */
+/** Replays a bundle, which needs no store and no cluster. */
 public final class Replay {
   private static final int MOST_CAUSES = 4;
   private static final int MOST_FRAMES = 12;
+  private static final String WIDENED =
+      "With this code, events that the given chain lacks affect it, so a wide chain from the store"
+          + " was replayed in its place. To keep a test of them, fetch with --wide.";
 
   private Replay() {}
 
@@ -47,6 +50,19 @@ public final class Replay {
   /** As the shorter form, with answers to lookups that production did not make. */
   public static Verdict run(
       Path file, @Nullable Path jar, Answers answers, @Nullable OutputStream print) {
+    return judge(file, jar, answers, print, WideChains.NONE).verdict;
+  }
+
+  /** A verdict, and the bundle that it is of: the given one, or a wide chain in its place. */
+  public record Judged(Verdict verdict, Path bundle) {}
+
+  /** As {@code run}, but other code is also run on what a narrow chain lacks upstream. */
+  public static Judged judge(
+      Path file,
+      @Nullable Path jar,
+      Answers answers,
+      @Nullable OutputStream print,
+      WideChains store) {
     String scope = file.toString();
     boolean unchanged = jar == null && answers.parameters().isEmpty();
     try (Bundle bundle = Bundle.open(file);
@@ -62,57 +78,78 @@ public final class Replay {
           Verdict found =
               StateDiff.explain(
                   run(bundle, code, production, scratch, print), bundle, code, bundle, scratch);
-          return unchanged ? EarlierCopies.allowFor(found, bundle, code, scratch) : found;
+          return new Judged(
+              unchanged ? EarlierCopies.allowFor(found, bundle, code, scratch) : found, file);
+        } else if (unchanged) {
+          Verdict found = run(bundle, code, production, scratch, print);
+          found = EarlierCopies.allowFor(found, bundle, code, scratch);
+          return new Judged(
+              found.verdict() == Verdict.Outcome.DIVERGED
+                  ? unlessInDoubt(found, bundle, code, production, scratch)
+                  : found,
+              file);
         }
-        Verdict verdict = chain(bundle, code, production, scratch, print);
-        if (unchanged) {
-          verdict = EarlierCopies.allowFor(verdict, bundle, code, scratch);
+        Verdict verdict =
+            unlessInDoubt(
+                chain(bundle, code, production, scratch), bundle, code, production, scratch);
+        // A kept test's bundle has no jar, and claims only what its own events give.
+        if (production != null
+            && ranToTheEnd(verdict)
+            && !(jar != null
+                && answers.parameters().isEmpty()
+                && Code.isProductions(jar, bundle, scratch))) {
+          try (var omitted = new OmittedEvents(bundle, scratch)) {
+            try {
+              Path wide = omitted.isEmpty() ? null : omitted.run(verdict, store, code, production);
+              if (wide != null) {
+                return new Judged(run(wide, jar, answers, print).noting(WIDENED), wide);
+              }
+            } catch (CannotVerify e) {
+              verdict = omitted.unchecked(verdict, e.getMessage());
+            } catch (IOException | RuntimeException e) {
+              verdict = omitted.unchecked(verdict, new CannotVerify(e).getMessage());
+            }
+          }
         }
-        boolean isOther = jar != null || !answers.parameters().isEmpty();
-        boolean identical = verdict.verdict() == Verdict.Outcome.IDENTICAL;
-        String missed = identical && isOther ? untried(bundle.contents().chain()) : null;
-        if (missed == null
-            && (identical ? isOther : verdict.verdict() == Verdict.Outcome.DIVERGED)) {
-          missed = missed(bundle, code, production, scratch);
-        }
-        return missed == null ? verdict : Verdict.cannotVerify(scope, new CannotVerify(missed));
+        printChain(bundle, code, scratch, print);
+        return new Judged(verdict, file);
       }
     } catch (CannotVerify e) {
-      return Verdict.cannotVerify(scope, e);
+      return new Judged(Verdict.cannotVerify(scope, e), file);
     } catch (IOException | RuntimeException e) {
-      return Verdict.cannotVerify(scope, new CannotVerify(e));
+      return new Judged(Verdict.cannotVerify(scope, new CannotVerify(e)), file);
     }
   }
 
-  /** Why a chain can't show what comes of a divergence in its later parts, or null. */
-  private static @Nullable String missed(
+  private static boolean ranToTheEnd(Verdict verdict) {
+    Divergence first = verdict.divergence();
+    return verdict.verdict() != Verdict.Outcome.CANNOT_VERIFY
+        && (first == null
+            || (first.kind() != Divergence.Kind.EXCEPTION
+                && first.kind() != Divergence.Kind.UNRECORDED));
+  }
+
+  /** The verdict, unless the chain can't show what comes of a change in its later parts. */
+  private static Verdict unlessInDoubt(
+      Verdict verdict,
       Bundle chain,
       Supplier<PipelineDefinition> code,
       @Nullable Supplier<PipelineDefinition> production,
       Scratch scratch)
       throws IOException {
+    if (verdict.verdict() == Verdict.Outcome.CANNOT_VERIFY) {
+      return verdict;
+    }
     try (ChainParts parts = ChainParts.of(chain, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES).against(production)) {
       while (rerun.doubt() == null && rerun.next() != null) {}
-      return rerun.doubt();
+      String doubt = rerun.doubt();
+      return doubt == null
+          ? verdict
+          : Verdict.cannotVerify(verdict.scope(), new CannotVerify(doubt));
     } catch (CannotVerify | RuntimeException e) {
-      return null; // The divergence stands, and a list of the changes says what stopped it.
+      return verdict; // A divergence stands, and a list of the changes says what stopped it.
     }
-  }
-
-  /** Why other code may differ from production's though it matches all of a chain, or null. */
-  private static @Nullable String untried(Contents.Chain chain) {
-    return chain.operators().stream()
-        .flatMap(sender ->
-            chain.operators().stream()
-                .flatMap(it ->
-                    Stream.of(
-                        Contents.Chain.lacksDroppedLines(sender, it),
-                        Contents.Chain.lacksSilentKeys(sender, it))))
-        .filter(chain.limits()::contains)
-        .findFirst()
-        .map(it -> "every event matched. " + it)
-        .orElse(null);
   }
 
   /** Only a whole task has the digest of all its states. A crash has no state to compare. */
@@ -136,7 +173,8 @@ public final class Replay {
       @Nullable OutputStream out)
       throws IOException, CannotVerify {
     if (bundle.contents().chain() != null) {
-      return chain(bundle, code, production, scratch, out);
+      printChain(bundle, code, scratch, out);
+      return chain(bundle, code, production, scratch);
     }
     try (var verifier = new Verifier(bundle, code, scratch)) {
       if (out == null) {
@@ -197,24 +235,9 @@ public final class Replay {
       Bundle bundle,
       Supplier<PipelineDefinition> code,
       @Nullable Supplier<PipelineDefinition> production,
-      Scratch scratch,
-      @Nullable OutputStream out)
+      Scratch scratch)
       throws IOException, CannotVerify {
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
-      if (out != null) {
-        try (var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
-          for (Rerun.Round round; (round = rerun.next()) != null; ) {
-            for (HandledEvent event : round.played()) {
-              print(
-                  event.writes(),
-                  List.of(event.event()),
-                  event.log().operator().equals(bundle.contents().operator()),
-                  out);
-            }
-          }
-        }
-        out.flush();
-      }
       String scope = bundle.contents().scope();
       long events = 0;
       long outputs = 0;
@@ -244,6 +267,24 @@ public final class Replay {
               Verifier.compared(bundle.contents(), byFingerprint),
               null);
     }
+  }
+
+  private static void printChain(
+      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
+      throws IOException, CannotVerify {
+    if (out == null) {
+      return;
+    }
+    try (ChainParts parts = ChainParts.of(bundle, scratch);
+        var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
+      for (Rerun.Round round; (round = rerun.next()) != null; ) {
+        for (HandledEvent event : round.played()) {
+          boolean last = event.log().operator().equals(bundle.contents().operator());
+          print(event.writes(), List.of(event.event()), last, out);
+        }
+      }
+    }
+    out.flush();
   }
 
   /** Prints sinks' lines, and if the operator is the {@code last} and has none, its records. */

@@ -52,6 +52,17 @@ public record Verdict(
     return new Verdict(Outcome.CANNOT_VERIFY, scope, 0, 0, cause.getMessage(), null);
   }
 
+  /** The same, with another line of detail. */
+  Verdict noting(String line) {
+    return new Verdict(
+        verdict,
+        scope,
+        events,
+        outputs,
+        detail == null ? line : detail + "\n  " + line,
+        divergence);
+  }
+
   public int exitCode() {
     return verdict.exitCode();
   }

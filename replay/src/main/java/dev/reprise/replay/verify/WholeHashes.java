@@ -80,7 +80,8 @@ public final class WholeHashes implements Tape {
       return new Copy(files.getFirst(), reproduced);
     }
     Path chain = scratch.file(".bundle");
-    ChainParts.chain(files, whole.output(), whole.chain().limits(), List.of(), chain);
+    ChainParts.chain(
+        files, whole.output(), whole.chain().limits(), whole.chain().omitted(), List.of(), chain);
     return new Copy(chain, reproduced);
   }
 
