@@ -59,8 +59,6 @@ Each commit still names the latest 500 deleted files. A step back and a restore 
 Rows from earlier releases have no trail, so they answer "unknown" more often. Under the name of a file that 0.3.0 deleted, or that 0.4.0 forgot, every shorter file asks.
 Release 0.4.0 also forgot those files' ids, so an unknown file that is no newer than they were asks too. That time no longer moves.
 
-A file that is overwritten in place with the same start keeps its id, and looks as if it had been touched or had grown. It counts as the same file.
-
 ## A slow rename on S3 can't be told from two batches
 
 Take two producers. The first renames `a` to `b`, which S3 offers only as a copy and a deletion. The second writes two equal batches, `a` and `b`, and its cleaner deletes `a` once its records are published.
@@ -106,4 +104,35 @@ Before the fixes, both runs in a directory stopped for good, after 12 and 18 fil
 Only a file that had given records was compared by its id. An unread one was known by its length and last bytes, and one whose reading was rolled back by the bytes that were read.
 So under `repeats=new`, an equal or longer successor passed for it, and its records were lost in silence. All 16 variants in `ReplacedFileTest` showed that.
 Both are now compared by their ids under that option, and stop the input as a half-read file does. A file whose first records may be mended is left out.
-So are the files that a step back or a restore must read again, since their way on is to put back a copy, which has another id.
+
+## What a step back owes
+
+The files that a step back must read again were known by their last 256 bytes alone, since the way on from a deletion is a copy, which has another id. Ten new cases of `ReadSinceTest` ran on without a word.
+A later batch with equal bytes passed for the deleted one, even one that was asking at that moment. So did a file that only ended alike.
+
+The commits record each file's id, length and time. If they match, nothing more is read. Otherwise the whole checksum is compared, from the committed position on. A file that passes stops the input exactly
+where a pipeline that had not stepped back would have asked, or taken it for new.
+
+| How the owner answers | Verdict |
+|---|---|
+| Leave out `repeats=new`, as after a rollback | It has no meaning without that option. |
+| Believe a file that comes after `status` has said to put it back | A feed of equal batches would answer by itself. |
+| `reprise answer` | A question is a partition of which nothing has been read, and lives in a commit. An owed file may be half read, and nothing may commit without it. |
+| `put-back=`, beside `lost=` | Chosen, and the only one built. It lapses with the first commit. |
+
+The same work showed that after a rollback, a file that had been rotated to a hidden name counted as still there to read, so its equal successor passed for it.
+
+## Overwriting in place
+
+`cp batch in/a` keeps the inode and the time of birth. Take a file with the bytes X, all read, and a reader that does not look for a moment, as when its pipeline is stopped.
+
+- One producer appends Y. Another truncates the file and writes XY. Both leave the same bytes, inode and times. The first is owed Y, and under `repeats=new` the second is owed XY.
+  Asking would stop every log at every line, so the file is read on. That is an assumption of the guarantees. Notifications from the kernel would not help a stopped pipeline, or one on NFS.
+- One producer touches the file. Another truncates it and writes X. These too leave the same, but both differ from a file that was left alone, so the file now asks. The price is that `touch` holds the watermark until somebody answers, or by default until the file grows.
+- If the time is put back too, only the time of the inode's change moves, as it does for `chmod`, a link or a backup's attribute. We don't ask about those.
+
+A write sets the time just before the length, so a listing can fall between them. A second listing must agree, and if it does, the cost is a question.
+
+A reader that saw the file cut used to fail, and its next attempt found XY and read on. Under `repeats=new` the failure now leaves a note, and the file asks. Ten cases of `ReplacedFileTest` failed first.
+
+A model that had not written them checked the changes to `LedgerModelTest`. The model still demands exact records and questions. But its seeds had been halved, so they are 36 again.

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 public record FolderUrl(String folder, boolean follow) {
   private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
   private static final int MOST_PIECES = 8;
+  private static final String PUT_BACK = "put-back";
   private static final String NEW = "new.";
   private static final String REPEAT = "repeat.";
 
@@ -91,7 +92,8 @@ public record FolderUrl(String folder, boolean follow) {
                 .filter(it -> it.startsWith(answer))
                 .map(it -> it.substring(answer.length()))
                 .collect(toSet());
-    return new FileAnswers(alwaysNew, questions.apply(NEW), questions.apply(REPEAT));
+    return new FileAnswers(
+        alwaysNew, questions.apply(NEW), questions.apply(REPEAT), takeFiles(options, PUT_BACK));
   }
 
   private static List<String> takeAnswered(Options options) {
@@ -114,6 +116,7 @@ public record FolderUrl(String folder, boolean follow) {
   public static String withoutLapsed(String inputUrl) {
     var options = new Options(inputUrl);
     takeLost(options);
+    takeFiles(options, PUT_BACK);
     return parse(inputUrl).follow ? options.rest() : inputUrl;
   }
 
@@ -170,7 +173,11 @@ public record FolderUrl(String folder, boolean follow) {
   }
 
   private static Set<String> takeLost(Options options) {
-    String files = options.take("lost", ".+", "files' names, URL-encoded, with commas between");
+    return takeFiles(options, "lost");
+  }
+
+  private static Set<String> takeFiles(Options options, String option) {
+    String files = options.take(option, ".+", "files' names, URL-encoded, with commas between");
     return files == null
         ? Set.of()
         : Stream.of(files.split(",")).map(file -> URLDecoder.decode(file, UTF_8)).collect(toSet());

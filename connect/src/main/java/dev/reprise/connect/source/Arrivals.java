@@ -8,6 +8,7 @@ import dev.reprise.store.manifest.LedgerSnapshot.Question;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ final class Arrivals {
           + " where it was left. If its first records are new too, put them in a file of another"
           + " name; if they always are, add repeats=new to the input's options";
 
+  private static final String IN_PLACE =
+      "was either touched, or overwritten with the bytes that were read from it";
+
   /** So much of a question's id stands for the file's arrival, and the rest for its bytes. */
   private static final int ARRIVAL_DIGITS = 16;
 
@@ -54,6 +58,9 @@ final class Arrivals {
 
     /** Whether it has no record, or part of one, that could be new. */
     boolean owesNothing;
+
+    /** Whether it may be the very file that left, and so asks even if repeats are new. */
+    boolean inPlace;
   }
 
   private final FolderSource source;
@@ -65,6 +72,9 @@ final class Arrivals {
   private final Set<String> calledNew;
 
   private final Map<String, Waiting> waiting = new TreeMap<>();
+
+  /** The files, yet to be judged, that may have been written over the last of their names. */
+  private final Set<String> inPlace = new HashSet<>();
 
   /** The questions of the last commit, by their files. */
   private final Map<String, Question> committed;
@@ -103,6 +113,7 @@ final class Arrivals {
     var held = new Waiting();
     Question asked = committed.get(file.name);
     held.question = asked;
+    held.inPlace = asked != null && asked.reason().equals(IN_PLACE);
     held.owesNothing =
         file.read.all()
             || (asked != null
@@ -159,6 +170,11 @@ final class Arrivals {
     ledger.left(name, read.offset() == 0 ? null : read.generation(lines, gaveRecords));
   }
 
+  /** Says that the file which has just left may only have been touched. */
+  void cameInPlace(String name) {
+    inPlace.add(name);
+  }
+
   /** Returns what counts as read of the file already, or null if it must wait. */
   @Nullable FileGeneration judge(String name, Entry entry) throws IOException {
     Waiting before = waiting.put(name, new Waiting());
@@ -173,6 +189,7 @@ final class Arrivals {
     var file = new Waiting();
     file.listed = entry;
     file.scan = scan;
+    file.inPlace = inPlace.remove(name) || (before != null && before.inPlace);
     FileGeneration start =
         likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
             ? NEW
@@ -219,14 +236,24 @@ final class Arrivals {
       throws IOException {
     FileGeneration extended = likeness.extended();
     FileGeneration last = use.last();
-    if (last != null && extended != null && isSameFile(last, scan, entry)) {
+    if (calledNew.contains(arrival(scan.name, use))) {
+      return NEW;
+    }
+    // If repeats are new, more bytes settle nothing: a longer batch starts alike too.
+    boolean mustAsk = file.inPlace && answers.alwaysNew();
+    if (!mustAsk
+        && last != null
+        && extended != null
+        && isSameFile(last, scan, entry)
+        && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
       return last;
     }
-    if (answers.alwaysNew() || calledNew.contains(arrival(scan.name, use))) {
+    if (answers.alwaysNew() && !mustAsk) {
       return NEW;
     }
     // Release 0.1.0 took no checksum of what it read, so nothing shows that a file extends that.
     if (last != null
+        && !mustAsk
         && last.equals(extended)
         && entry.length() > last.length()
         && !likeness.mayBePart()
@@ -240,7 +267,7 @@ final class Arrivals {
       file.owesNothing = scan.isBare();
       return null;
     }
-    Question question = question(scan, likeness, use);
+    Question question = question(scan, likeness, use, file.inPlace);
     if (!answers.repeats().contains(question.id()) && !question.id().equals(use.dismissed())) {
       file.question = question;
       return null;
@@ -269,14 +296,16 @@ final class Arrivals {
         && Likeness.startsWith(ReadSoFar.of(last), scan);
   }
 
-  private static Question question(FileScan scan, Likeness likeness, Ledger.Use use)
-      throws IOException {
+  private static Question question(
+      FileScan scan, Likeness likeness, Ledger.Use use, boolean inPlace) throws IOException {
     FileGeneration extended = likeness.extended();
     boolean part = extended == null || likeness.mayBePart();
     long shared = part ? scan.length() : Objects.requireNonNull(extended).length();
     String reason;
     if (likeness.provesNew()) {
       reason = "is no newer than files whose ids release 0.4.0 forgot, and may be one renamed";
+    } else if (inPlace) {
+      reason = IN_PLACE;
     } else if (part) {
       reason = "may be the start of a longer file of that name that was read";
     } else if (shared == scan.length()) {
@@ -306,12 +335,15 @@ final class Arrivals {
   }
 
   private String sentence(Question first, int count) {
-    return "%s in %s %s, so it waits%s. Say with `reprise answer` whether its records are new or a repeat. If such files are always new, add repeats=new to the input's options"
+    return "%s in %s %s, so it waits%s. Say with `reprise answer` whether its records are new or a repeat%s"
         .formatted(
             first.file(),
             source.folder.url(),
             first.reason(),
-            count == 1 ? "" : ", as do at least " + (count - 1) + " more");
+            count == 1 ? "" : ", as do at least " + (count - 1) + " more",
+            first.reason().equals(IN_PLACE)
+                ? ""
+                : ". If such files are always new, add repeats=new to the input's options");
   }
 
   /** Adds a sentence for each file that was lately written again and read on. */

@@ -105,6 +105,7 @@ final class FileFate {
     String other = otherName();
     if (other == null) {
       if (now != null && !intact) {
+        file.noteChanged();
         throw file.changed();
       }
       if (now == null && !file.read.all()) {
@@ -135,6 +136,7 @@ final class FileFate {
       file.owe();
       throw renamedAway(source, file.name, other);
     } else if (now != null && !intact) {
+      file.noteChanged();
       throw file.changed();
     }
     return intact;

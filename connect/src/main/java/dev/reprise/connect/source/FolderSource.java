@@ -33,7 +33,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,7 +187,7 @@ public final class FolderSource implements Source {
     }
     if (name.matches(".*[?&][\\w.]+=.*")) {
       throw new IllegalArgumentException(
-          "%s is not an option of an input folder; give follow, files, lost, repeats, rate or idle"
+          "%s is not an option of an input folder; give follow, files, lost, put-back, repeats, rate or idle"
               .formatted(name.substring(name.indexOf('?') + 1)));
     }
   }
@@ -239,10 +238,11 @@ public final class FolderSource implements Source {
 
   static String lostOption(String... names) {
     return "lost=%s to the input's options with `reprise upgrade --in`"
-        .formatted(
-            Stream.of(names)
-                .map(it -> URLEncoder.encode(it, UTF_8))
-                .collect(Collectors.joining(",")));
+        .formatted(asOption(List.of(names)));
+  }
+
+  static String asOption(List<String> names) {
+    return names.stream().map(it -> URLEncoder.encode(it, UTF_8)).collect(Collectors.joining(","));
   }
 
   /** A hash of what differs once the file has been written to. */
@@ -272,6 +272,16 @@ public final class FolderSource implements Source {
     } catch (NoSuchFileException _) {
       return true;
     }
+  }
+
+  /** Whether the same file has another time of writing, though it has not grown. */
+  boolean isTouched(String name, FileTraits was, FolderListing.Entry now, long directory)
+      throws IOException {
+    return was.id().isKnown()
+        && was.id().number() == now.id().number()
+        && was.length() == now.length()
+        && was.modifiedMillis() != now.modifiedMillis()
+        && !isAnotherFile(name, was, now, directory);
   }
 
   FileId objectId(String name, FolderListing.Entry listed) throws IOException {

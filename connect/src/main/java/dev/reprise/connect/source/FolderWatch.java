@@ -149,6 +149,13 @@ final class FolderWatch {
     return means.answers().alwaysNew();
   }
 
+  /** Whether its owner says that a file stands for the one which a step back must read again. */
+  boolean isPutBack(String name) {
+    return !started
+        && means.answers().putBack().contains(name)
+        && seen.owedAfterStepBack(name) != null;
+  }
+
   FolderListing listing() {
     return listing;
   }
@@ -355,12 +362,16 @@ final class FolderWatch {
     long now = System.currentTimeMillis();
     for (FollowedFile file : List.copyOf(open.values())) {
       if (!waitsFor(file.name) && !stays(file, recent)) {
+        boolean inPlace = file.showsOverwritingIn(listing);
         retire(file, now);
+        if (inPlace) {
+          arrivals.cameInPlace(file.name);
+        }
       }
     }
 
     if (!started) {
-      new OwedFiles(source, listing, open).check(seen, owns, repeatsAreNew());
+      new OwedFiles(source, listing, open).check(seen, owns, means.answers());
     }
     if (round == 1) {
       formerNames.recall(listing);

@@ -95,8 +95,11 @@ final class FollowedFile extends FileReader {
    */
   boolean hasSuccessorIn(FolderListing listing) throws IOException {
     Entry now = listing.inputs.get(name);
-    if (now == null) {
+    if (now == null || watch.isPutBack(name)) {
       return false;
+    }
+    if (mayBeOverwrittenIn(listing)) {
+      return true;
     }
     long directory = listing.directoryInode();
     if (watch.repeatsAreNew()) {
@@ -111,6 +114,31 @@ final class FollowedFile extends FileReader {
         && now.length() == read.traits().length()
         && source.isAnotherFile(name, read.traits(), now, directory)
         && read.startsFile(folder, name);
+  }
+
+  /** Whether it still has all that was read, but may have been given those bytes a second time. */
+  private boolean mayBeOverwrittenIn(FolderListing listing) throws IOException {
+    return showsOverwritingIn(listing) && read.startsFile(folder, name);
+  }
+
+  boolean showsOverwritingIn(FolderListing listing) throws IOException {
+    Entry now = listing.inputs.get(name);
+    if (now == null || !gaveRecords() || read.from() > 0) {
+      return false;
+    }
+    long directory = listing.directoryInode();
+    return watch.repeatsAreNew() && watch.seen.sawChanged(name)
+        ? !source.isAnotherFile(name, read.traits(), now, directory)
+        : read.all()
+            && now.length() == read.offset()
+            && source.isTouched(name, read.traits(), now, directory);
+  }
+
+  /** If repeats are new, the next attempt must not take the same bytes for the same records. */
+  void noteChanged() throws IOException {
+    if (watch.repeatsAreNew() && gaveRecords()) {
+      watch.seen.changed(name);
+    }
   }
 
   /** Whether bytes that were just read, up to that length, may be those of a later file. */
@@ -213,6 +241,9 @@ final class FollowedFile extends FileReader {
   void failed(Exception failure) {
     try {
       watch.seen.takeBack(name, before);
+      if (failure instanceof Changed) {
+        noteChanged();
+      }
       allowMending();
       watch.seen.await();
     } catch (IOException e) {

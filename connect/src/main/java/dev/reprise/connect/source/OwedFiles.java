@@ -26,7 +26,8 @@ final class OwedFiles {
     this.open = open;
   }
 
-  void check(SeenFiles seen, Predicate<String> owns, boolean repeatsAreNew) throws IOException {
+  void check(SeenFiles seen, Predicate<String> owns, FileAnswers answers) throws IOException {
+    List<String> doubtful = new ArrayList<>();
     List<String> succeeded = new ArrayList<>();
     for (var each : seen.claim(owns).entrySet()) {
       String name = each.getKey();
@@ -41,8 +42,14 @@ final class OwedFiles {
             check(name, reached, seen.wasBegun(name));
           }
         }
-        if (repeatsAreNew && hasSuccessor(name, seen.owedAfterRollback(name))) {
+        if (answers.alwaysNew() && hasSuccessor(name, seen.owedAfterRollback(name))) {
           succeeded.add(name);
+        }
+        ReadSoFar owed = seen.owedAfterStepBack(name);
+        if (owed != null
+            && !answers.putBack().contains(name)
+            && mayBeLaterBatch(name, owed, answers.alwaysNew())) {
+          doubtful.add(name);
         }
       }
     }
@@ -56,13 +63,55 @@ final class OwedFiles {
     if (!succeeded.isEmpty()) {
       throw source.missing(succeeded, FileFate.SUCCEEDED_TOO_SOON);
     }
+    if (!doubtful.isEmpty()) {
+      throw new IOException(
+          "%s in %s has the bytes that must be read again, but has been written since, so it could be a later batch. If it is the earlier one, add put-back=%s to the input's options. To go on without the earlier one, add %s"
+              .formatted(
+                  doubtful.getFirst(),
+                  source.folder.url(),
+                  FolderSource.asOption(doubtful),
+                  FolderSource.lostOption(doubtful.toArray(String[]::new))));
+    }
+  }
+
+  /** Whether the pipeline would not just have read on in it, had it not stepped back. */
+  private boolean mayBeLaterBatch(String name, ReadSoFar owed, boolean repeatsAreNew)
+      throws IOException {
+    Entry now = listing.inputs.get(name);
+    if (now == null) {
+      return false;
+    }
+    boolean equal = now.length() == owed.offset() && now.length() == owed.traits().length();
+    return ((equal || repeatsAreNew) && hasSuccessor(name, owed.traits()))
+        || (equal && source.isTouched(name, owed.traits(), now, listing.directoryInode()));
   }
 
   private boolean hasSuccessor(String name, FileTraits owed) throws IOException {
     Entry now = listing.inputs.get(name);
     return now != null
         && source.isAnotherFile(name, owed, now, listing.directoryInode())
-        && (source.remote || nameOf(owed.id()) == null); // A renamed file is still there to read.
+        && (source.remote || !isStillInput(owed.id()));
+  }
+
+  private boolean isStillInput(FileId id) throws IOException {
+    String name = nameOf(id);
+    return name != null && listing.inputs.containsKey(name);
+  }
+
+  /** The patrol checks what lies before the committed position, so that is not read here. */
+  private boolean hasAll(String name, Entry now, ReadSoFar reached) throws IOException {
+    FileTraits was = reached.traits();
+    FollowedFile file = open.get(name);
+    boolean untouched =
+        was.modifiedMillis() == now.modifiedMillis()
+            && was.length() == now.length()
+            && was.id().equals(source.remote ? now.version() : now.id());
+    if (untouched || (file != null && reached.leadsTo(file.read))) {
+      return reached.isLastIn(source.folder, name);
+    }
+    return file != null && file.read.leadsTo(reached) && file.read.from() == reached.from()
+        ? reached.followsIn(source.folder, name, file.read)
+        : reached.startsFile(source.folder, name);
   }
 
   /** One file can't stand for two that had its name, even if their bytes were equal. */
@@ -78,7 +127,7 @@ final class OwedFiles {
   private void check(String name, ReadSoFar reached, boolean begun) throws IOException {
     Entry entry = listing.inputs.get(name);
     FileId id = reached.traits().id();
-    if (entry != null && reached.isLastIn(source.folder, name)) {
+    if (entry != null && hasAll(name, entry, reached)) {
       // Where nothing was read, the bytes can't show that the name is now another file's.
       String other = reached.offset() > 0 || entry.id().equals(id) ? null : nameOf(id);
       if (other != null
@@ -100,7 +149,7 @@ final class OwedFiles {
     if (other != null && !listing.inputs.containsKey(other)) {
       throw FileFate.renamedAway(source, name, other);
     }
-    if (other == null || !reached.isLastIn(source.folder, other)) {
+    if (other == null || !reached.startsFile(source.folder, other)) {
       missing.add(name);
     }
   }

@@ -79,7 +79,10 @@ public final class ReadByAnother {
         .filter(name -> requireNonNull(listing.entry(name)).id().equals(id))
         .forEach(names::add);
     for (String name : names) {
-      if (listing.inputs.containsKey(name) && read.isLastIn(folder, name)) {
+      FolderListing.Entry now = listing.inputs.get(name);
+      boolean same =
+          now != null && id.isKnown() && (id.equals(now.id()) || id.equals(now.version()));
+      if (now != null && (same ? read.isLastIn(folder, name) : read.startsFile(folder, name))) {
         return true;
       }
     }

@@ -145,15 +145,33 @@ record ReadSoFar(
     }
   }
 
+  /** The same for what was read after an earlier place. */
+  boolean followsIn(Store folder, String file, ReadSoFar earlier) throws IOException {
+    try {
+      return endsIn(folder, file)
+          && crc32c
+              == Checked.concatenate(
+                  earlier.crc32c,
+                  crc32cIn(folder, file, earlier.offset, 0),
+                  offset - earlier.offset);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
   /** Reads it all again, with a pause after each megabyte. */
   boolean isStillIn(Store folder, String file, long pauseNanos) throws IOException {
+    return crc32cIn(folder, file, from, pauseNanos) == crc32c;
+  }
+
+  private int crc32cIn(Store folder, String file, long start, long pauseNanos) throws IOException {
     var crc = new CRC32C();
-    var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, offset - from));
-    for (long at = from; at < offset; at += piece.limit()) {
+    var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, offset - start));
+    for (long at = start; at < offset; at += piece.limit()) {
       piece.clear().limit((int) Math.min(piece.capacity(), offset - at));
       crc.update(piece.array(), 0, folder.read(file, at, piece.slice()));
       LockSupport.parkNanos(pauseNanos);
     }
-    return (int) crc.getValue() == crc32c;
+    return (int) crc.getValue();
   }
 }

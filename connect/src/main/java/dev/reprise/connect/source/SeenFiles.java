@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.function.BinaryOperator.maxBy;
+
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
@@ -42,9 +45,14 @@ public final class SeenFiles {
    *
    * @param failedAt a file at whose first records the task failed or waits, and which may so be
    *     mended
+   * @param changed a file that was found without the bytes that had been read of it
    */
   private record Note(
-      String input, @Nullable String folder, List<Sighting> sightings, @Nullable String failedAt) {
+      String input,
+      @Nullable String folder,
+      List<Sighting> sightings,
+      @Nullable String failedAt,
+      @Nullable String changed) {
     Stream<FileRead> files() {
       return Stream.concat(
           sightings.stream()
@@ -69,6 +77,11 @@ public final class SeenFiles {
   /** For each name, the number of the latest of its files whose reading has been undone. */
   private final Map<String, Long> latestUndone = new HashMap<>();
 
+  /** For each name, the furthest place that a step back must reach again. */
+  private final Map<String, ReadSoFar> steppedBack = new HashMap<>();
+
+  private final Set<String> changed = new HashSet<>();
+  private @Nullable String justChanged;
   private @Nullable String failedAt;
   private final List<Sighting> unwritten = new ArrayList<>();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
@@ -86,6 +99,9 @@ public final class SeenFiles {
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
     for (Note note : notes(store, pipeline, attempt, epoch, input, folder)) {
       note.files().forEach(this::recall);
+      if (note.changed != null) {
+        changed.add(note.changed);
+      }
     }
   }
 
@@ -156,8 +172,36 @@ public final class SeenFiles {
     }
   }
 
+  /** A step back has undone the reading of a file. */
+  void readAgain(FileRead file) {
+    expect(file);
+    ReadSoFar reached = ReadSoFar.of(file);
+    if (file.saysMendable()) {
+      mendable.add(file.name());
+    } else if (reached.offset() > 0 || (!reached.all() && reached.traits().end().isKnown())) {
+      steppedBack.merge(file.name(), reached, maxBy(comparingLong(ReadSoFar::offset)));
+    }
+  }
+
+  /** How far a step back must read a file again, unless that may be mended. */
+  @Nullable ReadSoFar owedAfterStepBack(String file) {
+    return mendable.contains(file) ? null : steppedBack.get(file);
+  }
+
+  /** Notes that a file lacks what was read of it, which it may have again by the next attempt. */
+  void changed(String file) throws IOException {
+    if (changed.add(file)) {
+      justChanged = file;
+      await();
+    }
+  }
+
+  boolean sawChanged(String file) {
+    return changed.contains(file);
+  }
+
   /** The file must still have what was read of it. */
-  void expect(FileRead file) {
+  private void expect(FileRead file) {
     if (!file.saysMendable()) {
       rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
     }
@@ -237,6 +281,7 @@ public final class SeenFiles {
   void gone(String file) {
     noted.remove(file);
     begun.remove(file);
+    changed.remove(file);
   }
 
   /** Starts to write what is new, unless it has only just done so. */
@@ -248,8 +293,10 @@ public final class SeenFiles {
   }
 
   private void write() {
-    if (!unwritten.isEmpty() || failedAt != null) {
-      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt)));
+    if (!unwritten.isEmpty() || failedAt != null || justChanged != null) {
+      var note =
+          ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt, justChanged)));
+      justChanged = null;
       failedAt = null;
       unwritten.clear();
       written =

@@ -156,7 +156,7 @@ public final class SourceIntake {
       }
     });
     var made = folder.follow(names, known, restored);
-    restored.forEach(task -> task.readAgain().forEach(made.seen::expect));
+    restored.forEach(task -> task.readAgain().forEach(made.seen::readAgain));
     return made;
   }
 

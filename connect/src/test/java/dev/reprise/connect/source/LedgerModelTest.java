@@ -68,7 +68,7 @@ class LedgerModelTest {
   private long clock = 1_000_000;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 18));
+    return IntStream.range(0, Integer.getInteger("seeds", 36));
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A step back to epoch 2 owes every file that came since, or is refused. */
@@ -113,6 +116,76 @@ class ReadSinceTest {
       run.url += "&lost=a";
     }
     assertThat(run.start(1).readAll().commit().committed).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ask, replaced, 1", "ask, overwritten, 1", "ask, asking, 1", "ask, rotated, 1",
+    "new, replaced, 1", "new, overwritten, 1", "new, replaced, 2", "new, rotated, 2"
+  })
+  void anotherFileWithTheOwedBytesIsReadOnlyOnceItsOwnerSaysWhatItIs(
+      String repeats, String how, int lines) throws IOException {
+    run.url += "&repeats=" + repeats;
+    Path file = Files.write(in.resolve("a"), List.of("1"));
+    commit();
+    if (!how.equals("overwritten")) {
+      Files.move(file, in.resolve(".old"));
+    }
+    if (how.equals("asking")) {
+      commit();
+    }
+    Files.setLastModifiedTime(Files.writeString(file, "1\n".repeat(lines)), FileTime.fromMillis(7));
+    if (!how.equals("rotated")) {
+      Files.deleteIfExists(in.resolve(".old"));
+    }
+    if (how.equals("asking")) {
+      commit();
+    }
+
+    List<TaskSnapshot> back = stepBack();
+    for (String answer : List.of("&lost=a", "&put-back=a")) {
+      try (var again = new Followers(run.url)) {
+        again.snapshots = back;
+        for (int tasks = 1; tasks < 3; tasks++) {
+          assertThatThrownBy(again.start(tasks)::readAll)
+              .hasMessageContainingAll("put-back=a ", "lost=a ");
+        }
+        again.url += answer;
+        assertThat(again.start(2).readAll().commit().committed).hasSize(lines);
+      }
+    }
+  }
+
+  @Test
+  void aCopyThatIsPutBackIsReadOnEvenIfRepeatsAreNew() throws IOException {
+    Path file = Files.write(in.resolve("a"), List.of("1"));
+    commit();
+    List<TaskSnapshot> third = run.snapshots;
+    Files.writeString(file, "2\n", APPEND);
+    commit();
+    Files.move(Files.copy(file, in.resolve(".copy")), file, ATOMIC_MOVE);
+
+    run.snapshots = ReadSince.addTo(third, history.version(), inputs, 3, run.store, history);
+    run.committed.clear();
+    run.url += "&repeats=new";
+    assertThatThrownBy(run.start(1)::readAll).hasMessageContaining("put-back=a ");
+    run.url += "&put-back=a";
+    assertThat(run.start(1).readAll().commit().committed).containsExactly("2");
+
+    // The word was about that copy alone.
+    Path next = Files.copy(file, in.resolve(".next"));
+    Files.move(Files.setLastModifiedTime(next, FileTime.fromMillis(7)), file, ATOMIC_MOVE);
+    assertThat(run.start(1).readAll().commit().committed).containsExactly("2", "1", "2");
+  }
+
+  @Test
+  void aFileThatOnlyEndsAlikeDoesNotPassForAnOwedOne() throws IOException {
+    Path file = Files.writeString(in.resolve("a"), "1\n" + "0\n".repeat(200));
+    commit();
+    Files.writeString(file, "2\n" + "0\n".repeat(201));
+
+    run.snapshots = stepBack();
+    assertThatThrownBy(run.start(1)::readAll).hasMessageContaining("must be read again");
   }
 
   @Test

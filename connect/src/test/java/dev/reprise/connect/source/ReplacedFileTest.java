@@ -166,6 +166,68 @@ class ReplacedFileTest {
     assertThat(run.start(2).readAll().commit().committed).containsExactly("1", "2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"ask, false", "ask, true", "new, false", "new, true"})
+  void aFileThatIsTouchedOrOverwrittenWithItsOwnBytesAsks(String repeats, boolean isNew)
+      throws IOException {
+    follow(false, "&repeats=" + repeats);
+    put("1\n2\n");
+    run.readAll().commit();
+    for (int round = 1; round < 4; round++) {
+      run.committed.clear();
+      overwrite("1\n2\n");
+      if (round > 1) {
+        (round == 2 ? run : run.readAll()).start(round);
+      }
+      assertThat(run.readAll().commit().questions()).containsOnlyKeys("a");
+      assertThat(run.start(2).readAll().commit().questions()).containsOnlyKeys("a");
+      assertThat(run.answer("a", isNew).readAll().commit().questions()).isEmpty();
+      assertThat(run.start(1).readAll().commit().committed).hasSize(isNew ? 2 : 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ask, none, 12", "ask, new, 112", "new, none, 1", "new, new, 112", "new, repeat, 12"})
+  void suchAFileMayGrow(String repeats, String answer, String read) throws IOException {
+    follow(false, "&repeats=" + repeats);
+    put("1\n");
+    run.readAll().commit();
+    overwrite("1\n");
+    run.readAll().commit();
+    Files.writeString(in.resolve("a"), "2\n", APPEND);
+    if (!answer.equals("none")) {
+      run.answer("a", answer.equals("new"));
+    }
+    assertThat(String.join("", run.readAll().commit().committed)).isEqualTo(read);
+    assertThat(run.questions()).hasSize(read.equals("1") ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifRepeatsAreNewARestartDoesNotForgetThatAFileWasSeenCut(boolean isNew) throws IOException {
+    follow(false, "&repeats=new");
+    put("1\n");
+    run.readAll().commit();
+    overwrite("");
+    assertThatThrownBy(run::readAll).hasMessageContaining("has changed");
+    overwrite("1\n2\n");
+
+    assertThat(run.start(2).readAll().commit().questions()).containsOnlyKeys("a");
+    assertThat(String.join("", run.answer("a", isNew).readAll().commit().committed))
+        .isEqualTo(isNew ? "112" : "12");
+  }
+
+  @Test
+  void ifRepeatsAreNewAnEqualFileDoesNotPassForOneThatWasRotatedBeforeItsCommit()
+      throws IOException {
+    follow(false, "&repeats=new");
+    put("1\n");
+    run.readAll();
+    Files.move(in.resolve("a"), in.resolve(".a"));
+    put("1\n");
+    assertThatThrownBy(run.start(1)::readAll).hasMessageContaining("lost=a ");
+  }
+
   @Test
   void aFileIsOpenedOnceIfItsReaderFoundTheLastOfItsNameGone() throws IOException {
     follow(false, "");
@@ -235,6 +297,11 @@ class ReplacedFileTest {
       Files.setLastModifiedTime(hidden, FileTime.fromMillis(clock++));
       Files.move(hidden, in.resolve("a"), ATOMIC_MOVE);
     }
+  }
+
+  private void overwrite(String text) throws IOException {
+    Path file = Files.writeString(in.resolve("a"), text);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(clock++));
   }
 
   private void comeAndGo(String text) throws IOException {
