@@ -25,3 +25,5 @@ It holds a copy of the code's static data for each node, and that cost was not m
 
 A log of 0.4.0 does not say which tasks shared a node, so trials gave like nodes one copy of the classes. If a lookup's client had set another zone on each, a constant then had one node's zone for both, and unchanged code changed 19 of 50 lines.
 Each task's log does have what its node's constants read, so a copy for each task is always right. That costs loading and compiling for each task, so it is done only for a jar that has a call to set a default. Audits now use the same rule.
+
+A chain's replay gave all its parts one copy, on any release's logs, so production's own jar diverged. It now uses that rule too, but only if its logs show different defaults or one that code set. Other chains keep their one copy.

@@ -135,6 +135,13 @@ class NarrowChainTest {
         .isEqualTo(Verdict.Outcome.DIVERGED);
   }
 
+  /** Its two nodes had each kept in a constant the zone that a lookup's client set there. */
+  @Test
+  void eachPartHasItsOwnNodesConstants() {
+    Path chain = Path.of("src/test/resources/zones/0.4.0.bundle");
+    assertThat(Replay.run(chain, null, null).toString()).startsWith("identical");
+  }
+
   private Recording record(boolean twice, LongStream lines) throws Exception {
     Path folder = Files.createDirectory(dir.resolve("file"));
     Files.write(folder.resolve("a.jsonl"), lines.mapToObj(Long::toString).toList());

@@ -40,7 +40,14 @@ public final class AttemptClasses implements Closeable {
     if (!log.environment().containsKey(LogHeader.CLASSES) && jar.maySetDefaults()) {
       return List.of(log.operator(), "" + log.task());
     }
-    return Stream.of(LogHeader.CLASSES, "zone", "locale", "charset")
+    return Stream.concat(
+            Stream.of(log.environment().getOrDefault(LogHeader.CLASSES, "")),
+            defaultsOf(log).stream())
+        .toList();
+  }
+
+  static List<String> defaultsOf(LogHeader log) {
+    return Stream.of("zone", "locale", "charset")
         .map(it -> log.environment().getOrDefault(it, ""))
         .toList();
   }

@@ -1,21 +1,29 @@
 package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
 import dev.reprise.store.Checked;
 import dev.reprise.store.StoredObject;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +35,35 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
   /** By their length and checksum, as a log's header has them. */
   private final Map<List<Number>, PipelineCode> older = new HashMap<>();
 
-  private Code(PipelineCode newest) {
+  /** By attempt. It is null unless a chain's nodes may have made different constants. */
+  private final @Nullable Map<Long, AttemptClasses> byNode;
+
+  private Code(PipelineCode newest, boolean nodesDiffer) {
     this.newest = newest;
+    this.byNode = nodesDiffer ? new ConcurrentHashMap<>() : null;
+  }
+
+  /** Whether a chain's nodes had different default zones or locales, or its code set any. */
+  private static boolean nodesDiffer(Bundle bundle, Scratch scratch) throws IOException {
+    if (bundle.contents().chain() == null) {
+      return false;
+    }
+    Set<List<String>> defaults = new HashSet<>();
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
+      for (Bundle part : parts.all()) {
+        try (Tape tape = part.tape()) {
+          for (Frame frame; (frame = tape.next()) != null; ) {
+            if (frame instanceof Frame.Opening opening) {
+              defaults.add(AttemptClasses.defaultsOf(opening.header()));
+            } else if (frame instanceof Step step
+                && !OutsideReadings.decode(step.result().readings()).defaults().isEmpty()) {
+              return true;
+            }
+          }
+        }
+      }
+    }
+    return defaults.size() > 1;
   }
 
   public static Code of(Bundle bundle, Scratch scratch) throws IOException, CannotVerify {
@@ -43,7 +78,11 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
   /** That jar, or with null production's. */
   public static Code of(@Nullable Path jar, Bundle bundle, Scratch scratch)
       throws IOException, CannotVerify {
-    return jar == null ? of(bundle, scratch) : new Code(PipelineCode.load(jar));
+    if (jar == null) {
+      return of(bundle, scratch);
+    }
+    boolean nodesDiffer = nodesDiffer(bundle, scratch);
+    return new Code(PipelineCode.load(jar), nodesDiffer);
   }
 
   /** Null if the bundle was kept without it. */
@@ -52,7 +91,8 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
     if (jars.isEmpty()) {
       return null;
     }
-    var code = new Code(of(jars.getFirst(), scratch));
+    boolean nodesDiffer = nodesDiffer(bundle, scratch);
+    var code = new Code(of(jars.getFirst(), scratch), nodesDiffer);
     for (byte[] jar : jars.subList(1, jars.size())) {
       code.older.put(List.of((long) jar.length, Checked.crc32c(jar)), of(jar, scratch));
     }
@@ -93,14 +133,23 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
 
   static Dataflow define(
       Supplier<PipelineDefinition> code, Frame.Opening opening, Map<String, String> parameters) {
-    StoredObject ran = opening.header().code();
     Supplier<PipelineDefinition> version =
-        code instanceof Code it
-            ? it.older.getOrDefault(List.<Number>of(ran.length(), ran.crc32c()), it.newest)
-            : code;
+        code instanceof Code it ? it.classesOf(opening.header()) : code;
     PipelineDefinition definition =
         version instanceof PipelineCode jar ? jar.definedWith(parameters).get() : version.get();
     return Dataflow.of(definition, parameters, opening.plan());
+  }
+
+  private PipelineCode classesOf(LogHeader log) {
+    StoredObject ran = log.code();
+    PipelineCode jar = older.getOrDefault(List.<Number>of(ran.length(), ran.crc32c()), newest);
+    try {
+      return byNode == null
+          ? jar
+          : byNode.computeIfAbsent(log.attempt(), _ -> new AttemptClasses(jar)).of(log);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public boolean hasOlder() {
@@ -119,6 +168,11 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
 
   @Override
   public void close() throws IOException {
+    if (byNode != null) {
+      for (AttemptClasses classes : byNode.values()) {
+        classes.close();
+      }
+    }
     newest.close();
     for (PipelineCode code : older.values()) {
       code.close();

@@ -38,6 +38,10 @@ public final class NoChangeHint {
         + further
         + (contents.chain() == null
             ? ""
-            : contents.chain().limits().stream().map(it -> "\n" + it).collect(joining()));
+            : contents.chain().limits().stream()
+                // An identical verdict has covered the events that only a wide chain has.
+                .filter(it -> !it.contains("Fetch it with --wide"))
+                .map(it -> "\n" + it)
+                .collect(joining()));
   }
 }

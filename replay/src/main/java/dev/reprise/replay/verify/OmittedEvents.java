@@ -234,11 +234,12 @@ final class OmittedEvents implements Closeable {
     try (var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES).against(production)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         EventFailed failure = rerun.failure();
+        String doubt = rerun.doubt();
         if (failure != null && failure.thrown() instanceof UnansweredCall) {
           throw new CannotVerify("one of them makes a lookup that --answers lacks");
         } else if (failure != null) {
           return Reach.INTO_THE_CHAIN;
-        } else if (rerun.doubt() instanceof String doubt) {
+        } else if (doubt != null) {
           throw new CannotVerify(doubt);
         }
         List<Pairing.Pair> pairs = pairing.add(round.recorded(), round.played());
