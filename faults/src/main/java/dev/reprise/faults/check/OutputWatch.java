@@ -37,10 +37,12 @@ final class OutputWatch {
   private final BiConsumer<String, byte[]> consumer;
   private final Findings findings;
   private final Map<Name, Due> committed = new HashMap<>();
-  private final Deque<Due> unread = new ArrayDeque<>();
+  private final Map<String, Deque<Due>> unread = new HashMap<>();
+  private final Deque<Due> unconsumed = new ArrayDeque<>();
+  private final Map<Due, byte[]> contents = new HashMap<>();
+  private final Map<String, Long> newestSeen = new HashMap<>();
   private final Set<Name> seen = new HashSet<>();
   private long lastCommit;
-  private long newestSeen;
 
   /** {@code consumer} gets each file's output and bytes, in the order of the commits. */
   OutputWatch(
@@ -56,9 +58,11 @@ final class OutputWatch {
 
   /** Lists the newest epochs' files, or all of them, and then polls the manifest. */
   void poll(boolean all) throws IOException {
-    String after = all ? "" : manifest.pipeline() + "-e" + Layout.number(newestSeen);
+
     Map<Name, Long> present = new HashMap<>();
     for (var folder : folders.entrySet()) {
+      long newest = newestSeen.getOrDefault(folder.getKey(), 0L);
+      String after = all ? "" : manifest.pipeline() + "-e" + Layout.number(newest);
       for (Store.Listed file : folder.getValue().list("", after)) {
         if (!file.name().startsWith(".") && !file.name().startsWith("_")) {
           present.put(new Name(folder.getKey(), file.name()), file.length());
@@ -74,7 +78,13 @@ final class OutputWatch {
           .forEach(name -> broke(Promise.NEVER_RETRACTED, name + " has gone"));
     }
     seen.addAll(present.keySet());
-    readWhatIsThere();
+    for (var output : unread.entrySet()) {
+      readWhatIsThere(output.getKey(), output.getValue());
+    }
+    while (contents.containsKey(unconsumed.peekFirst())) {
+      Due due = unconsumed.removeFirst();
+      consumer.accept(due.name().output(), contents.remove(due));
+    }
   }
 
   /** Checks, once the pipeline has ended, that every committed file is there as it was staged. */
@@ -95,7 +105,8 @@ final class OutputWatch {
       for (Commit.File file : commit.files()) {
         var due = new Due(lastCommit, new Name(file.output(), file.name()), file.staged());
         committed.put(due.name(), due);
-        unread.add(due);
+        unread.computeIfAbsent(file.output(), _ -> new ArrayDeque<>()).add(due);
+        unconsumed.add(due);
       }
     }
   }
@@ -109,20 +120,21 @@ final class OutputWatch {
     if (length != due.staged().length()) {
       broke(Promise.NEVER_RETRACTED, name + " has " + length + " bytes, unlike " + due.staged());
     }
-    newestSeen = Math.max(newestSeen, due.epoch());
+    newestSeen.merge(name.output(), due.epoch(), Math::max);
   }
 
   /** A listing can miss a file that appears meanwhile, so absence is only taken from a read. */
-  private void readWhatIsThere() throws IOException {
-    long published = Math.min(lastCommit, manifest.history().published());
-    while (!unread.isEmpty() && unread.getFirst().epoch() <= Math.max(newestSeen, published)) {
-      Due due = unread.getFirst();
+  private void readWhatIsThere(String output, Deque<Due> files) throws IOException {
+    long published = Math.min(lastCommit, manifest.history().published(output));
+    long newest = newestSeen.getOrDefault(output, 0L);
+    while (!files.isEmpty() && files.getFirst().epoch() <= Math.max(newest, published)) {
+      Due due = files.getFirst();
       try {
-        consumer.accept(due.name().output(), read(due));
+        contents.put(due, read(due));
         seen.add(due.name());
-        unread.removeFirst();
+        files.removeFirst();
       } catch (NoSuchFileException e) {
-        if (due.epoch() < newestSeen || due.epoch() <= published) {
+        if (due.epoch() < newest || due.epoch() <= published) {
           broke(
               Promise.PUBLISHED_IN_ORDER,
               due.name() + " is absent, though a later file is there or it is marked as published");

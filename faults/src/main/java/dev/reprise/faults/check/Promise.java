@@ -7,7 +7,8 @@ public enum Promise {
   /** A published file stays as it is. */
   NEVER_RETRACTED,
   /**
-   * A file is published only after its epoch has committed, and after all earlier epochs' files.
+   * A file is published only after its epoch has committed, and after its output's files of all
+   * earlier epochs.
    */
   PUBLISHED_IN_ORDER,
   /** The manifest is one history: no entry changes, and no replaced leader adds to it. */
