@@ -2,8 +2,10 @@ package dev.reprise.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.incident.audit.Auditor;
+import dev.reprise.incident.search.StoredState;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.sample.Bank;
@@ -12,7 +14,9 @@ import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.replay.verify.Verdict.Outcome;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,6 +71,27 @@ class LargeStateTest {
         replay(new Selection.Task("ledger", 2, 2, 0), Statements.Misfiled.class).divergence();
     assertThat(found.kind()).isEqualTo(Divergence.Kind.STATE);
     assertThat(found.input()).startsWith("{\"id\":2000,");
+  }
+
+  @Test
+  void aSortedMapIsShownInTheOrderOfItsKeys() throws Exception {
+    var row = StoredState.open(run.store, Recording.NAME, 3L, null).get("ledger", "a1").getFirst();
+    List<JsonNode> entries = row.state().get("latest").valueStream().toList();
+
+    assertThat(entries)
+        .hasSizeGreaterThan(100)
+        .allMatch(it ->
+            it.get("key").decimalValue().equals(BigDecimal.valueOf(-it.get("value").asLong(), 2)))
+        .isSortedAccordingTo(Comparator.comparing(it -> it.get("key").decimalValue()));
+  }
+
+  @Test
+  void aDifferenceNamesAMapsEntriesByTheirKeys() {
+    String state = "{\"state\":{\"m\":[%s{\"key\":\"b\",\"value\":2}]}}";
+
+    assertThat(
+            Divergence.fields(state.formatted("{\"key\":\"a\",\"value\":1},"), state.formatted("")))
+        .containsExactly(new Divergence.Field("state.m[\"a\"]", "1", null));
   }
 
   @Test

@@ -114,7 +114,9 @@ public record ChangeTally(
 
   /** Takes changes from any thread. */
   static final class Builder {
-    private static final Pattern INDEX = Pattern.compile("\\[\\d+]");
+    /** An index, or a map's key as JSON. */
+    private static final Pattern INDEX =
+        Pattern.compile("\\[(\"([^\"\\\\]|\\\\.)*+\"|[^\"\\]])*+]");
 
     private final Map<List<String>, Row> rows = new LinkedHashMap<>();
     private final List<String> thrown = new ArrayList<>();

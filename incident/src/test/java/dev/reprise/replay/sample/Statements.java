@@ -7,8 +7,10 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.MapState;
 import dev.reprise.api.Pipeline;
+import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
+import java.math.BigDecimal;
 import java.time.Duration;
 
 /** A bank whose state is large enough to have parts: lists, maps, and windows of many panes. */
@@ -17,13 +19,15 @@ public class Statements extends Bank {
       StateField.list("history", Payment.class);
   private static final StateField<MapState<Long, Integer>> AMOUNTS =
       StateField.map("amounts", Long.class, Integer.class);
+  private static final StateField<SortedMapState<BigDecimal, Long>> LATEST =
+      StateField.sortedMap("latest", BigDecimal.class, Long.class);
 
   @Override
   public void define(Pipeline pipeline) {
     var payments = pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ofMillis(50));
     payments.filter(payment -> payment.amount() > 95).writeTo("large");
     more(payments.keyBy(Payment::account))
-        .keeping(HISTORY, AMOUNTS)
+        .keeping(HISTORY, AMOUNTS, LATEST)
         .expireAfter(Duration.ofSeconds(2))
         .process("ledger", Long.class, Running.class, this::file)
         .writeTo("posted");
@@ -57,6 +61,7 @@ public class Statements extends Bank {
     }
     state.get(HISTORY).add(payment);
     state.get(AMOUNTS).put(payment.id(), stored(payment));
+    state.get(LATEST).put(BigDecimal.valueOf(-payment.id(), 2), payment.id());
     if (payment.amount() == POISON) {
       throw new IllegalStateException("can't post after " + total);
     }

@@ -3,9 +3,12 @@ package dev.reprise.replay.describe;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +102,13 @@ public record Divergence(
         compare(path.isEmpty() ? name : path + "." + name, was.get(name), is.get(name), fields);
       }
     } else if (was != null && is != null && was.isArray() && is.isArray()) {
-      for (int i = 0; i < Math.max(was.size(), is.size()); i++) {
-        compare(path + "[" + i + "]", was.get(i), is.get(i), fields);
+      boolean byKey = path.startsWith("state.") && hasEntries(was) && hasEntries(is);
+      Map<String, JsonNode> before = elements(was, byKey);
+      Map<String, JsonNode> after = elements(is, byKey);
+      Set<String> names = new LinkedHashSet<>(before.keySet());
+      names.addAll(after.keySet());
+      for (String name : names) {
+        compare(path + "[" + name + "]", before.get(name), after.get(name), fields);
       }
     } else if (was == null || !was.equals(is)) {
       fields.add(
@@ -109,6 +117,25 @@ public record Divergence(
               was == null ? null : Trees.print(was),
               is == null ? null : Trees.print(is)));
     }
+  }
+
+  /** Whether an array is a map's entries, which shift as others come and go. */
+  private static boolean hasEntries(JsonNode array) {
+    Set<JsonNode> keys = new HashSet<>();
+    return array
+        .valueStream()
+        .allMatch(
+            it -> it.size() == 2 && it.has("value") && it.has("key") && keys.add(it.get("key")));
+  }
+
+  /** An array's elements by their indexes, or its entries' values by their keys. */
+  private static Map<String, JsonNode> elements(JsonNode array, boolean byKey) {
+    Map<String, JsonNode> elements = new LinkedHashMap<>();
+    for (JsonNode it : array) {
+      elements.put(
+          byKey ? Trees.print(it.get("key")) : "" + elements.size(), byKey ? it.get("value") : it);
+    }
+    return elements;
   }
 
   @Override
