@@ -26,6 +26,7 @@ public final class Context {
   private Roster roster = Roster.NONE;
   private boolean storeFullElsewhere;
   private boolean shuttingDown;
+  private boolean stopping;
   private boolean recordsWaitElsewhere;
   private long recordsWaitUntil;
   private long tickedAt;
@@ -74,6 +75,15 @@ public final class Context {
   public void roster(Roster newest) {
     roster = newest;
     placement.roster(newest, now());
+  }
+
+  /** Whether this node's process has been told to end, and so has only seconds to drain. */
+  public boolean stopping() {
+    return stopping;
+  }
+
+  void beginStopping() {
+    stopping = true;
   }
 
   /** Whether this node is about to stop, and no other could take its work. */

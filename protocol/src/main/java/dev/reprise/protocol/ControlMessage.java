@@ -5,7 +5,11 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.state.WarmRuns;
+import dev.reprise.state.Warmth;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +83,15 @@ public sealed interface ControlMessage {
    *
    * @param loads in cores, by address
    * @param measured whether it has run there long enough for them to be trusted
+   * @param successor the address of the node that should lead it next
+   * @param moving whether it is warming other nodes, in order to move
    */
-  record Demand(Map<String, Double> loads, boolean measured) {}
+  record Demand(
+      Map<String, Double> loads, boolean measured, @Nullable String successor, boolean moving) {
+    public Demand(Map<String, Double> loads, boolean measured) {
+      this(loads, measured, null, false);
+    }
+  }
 
   /**
    * What the controller knows of load, for a node's leaders to place tasks by.
@@ -144,6 +155,30 @@ public sealed interface ControlMessage {
   /** {@code lastCommit} is the last epoch that the attempt committed, or 0. */
   record Stop(String pipeline, long attempt, long lastCommit) implements ToWorker {}
 
+  /**
+   * From a leader to any node: the runs and the jar to have at hand, for tasks that may come to it.
+   * Answered by {@link Warmed}.
+   *
+   * @param list numbers the list of runs that results
+   * @param base the list that it changes, or 0 if {@code added} is the whole list
+   */
+  record Warm(
+      String pipeline,
+      long attempt,
+      WarmRuns.Purpose purpose,
+      long list,
+      long base,
+      int keyGroups,
+      List<Run> added,
+      List<StoredObject> dropped,
+      StoredObject jar)
+      implements ControlMessage {
+    /** How often a list is renewed. A move waits for the answers. */
+    public static long renewalMillis(WarmRuns.Purpose purpose) {
+      return purpose == WarmRuns.Purpose.MOVE ? 200 : 5_000;
+    }
+  }
+
   /** From a node of an attempt to its leader. */
   sealed interface ToLeader extends ControlMessage {
     String pipeline();
@@ -157,6 +192,7 @@ public sealed interface ControlMessage {
    * @param ready whether the node can take batches
    * @param reports how many {@link Reported} messages it has sent
    * @param logRoomUsed the fraction of the node's room for logs that waiting ones have taken
+   * @param stopping whether its process has been told to end
    */
   record Progress(
       String pipeline,
@@ -165,10 +201,16 @@ public sealed interface ControlMessage {
       int reports,
       List<OperatorGauge> gauges,
       double logRoomUsed,
-      long storeSilentMillis)
+      long storeSilentMillis,
+      boolean stopping)
       implements ToLeader {}
 
   record Reported(String pipeline, long attempt, Report report) implements ToLeader {}
+
+  /** {@code warmth} is null if the node lacks the list that {@code list} changes. */
+  record Warmed(
+      String pipeline, long attempt, WarmRuns.Purpose purpose, long list, @Nullable Warmth warmth)
+      implements ToLeader {}
 
   /** The node can't go on with the attempt, perhaps because it can't reach another. */
   record Abandoned(String pipeline, long attempt, String why, @Nullable Member unreachable)

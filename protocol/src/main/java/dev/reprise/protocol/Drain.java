@@ -25,6 +25,7 @@ public final class Drain {
   }
 
   public void begin() {
+    context.beginStopping();
     wanted = true;
   }
 

@@ -6,7 +6,9 @@ import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
+import dev.reprise.state.WarmRuns;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
@@ -97,6 +99,12 @@ public interface Environment {
 
   /** The fraction of this node's room for logs that waiting ones have taken. */
   double logRoomUsed();
+
+  /** An empty set of runs for this node to keep warm, which the caller closes. */
+  WarmRuns warmRuns(WarmRuns.Purpose purpose);
+
+  /** Has a jar fetched to this node's disk, in the background. */
+  void warmJar(StoredObject jar);
 
   /** Takes a second or two. */
   void examine(Consumer<Checkup> done, Runnable failed);

@@ -3,8 +3,8 @@ package dev.reprise.protocol;
 import dev.reprise.protocol.ControlMessage.Advice;
 import dev.reprise.protocol.ControlMessage.Move;
 import dev.reprise.store.manifest.History;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,12 +15,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the nodes for the attempts that this node leads.
+ * Says which nodes the attempts that this node leads may use, and which to prefer.
  *
- * <p>An attempt uses no more nodes than its widest operator has tasks, and always the leader's own,
- * so that a node's failure touches only pipelines with a task there. A node that has let an attempt
- * down is left out for a time that doubles with each offence, even if the controller still hears
- * it: that is how an attempt gets round a link that is broken only between two of its nodes.
+ * <p>A node that has let an attempt down is left out for a time that doubles with each offence,
+ * even if the controller still hears it: that is how an attempt gets round a link that is broken
+ * only between two of its nodes.
  */
 public final class Placement {
   private static final long FIRST_BAN_MILLIS = 30_000;
@@ -34,11 +33,13 @@ public final class Placement {
   private final Member self;
   private final Map<Member, Ban> bans = new LinkedHashMap<>();
   private Map<Member, Long> joinedAt = new LinkedHashMap<>();
+  private final Map<String, Member> byAddress = new HashMap<>();
   private Roster roster = Roster.NONE;
   private Advice advice = Advice.NONE;
 
   Placement(Member self) {
     this.self = self;
+    byAddress.put(self.address(), self);
   }
 
   void roster(Roster newest, long now) {
@@ -46,6 +47,10 @@ public final class Placement {
     Map<Member, Long> before = joinedAt;
     joinedAt = new LinkedHashMap<>();
     newest.members().forEach(member -> joinedAt.put(member, before.getOrDefault(member, now)));
+    // A process that died in silence stays on the roster for a while, before its replacement.
+    byAddress.clear();
+    newest.members().forEach(member -> byAddress.put(member.address(), member));
+    byAddress.put(self.address(), self);
   }
 
   public void advise(Advice newest) {
@@ -64,10 +69,7 @@ public final class Placement {
     if (roster.sickness(node) != null) {
       return node + " was sick: " + roster.sickness(node);
     }
-    Move move = advice.moves().get(pipeline);
-    return move != null && move.from().equals(node.address()) && usable(move.to(), now)
-        ? node + " had more than its share"
-        : null;
+    return relief(pipeline, node, now) == null ? null : node + " had more than its share";
   }
 
   public void suspect(Member member, long now) {
@@ -79,33 +81,52 @@ public final class Placement {
     }
   }
 
-  /**
-   * Picks up to {@code width} nodes. Those of the last attempt keep their seats, and so their tasks
-   * and the state that they have cached. Of the others, busy ones come last.
-   */
-  public Seating choose(String pipeline, int width, History last, long now) {
-    List<String> before = last.nodes();
-    List<Member> chosen = new ArrayList<>(List.of(self));
-    Set<String> had = new HashSet<>(before);
-    Set<String> roomy = new HashSet<>(advice.roomy().getOrDefault(pipeline, List.of()));
+  /** The node that the controller wants to have the pipeline's share of this one, if any. */
+  public @Nullable Member relief(String pipeline, Member node, long now) {
     Move move = advice.moves().get(pipeline);
-    others(now)
-        .filter(member -> reasonToLeave(pipeline, member, now) == null)
+    return move != null && move.from().equals(node.address()) && usable(move.to(), now)
+        ? move.to()
+        : null;
+  }
+
+  /** The node at an address, if it may have work of the pipeline. */
+  public @Nullable Member fit(String pipeline, @Nullable String address, long now) {
+    Member node = address == null ? null : byAddress.get(address);
+    return node != null
+            && (node.equals(self) || usable(node, now))
+            && reasonToLeave(pipeline, node, now) == null
+        ? node
+        : null;
+  }
+
+  /**
+   * Up to {@code most} nodes that may have work of the pipeline, best first. This node leads, so
+   * that a failure touches few pipelines with no task there. Owners and heirs follow, since they
+   * have state cached. Of the others, busy ones come last.
+   */
+  public List<Member> candidates(String pipeline, int most, History last, long now) {
+    Set<String> owners = new HashSet<>(last.nodes());
+    Set<String> seated = new HashSet<>(last.seats().nodes());
+    Set<String> roomy = new HashSet<>(advice.roomy().getOrDefault(pipeline, List.of()));
+    return byAddress.entrySet().stream()
+        .filter(node -> fit(pipeline, node.getKey(), now) != null)
         .sorted(
-            Comparator.comparing((Member member) -> !had.contains(member.address()))
-                .thenComparing(member -> move == null || !member.equals(move.to()))
-                .thenComparing(member -> !roomy.contains(member.address()))
-                .thenComparing(member -> advice.busy().contains(member.address()))
-                .thenComparingLong(member -> draw(pipeline, member)))
-        .limit(width - 1L)
-        .forEach(chosen::add);
-    return Seating.of(chosen, width, before, last.vacancies());
+            Comparator.comparing((Map.Entry<String, Member> node) -> !node.getValue().equals(self))
+                .thenComparing(node -> !owners.contains(node.getKey()))
+                .thenComparing(node -> !seated.contains(node.getKey()))
+                .thenComparing(node -> !roomy.contains(node.getKey()))
+                .thenComparing(node -> advice.busy().contains(node.getKey()))
+                .thenComparingLong(node -> draw(pipeline, node.getKey())))
+        .limit(most)
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Whether an attempt on {@code nodes} nodes should move, because more have come. */
-  public boolean couldSpread(int width, int nodes, long now) {
+  public boolean couldSpread(String pipeline, int width, int nodes, long now) {
     return nodes < width
         && others(now)
+                .filter(member -> relief(pipeline, member, now) == null)
                 .filter(member -> now - joinedAt.getOrDefault(member, now) >= PROBATION_MILLIS)
                 .count()
             >= nodes;
@@ -117,13 +138,13 @@ public final class Placement {
 
   private boolean usable(Member node, long now) {
     return joinedAt.containsKey(node)
+        && node.equals(byAddress.get(node.address()))
         && roster.takesWork(node)
         && now >= bans.getOrDefault(node, new Ban(0, 0)).until;
   }
 
   /** Gives each pipeline its own order of the nodes, so that together they spread evenly. */
-  private static long draw(String pipeline, Member member) {
-    return new SplittableRandom(((long) pipeline.hashCode() << 32) + member.address().hashCode())
-        .nextLong();
+  private static long draw(String pipeline, String address) {
+    return new SplittableRandom(((long) pipeline.hashCode() << 32) + address.hashCode()).nextLong();
   }
 }

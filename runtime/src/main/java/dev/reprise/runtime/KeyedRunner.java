@@ -18,6 +18,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ final class KeyedRunner extends TaskRunner {
   private final Inbox inbox;
   private @Nullable KeyedState state;
   private @Nullable ClockTimerIndex clockTimerIndex;
+  private final List<KeyedState> openedStates = new ArrayList<>();
 
   /** The batch that the driver is giving out. */
   private Inbox.@Nullable Arrival current;
@@ -99,14 +101,17 @@ final class KeyedRunner extends TaskRunner {
   }
 
   private KeyedState openState(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
-    return owner.worker.state.open(
-        new StateSpec(
-            keyGroups,
-            firstGroup,
-            lastGroup,
-            runs,
-            owner.uploads,
-            epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
+    KeyedState opened =
+        owner.worker.state.open(
+            new StateSpec(
+                keyGroups,
+                firstGroup,
+                lastGroup,
+                runs,
+                owner.uploads,
+                epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
+    openedStates.add(opened);
+    return opened;
   }
 
   void deliver(int channel, Batch batch) {
@@ -246,6 +251,9 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   void release() {
+    if (wasHeld()) {
+      openedStates.forEach(KeyedState::closeForSuccessor);
+    }
     if (state != null) {
       state.close();
     }

@@ -138,6 +138,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** As {@link OperatorGauge#held}. Any thread may ask. */
   abstract @Nullable String held();
 
+  /** Whether its last barrier held it, as that before a planned change does. */
+  final boolean wasHeld() {
+    return held;
+  }
+
   /** Whether the barrier of the task's epoch is on its way. */
   final boolean barrierIsComing() {
     return owner.isEnding(epoch);

@@ -8,6 +8,7 @@ import dev.reprise.connect.sink.OutputMemory;
 import dev.reprise.host.Threads;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.state.StateEngine;
+import dev.reprise.state.WarmRuns;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.upload.UploadQueue;
@@ -82,6 +83,11 @@ public final class Worker implements AutoCloseable {
   /** The fraction of this node's room for logs that waiting ones have taken. */
   public double logRoomUsed() {
     return recorder.roomUsed();
+  }
+
+  /** As {@link StateEngine#warmRuns}. */
+  public WarmRuns warmRuns(WarmRuns.Purpose purpose) {
+    return state.warmRuns(purpose);
   }
 
   public NodeOutputs outputs() {

@@ -30,9 +30,11 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +50,8 @@ import org.slf4j.LoggerFactory;
  * <p>A run that no task uses is kept for a later attempt, but not for longer than the store keeps
  * it: it may hold data that was purged or has expired. One whose name is not {@link RunNames
  * unique} is cached only while it is used, since another history may have its namesake.
+ *
+ * <p>Runs may also be kept for tasks that are not here yet. Those give way to runs that are in use.
  */
 final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
@@ -66,6 +70,27 @@ final class DiskCache {
   /** Bounds what is left when there are too many unused runs to ask the store about each. */
   private static final Duration LONGEST_UNUSED = Duration.ofMinutes(15);
 
+  /**
+   * Runs that are only kept leave this share of the disk free, so that flushes don't evict them.
+   */
+  private static final int HEADROOM_SHARE = 10;
+
+  /** Why a run is wanted. Any heat is far less than the step between two ranks. */
+  enum Claim {
+    HEIR(-2e9),
+    MOVE(-1e9),
+    TASK(0);
+
+    private static final double UNCLAIMED = -3e9;
+    private final double rank;
+
+    Claim(double rank) {
+      this.rank = rank;
+    }
+  }
+
+  private record Download(Handle handle, long writtenMillis) {}
+
   private record Ranked(CachedRun run, double heat) {}
 
   private enum Presence {
@@ -82,6 +107,8 @@ final class DiskCache {
   private final CacheWrites writes = new CacheWrites();
   private final Thread sweeper = Threads.shared("state-sweep").newThread(this::keepSweeping);
   private final Map<String, CachedRun> runs = new HashMap<>();
+  private final PriorityQueue<Download> newestFirst =
+      new PriorityQueue<>(Comparator.comparingLong(Download::writtenMillis).reversed());
   private ArrayDeque<Ranked> coldest = new ArrayDeque<>();
   private long rankedAt = System.nanoTime() - RANKING_NANOS;
   private long bytes;
@@ -121,7 +148,11 @@ final class DiskCache {
   }
 
   /** Takes a reference to an object's place in the cache. */
-  synchronized Handle open(StoredObject object) {
+  Handle open(StoredObject object) {
+    return open(object, Claim.TASK);
+  }
+
+  synchronized Handle open(StoredObject object, Claim claim) {
     String scope = RunNames.isUnique(object.name()) ? store.url() : thisProcess;
     String identity = scope + "\n" + object;
     byte[] hash = Hashing.murmur3_128().hashBytesTo128Bits(identity.getBytes(UTF_8)).toByteArray();
@@ -132,11 +163,23 @@ final class DiskCache {
       evict(run);
     }
     run = runs.computeIfAbsent(file, _ -> new CachedRun(file, object.length()));
-    if (run.users++ == 0) {
-      usedBytes += run.length;
+    run.obsolete = false;
+    count(run, claim, 1);
+    return new Handle(object, run, claim);
+  }
+
+  private void count(CachedRun run, Claim claim, int change) {
+    double before = run.rank();
+    usedBytes -= run.users > 0 ? run.length : 0;
+    switch (claim) {
+      case HEIR -> run.heirs += change;
+      case MOVE -> run.moves += change;
+      case TASK -> run.users += change;
+    }
+    usedBytes += run.users > 0 ? run.length : 0;
+    if (run.rank() != before && !run.obsolete) {
       changeRank(run);
     }
-    return new Handle(object, run);
   }
 
   private void keepSweeping() {
@@ -169,7 +212,7 @@ final class DiskCache {
 
   private synchronized List<CachedRun> unused() {
     return runs.values().stream()
-        .filter(run -> run.users == 0)
+        .filter(run -> !run.isClaimed())
         .sorted(Comparator.comparingLong(run -> run.askedAt))
         .toList();
   }
@@ -189,7 +232,7 @@ final class DiskCache {
   }
 
   private synchronized void evictIfUnused(CachedRun run) {
-    if (run.users == 0 && run.equals(runs.get(run.file))) {
+    if (!run.isClaimed() && run.equals(runs.get(run.file))) {
       evict(run);
     }
   }
@@ -208,7 +251,7 @@ final class DiskCache {
     coldest =
         runs.values().stream()
             .filter(run -> run.presence == Presence.PRESENT)
-            .map(run -> new Ranked(run, run.users == 0 ? run.heat(now) - 1e6 : run.heat(now)))
+            .map(run -> new Ranked(run, run.rank() + run.heat(now)))
             .sorted(Comparator.comparingDouble(Ranked::heat))
             .collect(Collectors.toCollection(ArrayDeque::new));
     return evictColder(excess, heat);
@@ -244,13 +287,17 @@ final class DiskCache {
     return usedBytes;
   }
 
+  private synchronized Handle nextDownload() {
+    return newestFirst.remove().handle;
+  }
+
   private synchronized boolean mostFits() {
     return usedBytes / 2 < limit;
   }
 
   private synchronized boolean reserve(CachedRun run, double heat) {
     if (closed
-        || run.users == 0
+        || !run.isClaimed()
         || run.presence != Presence.ABSENT
         || !makeRoom(run.length, heat)) {
       return false;
@@ -300,14 +347,14 @@ final class DiskCache {
         LOG.warn("Could not delete {} from the state cache: {}", run.file, e.toString());
       }
     }
-    if (run.users == 0 && run.presence == Presence.ABSENT) {
+    if (!run.isClaimed() && run.presence == Presence.ABSENT) {
       runs.remove(run.file);
     }
   }
 
   private synchronized FileChannel openFile(CachedRun run) throws IOException {
     FileChannel file = run.channel;
-    if (run.presence != Presence.PRESENT || run.users == 0) {
+    if (run.presence != Presence.PRESENT || !run.isClaimed()) {
       throw new ClosedChannelException();
     }
     if (file == null || !file.isOpen()) {
@@ -325,10 +372,18 @@ final class DiskCache {
     }
   }
 
-  synchronized void close() {
-    closed = true;
-    sweeper.interrupt();
-    downloads.shutdownNow();
+  /** Waits briefly for the downloads to end, so that none makes a file afterwards. */
+  void close() {
+    synchronized (this) {
+      closed = true;
+      sweeper.interrupt();
+      downloads.shutdownNow();
+    }
+    try {
+      var _ = downloads.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static final class CachedRun {
@@ -338,6 +393,8 @@ final class DiskCache {
     volatile Presence presence = Presence.ABSENT;
     volatile @Nullable FileChannel channel;
     int users;
+    int moves;
+    int heirs;
     boolean obsolete;
     volatile long unusedSince = sinceNanos;
     volatile long askedAt = sinceNanos;
@@ -351,6 +408,17 @@ final class DiskCache {
       this.length = length;
     }
 
+    boolean isClaimed() {
+      return users + moves + heirs > 0;
+    }
+
+    double rank() {
+      if (!isClaimed()) {
+        return Claim.UNCLAIMED;
+      }
+      return (users > 0 ? Claim.TASK : moves > 0 ? Claim.MOVE : Claim.HEIR).rank;
+    }
+
     /** The share of it read each second. A new run has some credit, which runs out. */
     double heat(long nowNanos) {
       return (1 + reads * 2048.0 / (length + 1)) / (1 + (nowNanos - sinceNanos) / 1e9);
@@ -362,8 +430,10 @@ final class DiskCache {
     private final StoredObject object;
     private final CachedRun run;
     private final RunSource remote;
+    private final Claim claim;
 
-    private Handle(StoredObject object, CachedRun run) {
+    private Handle(StoredObject object, CachedRun run, Claim claim) {
+      this.claim = claim;
       this.object = object;
       this.run = run;
       remote = RunSource.of(store, object);
@@ -383,8 +453,8 @@ final class DiskCache {
           LOG.warn("Dropping the damaged cached copy of {}: {}", object.name(), e.toString());
           evict(run);
         }
-      } else if (run.misses++ == 0) {
-        downloadIfMostFits();
+      } else if (claim == Claim.TASK && run.misses++ == 0) {
+        downloadIfMostFits(0);
       } else if (run.misses > 1 + run.length / READ_COST_BYTES) {
         run.misses = 1;
         download(run.heat(System.nanoTime()) / 2);
@@ -406,16 +476,51 @@ final class DiskCache {
 
     /**
      * Fetches the object in the background before its reads have paid for that. Where state is far
-     * larger than the disk, that would take the network for a long time and spare few reads.
+     * larger than the disk, that would take the network for a long time and spare few reads. The
+     * runs that were written last go first, since they have the keys that are in use.
      */
-    void downloadIfMostFits() {
+    void downloadIfMostFits(long writtenMillis) {
       synchronized (DiskCache.this) {
         if (!closed && run.presence == Presence.ABSENT) {
+          newestFirst.add(new Download(this, writtenMillis));
           downloads.execute(() -> {
-            if (mostFits() && reserve(run, 0)) {
-              fill(run, this::copyFromStore);
+            Handle next = nextDownload();
+            if (mostFits() && reserve(next.run, 0)) {
+              fill(next.run, next::copyFromStore);
             }
           });
+        }
+      }
+    }
+
+    /** Fetches the object on this thread, if runs with a lesser claim can make ample room. */
+    void fetch() {
+      boolean reserved;
+      synchronized (DiskCache.this) {
+        reserved =
+            run.presence == Presence.ABSENT
+                && makeRoom(run.length + limit / HEADROOM_SHARE, claim.rank)
+                && reserve(run, claim.rank);
+      }
+      if (reserved) {
+        fill(run, this::copyFromStore);
+      }
+    }
+
+    boolean isCached() {
+      return run.presence == Presence.PRESENT;
+    }
+
+    boolean isInUse() {
+      synchronized (DiskCache.this) {
+        return run.users > 0;
+      }
+    }
+
+    void closeFileUnlessInUse() {
+      synchronized (DiskCache.this) {
+        if (run.users == 0) {
+          closeFile(run);
         }
       }
     }
@@ -458,19 +563,20 @@ final class DiskCache {
     /** Drops the reference. The file stays for a later attempt unless it is {@code obsolete}. */
     void release(boolean obsolete) {
       synchronized (DiskCache.this) {
-        if (--run.users == 0) {
-          usedBytes -= run.length;
-          closeFile(run);
-          run.obsolete = obsolete || !RunNames.isUnique(object.name());
-          run.unusedSince = System.nanoTime();
-          if (!run.obsolete) {
-            changeRank(run);
-          }
-          if (run.obsolete || run.presence == Presence.ABSENT) {
-            evict(run);
-          }
+        boolean last = run.users + run.moves + run.heirs == 1;
+        run.obsolete = last && (obsolete || !RunNames.isUnique(object.name()));
+        count(run, claim, -1);
+        closeFileUnlessInUse();
+        run.unusedSince = System.nanoTime();
+        if (last && (run.obsolete || run.presence == Presence.ABSENT)) {
+          evict(run);
         }
       }
+    }
+
+    /** Deletes the file of a handle that has been released, unless it has another. */
+    void discard() {
+      evictIfUnused(run);
     }
   }
 }

@@ -129,6 +129,14 @@ public interface KeyedState extends AutoCloseable {
    */
   CompletableFuture<List<Run>> snapshot(long epoch);
 
+  /**
+   * Closes it. If it has not changed since its last snapshot, its memory is kept for a few seconds,
+   * for a task that starts from that.
+   */
+  default void closeForSuccessor() {
+    close();
+  }
+
   @Override
   void close();
 }

@@ -7,7 +7,9 @@ import dev.reprise.state.memory.Generation;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.Layer;
 import dev.reprise.state.run.Layers;
+import dev.reprise.state.run.RunIndexes;
 import dev.reprise.state.run.RunReader;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.upload.Uploads.Priority;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -57,7 +60,7 @@ final class LayerStack {
   /** The end of the task's flushes and snapshots, which happen one after another. */
   private CompletableFuture<?> tail = CompletableFuture.completedFuture(0);
 
-  LayerStack(StateEngine engine, StateSpec spec) {
+  LayerStack(StateEngine engine, StateSpec spec, Map<StoredObject, RunIndexes> known) {
     this.engine = engine;
     this.spec = spec;
     policy =
@@ -68,7 +71,8 @@ final class LayerStack {
         open.restore(
             spec.runs().stream()
                 .map(run -> run.within(spec.firstKeyGroup(), spec.lastKeyGroup()))
-                .toList());
+                .toList(),
+            known);
     view = new View(Layers.of(runs), 0);
   }
 

@@ -1,9 +1,11 @@
 package dev.reprise.state;
 
 import dev.reprise.host.Interrupts;
+import dev.reprise.state.run.RunIndexes;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.RunSource;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -34,6 +36,11 @@ final class OpenRuns {
   /** Runs made here that no snapshot has named. The collector does not know of these. */
   private final Set<RunReader> unnamed = new HashSet<>();
 
+  /** Runs that were replaced since the last snapshot, and in the epoch before. */
+  private List<DiskCache.Handle> justReplaced = new ArrayList<>();
+
+  private List<DiskCache.Handle> replacedBefore = new ArrayList<>();
+
   private volatile boolean closed;
 
   OpenRuns(StateEngine engine, int keyGroups) {
@@ -46,14 +53,20 @@ final class OpenRuns {
   }
 
   /** Opens the runs of the starting snapshot, and starts caching them if that is worth while. */
-  List<RunReader> restore(List<Run> runs) {
+  List<RunReader> restore(List<Run> runs, Map<StoredObject, RunIndexes> known) {
     List<DiskCache.Handle> opened =
         runs.stream().map(run -> engine.disk.open(run.object())).toList();
     var readers = new ArrayList<RunReader>();
     for (DiskCache.Handle handle : opened) {
-      readers.add(add(runs.get(readers.size()), handle, true));
-      if (!readers.getLast().range().isEmpty()) {
-        handle.downloadIfMostFits();
+      Run run = runs.get(readers.size());
+      RunReader reader = add(run, handle, true);
+      readers.add(reader);
+      if (!reader.range().isEmpty()) {
+        handle.downloadIfMostFits(run.writtenMillis());
+        RunIndexes warm = known.getOrDefault(run.object(), engine.warmIndexes.take(run));
+        if (warm != null) {
+          reader.inherit(warm);
+        }
       }
     }
     return readers;
@@ -74,8 +87,15 @@ final class OpenRuns {
     return reader;
   }
 
+  /**
+   * Notes a snapshot's runs. The snapshot before it has committed by now, so no rollback needs the
+   * runs that had been replaced by then.
+   */
   synchronized void named(Collection<RunReader> runs) {
     runs.forEach(unnamed::remove);
+    replacedBefore.forEach(DiskCache.Handle::discard);
+    replacedBefore = justReplaced;
+    justReplaced = new ArrayList<>();
   }
 
   /** Lets go of runs that are in no layer and that the task no longer reads. */
@@ -84,7 +104,8 @@ final class OpenRuns {
       run.close();
       DiskCache.Handle handle = handles.remove(run);
       if (handle != null) {
-        handle.release(true);
+        handle.release(unnamed.contains(run));
+        justReplaced.add(handle);
       }
       if (unnamed.remove(run)) {
         Thread.startVirtualThread(() -> delete(run.run().object().name()));

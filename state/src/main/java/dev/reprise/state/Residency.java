@@ -12,15 +12,19 @@ import dev.reprise.state.run.HashRange;
 import dev.reprise.state.run.KeyBatchReader;
 import dev.reprise.state.run.Layers;
 import dev.reprise.state.run.PartKeys;
+import dev.reprise.state.run.RunIndexes;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.StoredCell;
 import dev.reprise.state.run.Timer;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.upload.Uploads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +75,8 @@ final class Residency {
 
   private final Executor loads;
   private final DiskCache disk;
+  private final ParkedTables parking;
+  private final Uploads uploads;
   private final HashRange range;
   private final MemoryBudget memory;
   private final MemoryBudget.Account account;
@@ -86,6 +93,9 @@ final class Residency {
   private @Nullable WarmUp warmUp;
   private long nextCheck;
 
+  /** The last snapshot, unless anything has been flushed since. */
+  private @Nullable CompletableFuture<List<Run>> lastSnapshot;
+
   /** Counted up to the second, which shows that the runs' indexes are worth reading ahead. */
   private int keysFetched;
 
@@ -94,17 +104,21 @@ final class Residency {
     disk = engine.disk;
     range = spec.range();
     memory = engine.memory;
-    account = memory.openAccount();
-    table = new CellTable(account);
-    wheel = new TimerWheel(account, table);
+    parking = engine.parked;
+    uploads = spec.uploads();
+    ParkedTables.Table kept = parking.take(spec);
+    account = kept == null ? memory.openAccount() : kept.account();
+    table = kept == null ? new CellTable(account) : kept.cells();
+    wheel = kept == null ? new TimerWheel(account, table) : kept.wheel();
     reads = new ReadTogether(engine.reads);
     misses = new KeyBatchReader(reads);
     coldTimers = new ColdTimers(reads, this::fetchTimers);
-    stack = new LayerStack(engine, spec);
+    stack = new LayerStack(engine, spec, kept == null ? Map.of() : kept.indexes());
     view = stack.view();
     Layers layers = view.layers();
-    if (!layers.list().isEmpty()) {
+    if (!layers.list().isEmpty() && (kept == null || !kept.complete())) {
       mode = Mode.SPILLED;
+      wheel.clear();
       coldTimers.follow(layers, Timer.before(Long.MIN_VALUE, 0));
       if (layers.list().getLast().bytes() < memory.limit() && mayFit()) {
         startWarming();
@@ -368,6 +382,7 @@ final class Residency {
   }
 
   private void flush() {
+    lastSnapshot = null;
     Generation generation = table.freeze();
     flushing.add(new Flush(generation, stack.flush(generation)));
   }
@@ -405,6 +420,7 @@ final class Residency {
     }
     stack.enter(epoch + 1);
     CompletableFuture<List<Run>> runs = stack.snapshot(floor().time());
+    lastSnapshot = runs;
     LOG.debug(
         "Barrier {} paused state for {} us: {}, {} bytes in memory, {} changed, {} layers",
         epoch,
@@ -414,6 +430,27 @@ final class Residency {
         dirty,
         view.layers().list().size());
     return runs;
+  }
+
+  /** Closes, and leaves the table for the task that starts from its last snapshot, if that may. */
+  void closeForSuccessor() {
+    if (lastSnapshot == null
+        || lastSnapshot.state() != Future.State.SUCCESS
+        || lastSnapshot.resultNow().isEmpty()
+        || table.dirtyBytes() > 0) {
+      close();
+      return;
+    }
+    flushing.forEach(flush -> table.written(flush.generation));
+    Map<StoredObject, RunIndexes> indexes = new HashMap<>();
+    for (RunReader run : stack.view().layers().runs()) {
+      indexes.computeIfAbsent(run.run().object(), _ -> run.indexes());
+    }
+    stack.close(() -> {});
+    parking.park(
+        new ParkedTables.Table(
+            range, lastSnapshot.resultNow(), account, table, wheel, isComplete(), indexes),
+        uploads);
   }
 
   void close() {

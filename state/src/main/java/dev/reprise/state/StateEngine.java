@@ -6,6 +6,7 @@ import dev.reprise.state.run.IndexCache;
 import dev.reprise.store.Store;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,6 +20,9 @@ public final class StateEngine implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int READ_THREADS = 64;
 
+  /** Each download has a buffer of 4 MB on the heap. */
+  static final int DOWNLOADS = Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 2, 32);
+
   /** What a small node needs of its heap for the young generation and for all but state. */
   private static final long OTHER_HEAP_BYTES = 56 << 20;
 
@@ -28,6 +32,8 @@ public final class StateEngine implements AutoCloseable {
   final IndexCache indexes;
   final SortBudget sorting;
   final DiskCache disk;
+  final WarmIndexes warmIndexes;
+  final ParkedTables parked = new ParkedTables();
 
   /** The size at which a flush or compaction starts another object. */
   final long runBytes;
@@ -37,6 +43,7 @@ public final class StateEngine implements AutoCloseable {
   final ExecutorService reads = pool("state-read", READ_THREADS);
   final ExecutorService preloads = pool("state-preload", 8);
   final ExecutorService loads = pool("state-load", 4);
+  final Executor warmers = Executors.newCachedThreadPool(Threads.shared("state-warm"));
   final ExecutorService compactions =
       Executors.newCachedThreadPool(Threads.shared("state-compact"));
 
@@ -65,7 +72,8 @@ public final class StateEngine implements AutoCloseable {
     long spareHeap = Math.clamp((heap - OTHER_HEAP_BYTES) / 2, heap / 8, heap / 3);
     long indexBytes = Math.min(memoryBytes / 2, spareHeap);
     indexes = new IndexCache(indexBytes, memory.shared()::charge);
-    disk = new DiskCache(store, cacheDir, diskBytes, pool("state-download", 2));
+    disk = new DiskCache(store, cacheDir, diskBytes, pool("state-download", DOWNLOADS));
+    warmIndexes = new WarmIndexes(memory);
     long roomy = Math.min(memoryBytes, heap) / 32;
     runBytes = Math.clamp(roomy, 64 << 10, 32 << 20);
   }
@@ -86,6 +94,11 @@ public final class StateEngine implements AutoCloseable {
   /** Returns at once: the runs are read as they are needed, and warmed up in the background. */
   public KeyedState open(StateSpec spec) {
     return new TaskState(this, spec);
+  }
+
+  /** An empty set of runs to keep warm, which the caller closes. */
+  public WarmRuns warmRuns(WarmRuns.Purpose purpose) {
+    return new KeptRuns(this, purpose);
   }
 
   /** Keeps long merges to a share of the cores from now on. */
@@ -112,6 +125,7 @@ public final class StateEngine implements AutoCloseable {
     loads.shutdown();
     compactions.shutdownNow();
     disk.close();
+    parked.close();
     memory.close();
   }
 }

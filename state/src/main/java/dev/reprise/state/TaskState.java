@@ -341,11 +341,20 @@ final class TaskState implements KeyedState {
   }
 
   @Override
+  public void closeForSuccessor() {
+    closeBy(residency::closeForSuccessor);
+  }
+
+  @Override
   public void close() {
+    closeBy(residency::close);
+  }
+
+  private void closeBy(Runnable closing) {
     if (!closed) {
       closed = true;
       entry = CellTable.NONE;
-      residency.close();
+      closing.run();
     }
   }
 }

@@ -42,8 +42,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random work against a plain model, with snapshots, rollbacks, rescales, evictions and compactions
- * at random points. {@code -Dstate.seeds=N} runs more seeds.
+ * Random work against a plain model, with snapshots, rollbacks, handovers, rescales, evictions and
+ * compactions at random points. {@code -Dstate.seeds=N} runs more seeds.
  */
 @Tag("slow")
 class StateModelTest {
@@ -118,6 +118,8 @@ class StateModelTest {
         } else if (choice < 182) {
           now += random.nextLong(300) * timeStep;
           fire(now, random.nextInt(500));
+        } else if (choice < 188) {
+          handOver();
         } else if (choice < 198) {
           snapshot();
         } else if (!saved.isEmpty()) {
@@ -143,6 +145,21 @@ class StateModelTest {
       engine.memory.shared().charge(-engine.memory.limit());
     }
 
+    /** The tasks end soon after a snapshot, and their successors start from it on the same node. */
+    void handOver() {
+      snapshot();
+      saved.getLast().tasks();
+      if (random.nextInt(3) == 0) {
+        batch();
+      }
+      Saved from = saved.get(Math.max(0, saved.size() - (random.nextInt(6) == 0 ? 2 : 1)));
+      tasks.forEach(KeyedState::closeForSuccessor);
+      try (WarmRuns heir = engine.warmRuns(WarmRuns.Purpose.INHERITANCE)) {
+        heir.change(KEY_GROUPS, Runs.forTask(from.tasks(), 0, KEY_GROUPS - 1), List.of());
+        open(from, random.nextInt(6) == 0 ? 1 + random.nextInt(3) : tasks.size());
+      }
+    }
+
     void close() {
       saved.forEach(snapshot -> snapshot.runs.forEach(CompletableFuture::join));
       tasks.forEach(KeyedState::close);
@@ -153,9 +170,12 @@ class StateModelTest {
       long memory = new long[] {1 << 20, 3 << 20, 256 << 20}[random.nextInt(3)];
       long disk = new long[] {0, 1 << 20, 64 << 20}[random.nextInt(3)];
       engine = new StateEngine(store, cache, memory, disk, () -> Instant.ofEpochMilli(clock.get()));
+      open(from, 1 + random.nextInt(random.nextBoolean() ? 2 : 5));
+    }
+
+    void open(Saved from, int parallelism) {
       tasks.clear();
       timers.clear();
-      int parallelism = 1 + random.nextInt(random.nextBoolean() ? 2 : 5);
       for (int task = 0; task < parallelism; task++) {
         int first = Keys.firstGroup(task, KEY_GROUPS, parallelism);
         int last = Keys.firstGroup(task + 1, KEY_GROUPS, parallelism) - 1;

@@ -132,6 +132,17 @@ final class Balancer {
     return ordered == null ? null : ordered.move;
   }
 
+  /** The address of the node that has most reason to lead the pipeline next, if it is known. */
+  @Nullable String successor(String pipeline) {
+    Demand demand = demands.get(pipeline);
+    return demand == null ? null : demand.successor();
+  }
+
+  private boolean isMoving(String pipeline) {
+    Demand demand = demands.get(pipeline);
+    return demand != null && demand.moving();
+  }
+
   /** What the node carries for each of its cores. */
   double load(Member node) {
     return Math.max(0, loads.getOrDefault(node.address(), 0.0)) / node.cores();
@@ -139,7 +150,9 @@ final class Balancer {
 
   /** Orders the next few moves among {@code nodes}. */
   void balance(Collection<Member> nodes, long now) {
-    moves.values().removeIf(ordered -> now - ordered.at > MOVE_MILLIS);
+    moves
+        .entrySet()
+        .removeIf(move -> now - move.getValue().at > MOVE_MILLIS && !isMoving(move.getKey()));
     bookings.values().removeIf(booking -> now - booking.at > BOOKING_MILLIS);
     movedAt.values().removeIf(at -> now - at > REST_MILLIS);
     loads.clear();

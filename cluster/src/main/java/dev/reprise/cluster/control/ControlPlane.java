@@ -36,6 +36,7 @@ public final class ControlPlane {
   private final Joining joining;
   private final HeldLogs heldLogs;
   private final Workers workers;
+  private final WarmLists warmLists;
   private final ErrandRunner errands;
   private final Drain drain;
   private final CheckupTaker checkupTaker;
@@ -61,6 +62,7 @@ public final class ControlPlane {
     joining = new Joining(context, this::heartbeat);
     heldLogs = new HeldLogs(context, () -> lastController);
     workers = new Workers(context, heldLogs);
+    warmLists = new WarmLists(context);
     errands = new ErrandRunner(context);
     checkupTaker = new CheckupTaker(context, this::heartbeat);
     drain = new Drain(context, this::work);
@@ -89,6 +91,7 @@ public final class ControlPlane {
       case ControlMessage.Canvass canvass -> election.receive(from, canvass);
       case ControlMessage.Canvassed answer -> election.receive(from, answer);
       case ControlMessage.Ping _ -> workers.pinged(from);
+      case ControlMessage.Warm order -> warmLists.receive(from, order);
       case ControlMessage.ToWorker order -> workers.receive(from, order);
       case ControlMessage.ToLeader news -> {
         Leader leader = leaders.get(news.pipeline());
@@ -172,6 +175,7 @@ public final class ControlPlane {
     resign();
     leaders.values().forEach(Leader::stop);
     workers.stop();
+    warmLists.stop();
   }
 
   private void tick() {
@@ -189,6 +193,7 @@ public final class ControlPlane {
     }
     leaders.forEach((name, leader) -> guard(name, leader::tick));
     workers.tick();
+    warmLists.tick();
     heldLogs.tick();
     errands.tick();
     context.errands.tick();

@@ -378,10 +378,12 @@ final class Controller {
   private void fillVacancies(Set<Node> toTell) {
     for (String pipeline : List.copyOf(vacant)) {
       Move move = balancer.move(pipeline);
+      String heir = balancer.successor(pipeline);
       Node leader =
           Collections.min(
               takingWork(),
               Comparator.comparing((Node node) -> move == null || !move.to().equals(node.member))
+                  .thenComparing(node -> heir == null || !heir.equals(node.member.address()))
                   .thenComparingDouble(node -> balancer.load(node.member))
                   .thenComparingInt(node -> node.appointed.size()));
       balancer.appointed(

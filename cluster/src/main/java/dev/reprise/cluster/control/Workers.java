@@ -161,7 +161,7 @@ final class Workers {
     shares.put(share.pipeline, share);
     context.env.deploy(
         deploy.assignment(),
-        deploy.seating().nodeOfTask(deploy.assignment().plan()),
+        deploy.seating().nodeOfTask(),
         report -> report(share, report),
         deployment -> {
           if (share.current()) {
@@ -218,7 +218,8 @@ final class Workers {
             share.reports,
             gauges,
             context.env.logRoomUsed(),
-            context.storeSilentMillis()));
+            context.storeSilentMillis(),
+            context.stopping()));
   }
 
   private void report(Share share, Report report) {

@@ -79,6 +79,7 @@ final class Attempt {
     long heardAt;
     boolean ready;
     boolean drained;
+    boolean stopping;
     int reports;
     List<OperatorGauge> gauges = List.of();
     @Nullable List<TaskSnapshot> checkpoint;
@@ -89,6 +90,7 @@ final class Attempt {
   private final long number;
   private final Version version;
   private final String pipeline;
+  private final Seating seating;
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final PendingCaptures captures;
   private final Shedding shedding;
@@ -150,6 +152,7 @@ final class Attempt {
     this.shedding = shedding;
     this.context = context;
     this.wake = wake;
+    this.seating = seating;
     number = history.attempt();
     version = history.version();
     pipeline = version.submission().name();
@@ -157,7 +160,7 @@ final class Attempt {
     steeredAt = context.now();
     wanted = captures.wanted();
     List<Member> members = seating.nodes();
-    List<Member> nodeOfTask = seating.nodeOfTask(version.plan());
+    List<Member> nodeOfTask = seating.nodeOfTask();
     shedding.retain(members);
     Set<String> capture = toRecord(openEpoch);
     List<Plan.Task> tasks = version.plan().tasks();
@@ -218,7 +221,17 @@ final class Attempt {
   }
 
   List<Member> members() {
-    return List.copyOf(nodes.keySet());
+    return seating.nodes();
+  }
+
+  Seating seating() {
+    return seating;
+  }
+
+  /** Whether the node's process has been told to end. */
+  boolean isStopping(Member member) {
+    Node node = nodes.get(member);
+    return member.equals(context.self) ? context.stopping() : node != null && node.stopping;
   }
 
   List<OperatorGauge> gauges(Member node) {
@@ -413,6 +426,7 @@ final class Attempt {
         node.reports++;
         report(from, node, reported.report());
       }
+      case ControlMessage.Warmed _ -> {}
       case ControlMessage.Abandoned abandoned -> fail(from + " " + abandoned.why());
     }
   }
@@ -440,14 +454,11 @@ final class Attempt {
 
   private void considerBarrier(History history, boolean outputsBusy) {
     boolean drained = nodes.values().stream().allMatch(node -> node.drained);
-    boolean rescaled = history.version().firstAttempt() > number;
     boolean due = isBarrierDue(history) && !outputsBusy;
-    if (!drained && !rescaled && !hurried && !due) {
+    if (!drained && !hurried && !due) {
       return;
     }
-    if (rescaled) {
-      retiring = "it was rescaled";
-    } else if (!drained) {
+    if (!drained) {
       retiring = moving;
     }
     boolean last = drained || retiring != null;
@@ -455,7 +466,7 @@ final class Attempt {
         new Barrier(
             openEpoch,
             last ? Set.of() : toRecord(openEpoch + 1),
-            barrierHolds,
+            barrierHolds || retiring != null,
             Standing.of(history.snapshots()));
     age.barrierSent(openEpoch++);
     closedStartWall = openedAtWall;
@@ -508,6 +519,7 @@ final class Attempt {
   private void progress(Member from, Node node, Progress progress) {
     node.heardAt = context.now();
     node.ready = progress.ready();
+    node.stopping = progress.stopping();
     node.gauges = progress.gauges();
     captures.heard(number, from, nodes.size());
     shedding.roomUsed(from, progress.logRoomUsed());

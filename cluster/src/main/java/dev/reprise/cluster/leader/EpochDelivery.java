@@ -11,7 +11,6 @@ import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.connect.sink.PartSink;
 import dev.reprise.connect.sink.PublishingNodes;
 import dev.reprise.protocol.Context;
-import dev.reprise.protocol.Seating;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Deliveries;
@@ -20,6 +19,7 @@ import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Stamp;
+import dev.reprise.store.manifest.Seats;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -233,12 +233,10 @@ final class EpochDelivery {
   /** Where the task that staged each part now runs. */
   private static Map<StoredObject, Integer> places(
       History history, Version version, List<TaskSnapshot> snapshots) {
-    List<Integer> ofTask =
-        Seating.placeOfTask(
-            Math.max(1, history.nodes().size()), history.vacancies(), version.plan());
+    Seats seats = history.seats();
     Map<StoredObject, Integer> places = new HashMap<>();
     for (TaskSnapshot task : snapshots) {
-      int place = ofTask.get(version.plan().tasks(task.operator()).get(task.index()).id());
+      int place = Math.max(0, seats.place(version.plan().tasks(task.operator()).get(task.index())));
       task.staged().forEach(part -> places.put(part.object(), place));
     }
     return places;

@@ -100,8 +100,10 @@ public final class Leader {
     cursors = new LastCursors(context, manifest, fence, this::step);
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
-    clients = new WaitingRequests(context, publisher, cursors, housekeeper, guard, () -> attempt);
     movePolicy = new MovePolicy(context, pipeline);
+    clients =
+        new WaitingRequests(
+            context, publisher, cursors, housekeeper, guard, movePolicy, () -> attempt);
     backlog = new Backlog(context);
     age = new OutputAge(context, pipeline);
     overfull = new OverfullEpoch(context, pipeline, this::step);
@@ -214,6 +216,9 @@ public final class Leader {
     }
     if (attempt != null && attempt.number() == news.attempt()) {
       attempt.receive(from, news);
+      if (news instanceof ControlMessage.Warmed answer) {
+        movePolicy.receive(from, answer, attempt);
+      }
       step();
     }
   }
@@ -384,6 +389,7 @@ public final class Leader {
         cursors.propose(draft);
       }
       seating = proposeAttempt(draft);
+      movePolicy.propose(draft);
       backlog.propose(draft);
       // The first change is written even if empty, because it fences earlier leaders.
       boolean writing = !draft.entries().isEmpty() || !base.fence().equals(fence);
@@ -475,7 +481,7 @@ public final class Leader {
             next.nextAttempt(),
             addresses,
             restarts.reason(next),
-            seating.vacancies(),
+            movePolicy.seats(next, seating),
             guard.token(fence, next.nextAttempt())));
     LastCursors.incur(draft);
     return seating;

@@ -1,21 +1,27 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.ControlMessage.Demand;
 import dev.reprise.protocol.Member;
-import dev.reprise.protocol.Placement;
+import dev.reprise.protocol.Request;
 import dev.reprise.protocol.Seating;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Seats;
+import dev.reprise.store.manifest.Submission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one pipeline should run. It weighs the pipeline, in cores, and says when its attempt should
- * end at a barrier so that the next can start elsewhere.
+ * Where one pipeline should run. It weighs the pipeline, in cores, and finds the reasons to end its
+ * attempt. For a planned change it first has the next attempt's nodes warmed, and then ends this
+ * one at a barrier, so that nothing is rolled back.
  */
 public final class MovePolicy {
   /** What a share counts for even when idle, so that idle pipelines spread evenly too. */
@@ -39,8 +45,31 @@ public final class MovePolicy {
   /** How long a sick node has to reach a last barrier, and then to hand over as a leader. */
   private static final long SICK_PATIENCE_MILLIS = 2_500;
 
+  /** How long an upgrade waits for a last epoch. The code that it replaces may be stuck. */
+  private static final long UPGRADE_PATIENCE_MILLIS = 5_000;
+
+  /** A client that waits for its upgrade asks again well within this time. */
+  private static final long UPGRADE_ASKED_MILLIS = 3_000;
+
+  /** After so many attempts that committed nothing, capacity matters more than warm disks. */
+  private static final int FRUITLESS_ATTEMPTS = 2;
+
+  private enum Haste {
+    /** Nobody waits for it. */
+    LEISURELY,
+    AWAITED,
+    /** A node is about to go, so there is no time to warm others. */
+    AT_ONCE
+  }
+
+  /** Why the attempt should end. If it {@code vacates} a node, that node's heirs take over. */
+  private record Reason(String why, Haste haste, boolean vacates) {}
+
   private final Context context;
   private final String pipeline;
+  private final Seater seater;
+  private final Heirs heirs;
+  private final Preparation preparation;
 
   /** The busy cores, by node. */
   private final Map<Member, Double> cores = new HashMap<>();
@@ -55,12 +84,22 @@ public final class MovePolicy {
   private long spreadUntil;
   private long fitAt;
   private long leaderFitAt;
+  private long outgrownAttempt;
+  private boolean uneven;
+  private long targetRoster;
+  private @Nullable Reason reason;
+  private Request.@Nullable Upgrade upgrade;
+  private long upgradeAskedAt;
+  private long upgradeBy = Long.MAX_VALUE;
 
   MovePolicy(Context context, String pipeline) {
     this.context = context;
     this.pipeline = pipeline;
     leaderFitAt = context.now();
     demand = new Demand(Map.of(context.self.address(), LEAST_LOAD), false);
+    seater = new Seater(context, pipeline, Member::cores);
+    heirs = new Heirs(context, pipeline, seater);
+    preparation = new Preparation(context, pipeline);
   }
 
   Demand demand() {
@@ -80,55 +119,209 @@ public final class MovePolicy {
     return context.now() - leaderFitAt > 2 * SICK_PATIENCE_MILLIS;
   }
 
+  /** Where the attempt after the history's is to run. */
   Seating choose(History history) {
     if (together == null) {
       together = context.placement.crowded() && history.nodes().size() == 1;
     }
-    return context.placement.choose(pipeline, width(history), history, context.now());
+    Plan plan = history.version().plan();
+    Seating prepared = preparation.seatingFor(plan);
+    if (prepared != null && seater.allFit(prepared.nodes())) {
+      return prepared;
+    }
+    Seating warmest = seater.warmest(history, plan, width(plan));
+    return history.snapshots().isEmpty()
+            || history.attempt() - history.committedAttempt() >= FRUITLESS_ATTEMPTS
+            || (movesAtOnce(history) && !warmest.nodes().contains(context.self))
+        ? seater.best(history, plan, width(plan))
+        : warmest;
   }
 
-  /** Weighs the attempt, and has it retire if it should run elsewhere. */
+  /** Whether its state is so small that a cold node is as good as a warm one. */
+  private static boolean movesAtOnce(History history) {
+    return stateBytes(history) <= Preparation.NEARLY_WARM_BYTES;
+  }
+
+  private static long stateBytes(History history) {
+    return history.epochs().isEmpty() ? 0 : history.epochs().getLast().sizes().stateBytes();
+  }
+
+  /** The table of owners and heirs for that attempt. */
+  Seats seats(History history, Seating seating) {
+    return seater.seats(history, history.version().plan(), seating);
+  }
+
+  void propose(ChangeDraft draft) {
+    heirs.propose(draft);
+  }
+
+  /** Weighs the attempt, keeps its heirs warm, and has it retire once another is ready to start. */
   void tick(Attempt attempt, History history) {
     long now = context.now();
+    if (attempt.number() != measuredAttempt) {
+      preparation.tick(history, null);
+      uneven = !seater.isEven(history, attempt.members());
+    }
     if (attempt.number() != measuredAttempt || now - measuredAt >= 1_000) {
       measure(attempt, history, now);
     }
-    Placement placement = context.placement;
-    List<Member> nodes = attempt.members();
+    heirs.tick(attempt, history);
+    considerWidth(attempt, now);
+    giveUpSickNodes(attempt, now);
+    prepare(attempt, history);
+  }
+
+  void receive(Member from, ControlMessage.Warmed answer, Attempt attempt) {
+    heirs.receive(from, answer);
+    preparation.receive(from, answer);
+    if (attempt.number() == measuredAttempt) {
+      retireIfReady(attempt);
+    }
+  }
+
+  /**
+   * Whether an upgrade should wait for the attempt to end at a barrier. One that goes back to other
+   * state, or gives up an output's place, has no use for the open epoch. And a version that has
+   * committed nothing must not begin to now, since the upgrade was checked against the one before.
+   */
+  boolean postpones(Request.Upgrade request, @Nullable Attempt attempt, History history) {
+    if (attempt == null
+        || attempt.phase() != Attempt.Phase.RUNNING
+        || request.origin() != null
+        || !request.submission().outputs().equals(history.version().submission().outputs())
+        || history.snapshots().isEmpty()
+        || !history.committed().request().equals(history.version().request())) {
+      return false;
+    }
+    if (awaitedUpgrade(history) == null) {
+      upgrade = request;
+      upgradeBy = Long.MAX_VALUE;
+    }
+    upgradeAskedAt = context.now();
+    return context.now() < upgradeBy;
+  }
+
+  private Request.@Nullable Upgrade awaitedUpgrade(History history) {
+    return upgrade != null
+            && context.now() - upgradeAskedAt < UPGRADE_ASKED_MILLIS
+            && upgrade.seen().version().equals(history.version().request())
+        ? upgrade
+        : null;
+  }
+
+  private void considerWidth(Attempt attempt, long now) {
     if (Boolean.TRUE.equals(together) && load > LARGE_LOAD && measuredFor > AVERAGE_MILLIS / 3) {
       together = false;
       spreadUntil = now + Context.backOff(FIRST_STAY_MILLIS, outgrown++, LONGEST_STAY_MILLIS);
-      if (placement.couldSpread(width(history), nodes.size(), now)) {
-        attempt.retire("it outgrew one node", true);
-      }
-    } else if (nodes.size() > 1
+      outgrownAttempt = attempt.number();
+    } else if (attempt.members().size() > 1
         && measured()
         && load < SMALL_LOAD
         && now >= spreadUntil
-        && placement.crowded()) {
+        && context.placement.crowded()) {
       together = true;
-      attempt.retire("it is small enough for one node", false);
     }
+  }
+
+  private void giveUpSickNodes(Attempt attempt, long now) {
     String sickness = null;
-    for (Member node : nodes) {
-      String why = placement.reasonToLeave(pipeline, node, now);
-      if (why != null) {
-        attempt.retire(why, true);
+    for (Member node : attempt.members()) {
+      if (context.roster().sickness(node) != null) {
+        sickness = context.placement.reasonToLeave(pipeline, node, now);
       }
-      sickness = context.roster().sickness(node) == null ? sickness : why;
     }
     if (sickness == null) {
       fitAt = now;
     } else if (now - fitAt > SICK_PATIENCE_MILLIS) {
       attempt.close(Attempt.Outcome.failed(sickness));
     }
-    if (placement.couldSpread(width(history), nodes.size(), now)) {
-      attempt.retire("more nodes became available", false);
+  }
+
+  private void prepare(Attempt attempt, History history) {
+    Request.Upgrade awaited = awaitedUpgrade(history);
+    Plan plan = awaited == null ? history.version().plan() : awaited.plan();
+    Submission next = awaited == null ? history.version().submission() : awaited.submission();
+    Reason before = reason;
+    reason = reason(attempt, history, plan);
+    Preparation.Target target = preparation.target();
+    // A leader that follows this one finds a vacated node's heirs only in the manifest.
+    if (reason == null || (reason.vacates && !heirs.areNamed(attempt, history))) {
+      preparation.tick(history, null);
+    } else if (reason.equals(before)
+        && !reason.vacates
+        && target != null
+        && target.plan().equals(plan)
+        && targetRoster == context.roster().version()
+        && seater.allFit(target.seating().nodes())) {
+      preparation.tick(history, target);
+    } else if (seater.anyFit(history)) {
+      targetRoster = context.roster().version();
+      Seating seating =
+          reason.vacates
+              ? seater.warmest(history, plan, width(plan))
+              : seater.best(history, plan, width(plan));
+      preparation.tick(history, new Preparation.Target(plan, next.code(), seating));
+    }
+    retireIfReady(attempt);
+  }
+
+  private @Nullable Reason reason(Attempt attempt, History history, Plan plan) {
+    long now = context.now();
+    List<Member> nodes = attempt.members();
+    Reason toLeave = null;
+    for (Member node : Stream.concat(nodes.stream(), Stream.of(context.self)).toList()) {
+      String why = context.placement.reasonToLeave(pipeline, node, now);
+      if (why != null && (context.roster().sickness(node) != null || attempt.isStopping(node))) {
+        return new Reason(why, Haste.AT_ONCE, true);
+      }
+      toLeave = why == null ? toLeave : new Reason(why, Haste.AWAITED, true);
+    }
+    if (toLeave != null) {
+      return toLeave;
+    } else if (awaitedUpgrade(history) != null) {
+      return new Reason("it was to be upgraded", Haste.AWAITED, false);
+    } else if (history.version().firstAttempt() > attempt.number()) {
+      return new Reason("it was rescaled", Haste.AWAITED, false);
+    } else if (nodes.size() > width(plan)) {
+      return new Reason("it is small enough for one node", Haste.LEISURELY, false);
+    } else if (context.placement.couldSpread(pipeline, width(plan), nodes.size(), now)) {
+      return outgrownAttempt == attempt.number()
+          ? new Reason("it outgrew one node", Haste.AWAITED, false)
+          : new Reason("more nodes became available", Haste.LEISURELY, false);
+    } else if (measured() && (uneven || !nodes.contains(context.self))) {
+      return new Reason("its shares were uneven", Haste.LEISURELY, false);
+    }
+    return null;
+  }
+
+  private void retireIfReady(Attempt attempt) {
+    Reason due = reason;
+    if (due != null
+        && (due.haste == Haste.AT_ONCE || preparation.isReady(due.haste == Haste.AWAITED))) {
+      // A crowd's pipelines each keep to their moment in the epoch, so as not to all move at once.
+      attempt.retire(due.why, due.haste != Haste.LEISURELY || !context.placement.crowded());
+      if (due.haste != Haste.LEISURELY) {
+        upgradeBy = Math.min(upgradeBy, context.now() + UPGRADE_PATIENCE_MILLIS);
+      }
     }
   }
 
-  private int width(History history) {
-    return Boolean.TRUE.equals(together) ? 1 : history.version().width();
+  /** An attempt uses no more nodes than its widest operator has tasks. */
+  private int width(Plan plan) {
+    return Boolean.TRUE.equals(together)
+        ? 1
+        : plan.operators().stream().mapToInt(Plan.Operator::parallelism).max().orElse(1);
+  }
+
+  /** The heir of this node's state, which is the best node to lead the pipeline after it. */
+  private @Nullable String successor(Attempt attempt, History history) {
+    if (movesAtOnce(history)) {
+      return null;
+    }
+    int task = attempt.seating().places().lastIndexOf(attempt.members().indexOf(context.self));
+    return task < 0
+        ? history.nodes().getFirst()
+        : history.seats().heir(history.version(attempt.number()).plan().tasks().get(task));
   }
 
   private boolean measured() {
@@ -146,9 +339,7 @@ public final class MovePolicy {
     }
     long millis = attempt.phase() == Attempt.Phase.RUNNING ? now - measuredAt : 0;
     double weight = Math.min(1, millis / Math.min(measuredFor + millis + 1.0, AVERAGE_MILLIS));
-    long stateBytes =
-        history.epochs().isEmpty() ? 0 : history.epochs().getLast().sizes().stateBytes();
-    double state = stateBytes / STATE_BYTES_A_CORE;
+    double state = stateBytes(history) / STATE_BYTES_A_CORE;
     Map<String, Double> loads = new TreeMap<>();
     boolean gauged = true;
     load = state;
@@ -163,6 +354,6 @@ public final class MovePolicy {
     }
     measuredFor += gauged ? millis : 0;
     measuredAt = now;
-    demand = new Demand(loads, measured());
+    demand = new Demand(loads, measured(), successor(attempt, history), reason != null);
   }
 }

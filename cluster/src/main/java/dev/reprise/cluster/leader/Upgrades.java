@@ -99,7 +99,7 @@ final class Upgrades {
     String reason = Epoch.RESTORED + origin.name();
     return List.of(
         new Entry.Submitted(request, submission, written),
-        new Entry.AttemptStarted(attempt, history.nodes(), reason),
+        new Entry.AttemptStarted(attempt, history.nodes(), reason, history.seats(), null),
         new Entry.EpochCommitted(attempt, epoch, nowMillis, snapshots),
         PendingCaptures.gap(
             new Version(attempt, request, submission, written), epoch, reason + Epoch.NO_EVENTS),

@@ -29,6 +29,7 @@ final class WaitingRequests {
   private final LastCursors cursors;
   private final Housekeeper housekeeper;
   private final RestoreGuard guard;
+  private final MovePolicy moves;
   private final Supplier<@Nullable Attempt> attempt;
   private final List<OpenRequest> waiting = new ArrayList<>();
 
@@ -38,6 +39,7 @@ final class WaitingRequests {
       LastCursors cursors,
       Housekeeper housekeeper,
       RestoreGuard guard,
+      MovePolicy moves,
       Supplier<@Nullable Attempt> attempt) {
     this.attempt = attempt;
     this.context = context;
@@ -45,6 +47,7 @@ final class WaitingRequests {
     this.cursors = cursors;
     this.housekeeper = housekeeper;
     this.guard = guard;
+    this.moves = moves;
   }
 
   void add(OpenRequest question) {
@@ -86,7 +89,9 @@ final class WaitingRequests {
       }
       List<Entry> entries =
           refusal(question, history) == null ? needed(question, history) : List.of();
-      if (!entries.isEmpty()) {
+      if (!entries.isEmpty()
+          && !(question.request() instanceof Request.Upgrade upgrade
+              && moves.postpones(upgrade, attempt.get(), history))) {
         entries.forEach(draft::add);
         return;
       }

@@ -20,8 +20,10 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
+import dev.reprise.state.WarmRuns;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
@@ -60,6 +62,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final Sampling sampling;
   private final Worker worker;
   private final Deployer deployer;
+  private final JarCache jars;
   private final CheckupRunner checkupRunner;
   private final Endpoints endpoints;
   private final Secret secret;
@@ -90,6 +93,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.clock = new CheckedClock(store, System::currentTimeMillis, this::monotonicMillis, threads);
     this.sampling = sampling;
     this.worker = worker;
+    this.jars = jars;
     this.endpoints = new Endpoints(jars);
     this.secret = secret;
     this.footprints = footprints;
@@ -278,6 +282,22 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public Executor threads() {
     return threads;
+  }
+
+  @Override
+  public WarmRuns warmRuns(WarmRuns.Purpose purpose) {
+    return worker.warmRuns(purpose);
+  }
+
+  @Override
+  public void warmJar(StoredObject jar) {
+    threads.execute(() -> {
+      try {
+        jars.giveBack(jar, jars.take(jar));
+      } catch (IOException e) {
+        LOG.debug("{} will be fetched when it is needed", jar.name(), e);
+      }
+    });
   }
 
   @Override

@@ -76,6 +76,14 @@ final class Ledger {
   /** When tasks of a new attempt last started, in simulated time. */
   long startedAt;
 
+  /** The most runs that any task has had to fetch as it started. */
+  long coldestStart;
+
+  /** The last epoch whose barrier held the tasks, and how many nodes' tasks ended without one. */
+  long heldEpoch;
+
+  long rolledBack;
+
   final Map<Integer, String> hostOfTask = new TreeMap<>();
 
   /** The epoch that the last barrier began. */

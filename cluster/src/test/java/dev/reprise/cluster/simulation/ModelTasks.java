@@ -6,6 +6,7 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.EarlyCopy;
 import dev.reprise.connect.sink.OutgoingPart;
+import dev.reprise.data.record.Keys;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
@@ -15,6 +16,7 @@ import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Standing;
+import dev.reprise.state.Runs;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.StoreFull;
@@ -109,6 +111,10 @@ final class ModelTasks implements Deployment {
   public void start() {
     readAt = time.now();
     ledger.started(node.member, assignment);
+    for (List<Run> own : runs.values()) {
+      long cold = own.stream().filter(run -> node.disk.cached.add(run.object())).count();
+      ledger.coldestStart = Math.max(ledger.coldestStart, cold);
+    }
     long unread = positions.values().stream().mapToLong(read -> lines - read).max().orElse(0);
     later(unread, () -> reports.accept(new Report.Drained()));
     reportInput(epoch);
@@ -142,6 +148,7 @@ final class ModelTasks implements Deployment {
         "a barrier says how the epoch before its own ended",
         barrier);
     ledger.barrier(barrier.epoch());
+    ledger.heldEpoch = barrier.holds() ? epoch : ledger.heldEpoch;
     align(barrier);
   }
 
@@ -176,6 +183,7 @@ final class ModelTasks implements Deployment {
 
   @Override
   public void close() {
+    ledger.rolledBack += ledger.heldEpoch == ledger.history().lastEpoch() ? 0 : 1;
     closed = true;
   }
 
@@ -204,15 +212,19 @@ final class ModelTasks implements Deployment {
         assignment.restore().stream()
             .filter(s -> s.operator().equals(task.operator().name()))
             .toList();
-    int shared = Math.min(parallelism, before.size());
-    runs.put(
-        task.id(),
-        new ArrayList<>(
-            before.stream()
-                .filter(snapshot -> snapshot.index() % shared == task.index() % shared)
-                .flatMap(snapshot -> snapshot.runs().stream())
-                .distinct()
-                .toList()));
+    List<Run> own = Runs.forTask(before, firstGroup(task, 0), firstGroup(task, 1) - 1);
+    runs.put(task.id(), new ArrayList<>(own));
+  }
+
+  private int firstGroup(Plan.Task task, int tasksOn) {
+    return Keys.firstGroup(
+        task.index() + tasksOn, assignment.plan().keyGroups(), task.operator().parallelism());
+  }
+
+  private Run newRun(Plan.Task task, Group group) {
+    var object = new StoredObject(upload(Kind.STATE, RUN, group).name(), node.world.runBytes, 0);
+    node.disk.cached.add(object);
+    return new Run(object, firstGroup(task, 0), firstGroup(task, 1) - 1);
   }
 
   /** A barrier passes only while this node hears every other. */
@@ -236,8 +248,10 @@ final class ModelTasks implements Deployment {
     capture = barrier.captureNext();
     epoch++;
     reportInput(epoch);
-    runs.values().stream()
-        .filter(list -> list.size() > 2 && time.chance(0.3))
+    tasks.stream()
+        .filter(task ->
+            runs.getOrDefault(task.id(), List.of()).size() > node.world.leastRunsMerged
+                && time.chance(0.3))
         .forEach(this::compact);
   }
 
@@ -274,7 +288,7 @@ final class ModelTasks implements Deployment {
         }
       }
     } else if (time.chance(0.7)) {
-      own.addFirst(new Run(upload(Kind.STATE, RUN, checkpoint), 0, 0));
+      own.addFirst(newRun(task, checkpoint));
     }
     boolean drained = read.stream().allMatch(position -> position.lines() == lines);
     return new TaskSnapshot(
@@ -328,10 +342,11 @@ final class ModelTasks implements Deployment {
         () -> Fiber.start(() -> copy.make(_ -> new ByteBuffer[] {ByteBuffer.wrap(bytes)})));
   }
 
-  private void compact(List<Run> own) {
+  private void compact(Plan.Task task) {
+    List<Run> own = runs.get(task.id());
     List<Run> inputs = List.copyOf(own);
     var group = new Group();
-    var merged = new Run(upload(Kind.STATE, RUN, group), 0, 0);
+    var merged = newRun(task, group);
     Runnable adopt =
         () -> {
           own.removeAll(inputs);

@@ -49,7 +49,7 @@ class SharedPublishingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void noPartIsReadBackWhileALostNodesSeatIsVacant(int seed) {
+  void noPartIsReadBackOnceHeirsHaveALostNodesTasks(int seed) {
     var rig = new Rig(seed, 4);
     Ledger ledger = rig.start("p", 8);
     rig.world.kill(rig.except(rig.leader("p")).getFirst(), false);
@@ -59,7 +59,7 @@ class SharedPublishingTest {
 
     rig.time.run(5 * Rig.EPOCH_MILLIS);
 
-    assertThat(ledger.history().vacancies()).hasSize(1);
+    assertThat(ledger.history().nodes()).hasSize(3);
     assertThat(ledger.history().published()).isGreaterThanOrEqualTo(before + 4);
     assertThat(traffic.readers).isEmpty();
   }

@@ -12,7 +12,9 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
+import dev.reprise.state.WarmRuns;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
@@ -29,6 +31,7 @@ final class SimulatedNode extends Host implements Environment {
   private final long clockErrorMillis;
   private long fullUntil;
   final ModelRoom room = new ModelRoom(this);
+  final ModelDisk disk = new ModelDisk(this);
 
   /** How much longer than usual a barrier takes to pass this node's tasks. */
   long barrierDelayMillis;
@@ -178,6 +181,14 @@ final class SimulatedNode extends Host implements Environment {
         };
     after(0, () -> Fiber.start(body));
   }
+
+  @Override
+  public WarmRuns warmRuns(WarmRuns.Purpose purpose) {
+    return disk.keep();
+  }
+
+  @Override
+  public void warmJar(StoredObject jar) {}
 
   @Override
   public void examine(Consumer<Checkup> done, Runnable failed) {

@@ -97,6 +97,12 @@ final class World {
 
   double logDamageChance;
 
+  /** The size that each run is said to have. */
+  long runBytes = 500;
+
+  /** A task merges its runs only when it has more than this. */
+  int leastRunsMerged = 2;
+
   /** How busy the operators after the sources say that they are, if they say. */
   double operatorBusy;
 

@@ -80,6 +80,25 @@ public final class RunReader {
     }
   }
 
+  /** What it has read and still holds, or null if it has read nothing. */
+  public @Nullable RunIndexes indexes() {
+    OpenRun known = opened;
+    return known == null ? null : new RunIndexes(known);
+  }
+
+  /** Starts from what another reader of the same run had read. Call it before any read. */
+  public synchronized void inherit(RunIndexes read) {
+    var known = new OpenRun(source, read.directory, indexes);
+    indexes.opened(known);
+    for (int partition = 0; partition < read.indexes.length; partition++) {
+      byte[] index = read.indexes[partition];
+      if (index != null) {
+        indexes.offer(known, partition, index);
+      }
+    }
+    opened = known;
+  }
+
   /** Gives back the memory of its cached indexes for good, even if it is still being read. */
   public void close() {
     closed = true;

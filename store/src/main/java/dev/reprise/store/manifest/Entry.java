@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Resumed.class),
   @JsonSubTypes.Type(Entry.AttemptStarted.class),
   @JsonSubTypes.Type(Entry.AttemptEnded.class),
+  @JsonSubTypes.Type(Entry.HeirsNamed.class),
   @JsonSubTypes.Type(Entry.EpochCommitted.class),
   @JsonSubTypes.Type(Entry.CaptureListed.class),
   @JsonSubTypes.Type(Entry.Gap.class),
@@ -50,9 +51,9 @@ public sealed interface Entry {
   /**
    * Ends every earlier attempt. The new one starts from the last committed epoch.
    *
-   * @param nodes those that it runs on, in the order of their seats
+   * @param nodes those that it runs on
    * @param reason why the attempt before it ended
-   * @param vacancies the seats that have no node; null in release 0.2.0 and earlier
+   * @param seats null up to release 0.4.0
    * @param token what no other attempt has, in any copy of the store; null up to release 0.4.0, and
    *     if the attempt runs no tasks
    */
@@ -60,16 +61,19 @@ public sealed interface Entry {
       long attempt,
       List<String> nodes,
       String reason,
-      @Nullable List<Integer> vacancies,
+      @Nullable Seats seats,
       @Nullable String token)
       implements Entry {
     public AttemptStarted(long attempt, List<String> nodes, String reason) {
-      this(attempt, nodes, reason, List.of(), null);
+      this(attempt, nodes, reason, null, null);
     }
   }
 
   /** The newest attempt commits nothing more, so what it left can be collected. */
   record AttemptEnded() implements Entry {}
+
+  /** The newest attempt's tasks have other heirs from now on. Their owners are the same. */
+  record HeirsNamed(Seats seats) implements Entry {}
 
   /**
    * Every task's runs and staged output are durable.

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacedAttempt the last attempt that an upgrade or a purge ended, or 0
  * @param switches how many times it has been stopped or resumed
  * @param storedSetbacks null in a summary of release 0.2.0 or earlier
- * @param storedVacancies likewise
+ * @param storedSeats null unless the newest attempt is of a release after 0.4.0
  * @param storedDeliveries null until a release after 0.3.0 has published
  * @param departedRecords the committed input records that no position counts any more, as their
  *     file has gone, less those that count twice for now, as it is being renamed
@@ -59,7 +59,7 @@ public record History(
     long replacedAttempt,
     long switches,
     @Nullable Setbacks storedSetbacks,
-    @Nullable List<Integer> storedVacancies,
+    @Nullable Seats storedSeats,
     @Nullable Deliveries storedDeliveries,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long departedRecords,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cursorsOwed,
@@ -104,7 +104,7 @@ public record History(
           0,
           0,
           Setbacks.NONE,
-          List.of(),
+          null,
           null,
           0,
           false,
@@ -142,9 +142,12 @@ public record History(
     return storedDeliveries == null ? new Deliveries(published, Map.of()) : storedDeliveries;
   }
 
-  /** The seats of the newest attempt that have no node. */
-  public List<Integer> vacancies() {
-    return storedVacancies == null ? List.of() : storedVacancies;
+  /** The owners and heirs of the newest attempt. */
+  public Seats seats() {
+    if (storedSeats != null) {
+      return storedSeats;
+    }
+    return nodes.isEmpty() ? Seats.NONE : Seats.inTurn(nodes, version(attempt).plan());
   }
 
   /** The number that the next attempt must have. */

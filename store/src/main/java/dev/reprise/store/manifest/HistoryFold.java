@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -34,7 +33,7 @@ final class HistoryFold {
   private State state;
   private long attempt;
   private List<String> nodes;
-  private List<Integer> vacancies;
+  private @Nullable Seats seats;
   private long lastEpoch;
   private List<TaskSnapshot> snapshots;
   private long lateRecords;
@@ -61,7 +60,7 @@ final class HistoryFold {
     state = base.state();
     attempt = base.attempt();
     nodes = base.nodes();
-    vacancies = base.vacancies();
+    seats = base.storedSeats();
     lastEpoch = base.lastEpoch();
     snapshots = base.snapshots();
     lateRecords = base.lateRecords();
@@ -128,7 +127,7 @@ final class HistoryFold {
         replacedAttempt,
         switches,
         setbacks,
-        vacancies,
+        seats,
         deliveries,
         departedRecords,
         cursorsOwed,
@@ -169,7 +168,7 @@ final class HistoryFold {
         attempt = started.attempt();
         nodes = started.nodes();
         pedigree = pedigree.withToken(started.token());
-        vacancies = Objects.requireNonNullElse(started.vacancies(), List.of());
+        seats = started.seats();
         if (!first) {
           setbacks = setbacks.with(new Setbacks.Restart(attempt, now, started.reason()));
         }
@@ -178,6 +177,7 @@ final class HistoryFold {
         replacedAttempt = attempt;
         lastEviction = change + 1;
       }
+      case Entry.HeirsNamed named -> seats = named.seats();
       case Entry.Lagged(Setbacks.Spell spell) -> setbacks = setbacks.with(spell);
       case Entry.EpochCommitted committed -> commit(committed, now);
       case Entry.CaptureListed listed -> {

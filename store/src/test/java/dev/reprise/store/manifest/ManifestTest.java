@@ -49,7 +49,7 @@ class ManifestTest {
 
   @Test
   void aStampIsTheHistorysOwnOnlyIfThatCommittedAndDeliveredIt() throws IOException {
-    append(new Entry.AttemptStarted(2, List.of("node"), "test", List.of(), "drawn"));
+    append(new Entry.AttemptStarted(2, List.of("node"), "test", null, "drawn"));
     Deliveries onlyTheFirst = history.deliveries().after(1, "out", "url", true, 1);
     for (long epoch = 1; epoch <= 4; epoch++) {
       append(

@@ -1,0 +1,100 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Member;
+import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.state.WarmRuns;
+import dev.reprise.state.Warmth;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Seats;
+import dev.reprise.store.manifest.Version;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps an heir named for each task of the running attempt, and has the heirs stay warm. */
+final class Heirs {
+  /**
+   * A new attempt's heirs may have a whole share to fetch. That waits until the attempt has caught
+   * up, or has run for this long.
+   */
+  private static final long CATCH_UP_MILLIS = 15_000;
+
+  private static final long LEAST_WAIT_MILLIS = 3_000;
+  private static final long CHECK_MILLIS = 1_000;
+
+  private final Context context;
+  private final String pipeline;
+  private final Seater seater;
+  private final Warming warming;
+  private long number;
+  private long startedAt;
+  private long checkAt;
+  private @Nullable Seats warmed;
+  private @Nullable Seats unwritten;
+
+  Heirs(Context context, String pipeline, Seater seater) {
+    this.context = context;
+    this.pipeline = pipeline;
+    this.seater = seater;
+    warming = new Warming(context, pipeline, WarmRuns.Purpose.INHERITANCE);
+  }
+
+  void tick(Attempt attempt, History history) {
+    long now = context.now();
+    if (number != attempt.number()) {
+      number = attempt.number();
+      startedAt = now;
+      warmed = null;
+      unwritten = null;
+      warming.reset();
+    }
+    if (!hasState(history)) {
+      return;
+    }
+    if (now >= checkAt) {
+      areNamed(attempt, history);
+    }
+    boolean behind = attempt.gauges().stream().anyMatch(OperatorGauge::behind);
+    if (warmed != null || now - startedAt >= (behind ? CATCH_UP_MILLIS : LEAST_WAIT_MILLIS)) {
+      Seats seats = history.seats();
+      if (!seats.equals(warmed)) {
+        warmed = seats;
+        warming.reset();
+      }
+      Version version = history.version(number);
+      warming.tick(
+          history,
+          version.plan(),
+          version.submission().code(),
+          task -> context.placement.fit(pipeline, seats.heir(task), now));
+    }
+  }
+
+  static boolean hasState(History history) {
+    return history.snapshots().stream().anyMatch(task -> !task.runs().isEmpty());
+  }
+
+  /** Whether the manifest names the right heirs. If not, its next change will. */
+  boolean areNamed(Attempt attempt, History history) {
+    checkAt = context.now() + CHECK_MILLIS;
+    unwritten = seater.otherHeirs(history, attempt.seating());
+    return unwritten == null;
+  }
+
+  void propose(ChangeDraft draft) {
+    History history = draft.history();
+    if (unwritten != null && history.mayCommit(number) && !unwritten.equals(history.seats())) {
+      draft.add(new Entry.HeirsNamed(unwritten));
+    }
+  }
+
+  void receive(Member from, ControlMessage.Warmed answer) {
+    warming.receive(from, answer);
+  }
+
+  /** What the heirs hold in all. */
+  Warmth warmth() {
+    return warming.answers().stream().reduce(Warmth.NONE, Warmth::plus);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Seating;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Seats;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the owners and heirs of one pipeline's tasks, among the nodes that are fit for them. */
+final class Seater {
+  private final Context context;
+  private final String pipeline;
+  private final ToDoubleFunction<Member> capacity;
+
+  Seater(Context context, String pipeline, ToDoubleFunction<Member> capacity) {
+    this.context = context;
+    this.pipeline = pipeline;
+    this.capacity = capacity;
+  }
+
+  /** The best seating on up to {@code width} nodes, however much state they must fetch for it. */
+  Seating best(History history, Plan plan, int width) {
+    return dealing(history, plan, candidates(history, width)).even();
+  }
+
+  /** The seating that can start soonest: tasks stay with their owners, or go to their heirs. */
+  Seating warmest(History history, Plan plan, int width) {
+    Seats seats = history.seats();
+    Set<Member> nodes = new LinkedHashSet<>();
+    boolean orphans = false;
+    for (Plan.Task task : plan.tasks()) {
+      Member owner = fit(seats.owner(task));
+      Member next = owner != null ? owner : fit(seats.heir(task));
+      if (next == null) {
+        orphans = true;
+      } else {
+        nodes.add(next);
+      }
+    }
+    if (!seats.fits(plan) || nodes.size() > width) {
+      return best(history, plan, width);
+    }
+    for (Member other : orphans ? candidates(history, width) : List.<Member>of()) {
+      if (nodes.size() < width) {
+        nodes.add(other);
+      }
+    }
+    return dealing(history, plan, nodes).inherited();
+  }
+
+  /** Whether the newest attempt, which runs on these nodes, has even shares. */
+  boolean isEven(History history, List<Member> nodes) {
+    Dealing dealing = dealing(history, history.version(history.attempt()).plan(), nodes);
+    dealing.inherited();
+    return dealing.isEven();
+  }
+
+  /** The table of a seating, with heirs. */
+  Seats seats(History history, Plan plan, Seating seating) {
+    int enough = 2 * seating.nodes().size() + history.seats().nodes().size();
+    return new Succession(plan, seating, capacity, history.seats())
+        .among(candidates(history, enough), this::relief);
+  }
+
+  /** The table that the running attempt should have, if it needs other heirs than it has. */
+  @Nullable Seats otherHeirs(History history, Seating seating) {
+    Seats seats = history.seats();
+    boolean sound =
+        seats.nodes().size() > 1
+            && seats.heirs().values().stream().noneMatch(heirs -> heirs.contains(Seats.NOBODY))
+            && seats.nodes().stream().allMatch(address -> fit(address) != null);
+    if (sound) {
+      return null;
+    }
+    Plan plan = history.version(history.attempt()).plan();
+    Seats wanted = seats(history, plan, seating);
+    List<Member> owners = seating.nodeOfTask();
+    for (Plan.Task task : plan.tasks()) {
+      if (!Objects.equals(seats.heir(task), wanted.heir(task))
+          && (fit(seats.heir(task)) == null || relief(owners.get(task.id())) != null)) {
+        return wanted;
+      }
+    }
+    return null;
+  }
+
+  /** Nodes keep the order that they had, and new ones follow. */
+  private Dealing dealing(History history, Plan plan, Collection<Member> nodes) {
+    Map<String, Integer> order = new HashMap<>();
+    history.nodes().forEach(address -> order.put(address, order.size()));
+    List<Member> inOrder =
+        nodes.stream()
+            .sorted(Comparator.comparing(node -> order.getOrDefault(node.address(), order.size())))
+            .toList();
+    return new Dealing(plan, inOrder, capacity, history.seats());
+  }
+
+  private List<Member> candidates(History history, int most) {
+    return context.placement.candidates(pipeline, most, history, context.now());
+  }
+
+  boolean anyFit(History history) {
+    return !candidates(history, 1).isEmpty();
+  }
+
+  boolean allFit(List<Member> nodes) {
+    return nodes.stream().allMatch(node -> node.equals(fit(node.address())));
+  }
+
+  private @Nullable Member fit(@Nullable String address) {
+    return context.placement.fit(pipeline, address, context.now());
+  }
+
+  private @Nullable Member relief(Member node) {
+    return context.placement.relief(pipeline, node, context.now());
+  }
+}
