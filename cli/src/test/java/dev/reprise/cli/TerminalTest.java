@@ -68,6 +68,7 @@ class TerminalTest {
             List.of(),
             List.of(),
             null,
+            null,
             Setbacks.NONE,
             FORGERY,
             crash,

@@ -23,6 +23,7 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.InputStream;
@@ -312,6 +313,11 @@ public final class ClusterClient implements AutoCloseable {
   public PipelineStatus await(String name) throws IOException {
     Job.checkName(name);
     return statusIn(router.askUntilAnswered(new Request.Await(name)), name);
+  }
+
+  /** Has the pipeline choose its own parallelism from now on, until it is given one. */
+  public PipelineStatus autoScale(String name, Scaling bounds) throws IOException {
+    return ask(new Request.AutoScale(name, bounds, history(name).change()));
   }
 
   /** Returns once the pipeline runs at the new parallelism. */

@@ -1,5 +1,7 @@
 package dev.reprise.console;
 
+import dev.reprise.protocol.Capacity;
+import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Sampling;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The whole cluster's metrics, in Prometheus's text format. */
 final class Metrics {
@@ -26,6 +29,20 @@ final class Metrics {
     this.nowMillis = nowMillis;
     gauge("nodes", "Live nodes.", Labels.EMPTY, cluster.nodes().size());
     gauge("sick_nodes", "Live nodes that are unfit for work.", Labels.EMPTY, cluster.sick().size());
+    gauge(
+        "cores",
+        "The live nodes' cores.",
+        Labels.EMPTY,
+        cluster.nodes().stream().mapToInt(Member::cores).sum());
+    gauge(
+        "wanted_cores",
+        "The cores that all pipelines' input needs, with room to recover.",
+        Labels.EMPTY,
+        pipelines.stream()
+            .map(PipelineStatus::capacity)
+            .filter(Objects::nonNull)
+            .mapToDouble(Capacity::wantedCores)
+            .sum());
     pipelines.forEach(this::add);
   }
 
@@ -102,6 +119,10 @@ final class Metrics {
             fresh.missed() == null ? 0 : 1);
       }
     }
+    if (status.capacity() != null) {
+      add(status.capacity(), of);
+    }
+    gauge("parallelism", "The tasks of each operator.", of, status.parallelism());
     PipelineStatus.Pace pace = status.pace();
     if (pace != null) {
       gauge(
@@ -120,6 +141,26 @@ final class Metrics {
       gauge("state_bytes", "The last snapshot.", of, pace.stateBytes());
     }
     status.operators().forEach(it -> add(it, of.add("operator", it.operator())));
+  }
+
+  private void add(Capacity it, Labels of) {
+    gauge("pipeline_wanted_cores", "The cores that its input needs.", of, it.wantedCores());
+    gauge("heir_bytes", "The state that heirs hold.", of, it.heirs().keptBytes());
+    gauge(
+        "heir_lacking_bytes",
+        "The state that heirs should hold, and don't.",
+        of,
+        it.heirs().missingBytes() + it.heirs().skippedBytes());
+    Capacity.Waiting waiting = it.waiting();
+    if (waiting != null) {
+      gauge(
+          "backlog_records", "Records that have arrived and not been read.", of, waiting.records());
+      gauge(
+          "backlog_seconds",
+          "How long the oldest unread record has waited.",
+          of,
+          waiting.millis() / 1e3);
+    }
   }
 
   private void add(OperatorGauge it, Labels of) {

@@ -83,6 +83,7 @@ class PagesTest {
             List.of(),
             List.of(),
             null,
+            null,
             Setbacks.NONE,
             problem,
             crash,

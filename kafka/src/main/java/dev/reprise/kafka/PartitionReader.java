@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -133,6 +134,14 @@ final class PartitionReader implements Source.Reader {
   @Override
   public Cursor cursor() {
     return log.at(offset);
+  }
+
+  /** It counts offsets, some of which may be of markers or of records that were compacted away. */
+  @Override
+  public OptionalLong backlog() {
+    return readable == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(0, Math.min(readable, stop) - offset));
   }
 
   void close() {

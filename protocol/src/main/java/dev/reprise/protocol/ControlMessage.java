@@ -4,6 +4,7 @@ import dev.reprise.connect.sink.PublishingErrand;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.state.WarmRuns;
 import dev.reprise.state.Warmth;
@@ -193,6 +194,7 @@ public sealed interface ControlMessage {
    * @param reports how many {@link Reported} messages it has sent
    * @param logRoomUsed the fraction of the node's room for logs that waiting ones have taken
    * @param stopping whether its process has been told to end
+   * @param usage comes about once a second, while the tasks run
    */
   record Progress(
       String pipeline,
@@ -202,8 +204,16 @@ public sealed interface ControlMessage {
       List<OperatorGauge> gauges,
       double logRoomUsed,
       long storeSilentMillis,
-      boolean stopping)
+      boolean stopping,
+      @Nullable Usage usage)
       implements ToLeader {}
+
+  /**
+   * What a node's tasks had done by a time on its monotonic clock.
+   *
+   * @param processors as {@link Environment#processors}
+   */
+  record Usage(long atMillis, String processors, List<TaskWork> tasks) {}
 
   record Reported(String pipeline, long attempt, Report report) implements ToLeader {}
 

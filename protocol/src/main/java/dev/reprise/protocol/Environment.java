@@ -106,6 +106,9 @@ public interface Environment {
   /** Has a jar fetched to this node's disk, in the background. */
   void warmJar(StoredObject jar);
 
+  /** Equal for nodes that take turns on the same cores of one machine. */
+  String processors();
+
   /** Takes a second or two. */
   void examine(Consumer<Checkup> done, Runnable failed);
 

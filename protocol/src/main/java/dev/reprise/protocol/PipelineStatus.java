@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param pace null while no epoch is retained
  * @param samples how each operator has fared in the background audit
  * @param behind null while it keeps up with its input
+ * @param capacity null unless it is running
  * @param setbacks the last few
  * @param problem what is holding the pipeline up
  * @param crash the last failure of a task
@@ -59,6 +60,7 @@ public record PipelineStatus(
     List<Hold> holds,
     List<Sampling.Result> samples,
     @Nullable Behind behind,
+    @Nullable Capacity capacity,
     Setbacks setbacks,
     @Nullable String problem,
     @Nullable Crash crash,
@@ -88,6 +90,7 @@ public record PipelineStatus(
         null,
         List.of(),
         List.of(),
+        null,
         null,
         Setbacks.NONE,
         why,

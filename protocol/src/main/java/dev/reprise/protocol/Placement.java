@@ -28,12 +28,16 @@ public final class Placement {
   /** How long a node must have been up before running pipelines move to it. */
   public static final long PROBATION_MILLIS = 10_000;
 
+  private static final int MOST_EXCUSES = 3;
+
   private record Ban(long until, int offences) {}
 
   private final Member self;
   private final Map<Member, Ban> bans = new LinkedHashMap<>();
   private Map<Member, Long> joinedAt = new LinkedHashMap<>();
   private final Map<String, Member> byAddress = new HashMap<>();
+  private final Map<Member, Ban> excuses = new HashMap<>();
+  private final Set<Member> letDown = new HashSet<>();
   private Roster roster = Roster.NONE;
   private Advice advice = Advice.NONE;
 
@@ -47,6 +51,7 @@ public final class Placement {
     Map<Member, Long> before = joinedAt;
     joinedAt = new LinkedHashMap<>();
     newest.members().forEach(member -> joinedAt.put(member, before.getOrDefault(member, now)));
+    letDown.retainAll(joinedAt.keySet());
     // A process that died in silence stays on the roster for a while, before its replacement.
     byAddress.clear();
     newest.members().forEach(member -> byAddress.put(member.address(), member));
@@ -66,13 +71,33 @@ public final class Placement {
     if (roster.drains(node)) {
       return node + " was drained";
     }
-    if (roster.sickness(node) != null) {
-      return node + " was sick: " + roster.sickness(node);
+    Roster.Sickness sickness = roster.sickness(node);
+    if (sickness != null) {
+      return node + " was sick: " + sickness.why();
     }
     return relief(pipeline, node, now) == null ? null : node + " had more than its share";
   }
 
+  /** Whether this process was given up once already, and has since proved to be alive. */
+  public boolean hasLetDown(Member member) {
+    return letDown.contains(member);
+  }
+
+  /**
+   * As {@link #suspect}, for a node that failed among overloaded ones. Leaving it out would only
+   * load the rest more, so that waits until it has failed several times.
+   */
+  public void excuse(Member member, long now) {
+    excuses.values().removeIf(excuse -> now > excuse.until);
+    int count = excuses.getOrDefault(member, new Ban(0, 0)).offences + 1;
+    excuses.put(member, new Ban(now + FIRST_BAN_MILLIS, count));
+    if (count > MOST_EXCUSES) {
+      suspect(member, now);
+    }
+  }
+
   public void suspect(Member member, long now) {
+    letDown.add(member);
     bans.values().removeIf(ban -> now > ban.until + LONGEST_BAN_MILLIS);
     Ban last = bans.getOrDefault(member, new Ban(0, 0));
     if (now >= last.until) {
@@ -120,6 +145,11 @@ public final class Placement {
         .limit(most)
         .map(Map.Entry::getValue)
         .toList();
+  }
+
+  /** All the nodes that take work. */
+  public List<Member> usable(long now) {
+    return Stream.concat(Stream.of(self), others(now)).toList();
   }
 
   /** Whether an attempt on {@code nodes} nodes should move, because more have come. */

@@ -4,6 +4,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
@@ -145,7 +146,7 @@ public sealed interface Request {
   record Cancel(String pipeline) implements OfPipeline {}
 
   /**
-   * Done once an attempt has started at the new parallelism.
+   * Done once an attempt has started at the new parallelism. It ends any {@link AutoScale}.
    *
    * @param seen keeps a late repeat from undoing a later rescale; null to rescale whatever happened
    */
@@ -154,6 +155,14 @@ public sealed interface Request {
       this(pipeline, parallelism, null);
     }
   }
+
+  /**
+   * Has it choose its own parallelism from now on.
+   *
+   * @param seenChange the last that the client saw in the manifest, so that a late repeat can't
+   *     undo a later rescale
+   */
+  record AutoScale(String pipeline, Scaling scaling, long seenChange) implements OfPipeline {}
 
   /**
    * Replaces any hold on the same range, so one that has already ended releases it.

@@ -19,8 +19,11 @@ public record Roster(
     long version,
     List<Member> members,
     List<String> draining,
-    Map<String, String> sick) {
+    Map<String, Sickness> sick) {
   public static final Roster NONE = new Roster(0, 0, List.of(), List.of(), Map.of());
+
+  /** {@code disables} says that the node can do no work at all, rather than only too little. */
+  public record Sickness(String why, boolean disables) {}
 
   /** What makes one roster of another. In a large cluster, whole rosters would be a storm. */
   public record Change(
@@ -30,7 +33,7 @@ public record Roster(
       List<Member> joined,
       List<String> left,
       List<String> draining,
-      Map<String, String> sick) {
+      Map<String, Sickness> sick) {
 
     public Roster applyTo(Roster before) {
       Set<String> gone = new HashSet<>(left);
@@ -61,8 +64,8 @@ public record Roster(
   }
 
   /** Why the node is unfit for work, or null. It is fit enough if no other could take that. */
-  public @Nullable String sickness(Member member) {
-    String why = sick.get(member.id());
+  public @Nullable Sickness sickness(Member member) {
+    Sickness why = sick.get(member.id());
     return why != null && members.stream().anyMatch(it -> !sick.containsKey(it.id()) && !drains(it))
         ? why
         : null;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /**
@@ -71,11 +72,24 @@ final class Carriers {
 
   /** Where {@code java.lang} is not opened, as it is on a node, they get the JDK's scheduler. */
   static Thread.Builder.OfVirtual virtual() {
+    return virtual(new LongAdder());
+  }
+
+  /** The same, adding up the nanoseconds for which the thread has a carrier. */
+  static Thread.Builder.OfVirtual virtual(LongAdder carried) {
     try {
       Constructor<?> builder = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
       builder.setAccessible(true);
       relieve();
-      return (Thread.Builder.OfVirtual) builder.newInstance(READY.newTask());
+      Executor inTurn = READY.newTask();
+      Executor timed =
+          turn ->
+              inTurn.execute(() -> {
+                long start = System.nanoTime();
+                turn.run();
+                carried.add(System.nanoTime() - start);
+              });
+      return (Thread.Builder.OfVirtual) builder.newInstance(timed);
     } catch (ReflectiveOperationException | InaccessibleObjectException _) {
       return Thread.ofVirtual();
     }

@@ -21,6 +21,9 @@ public interface Deployment extends Peer, AutoCloseable {
   /** How each operator's tasks here are doing. */
   List<OperatorGauge> gauges();
 
+  /** What each task here has done so far. */
+  List<TaskWork> work();
+
   /**
    * Stops the tasks and their uploads. Their memory is freed once they have stopped. The logs of
    * checkpointed epochs go on to the store, and are still reported.

@@ -60,7 +60,8 @@ public record ProcessorShare(double awake, double got, String cores) {
     return new ProcessorShare(ran, Math.clamp(got, LEAST_SHARE, ran), allowedCores());
   }
 
-  private static String allowedCores() throws IOException {
+  /** This process's {@link #cores}. */
+  public static String allowedCores() throws IOException {
     return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
         + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip()
         + Files.readAllLines(Path.of("/proc/self/status")).stream()

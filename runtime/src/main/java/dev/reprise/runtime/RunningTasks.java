@@ -166,6 +166,11 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     return OperatorGauge.byOperator(runners.stream().map(TaskRunner::gauge));
   }
 
+  @Override
+  public List<TaskWork> work() {
+    return runners.stream().map(TaskRunner::work).toList();
+  }
+
   /** Call it on a task's thread, which has the pipeline's class loader. */
   Connectors connectors() {
     return new Connectors(

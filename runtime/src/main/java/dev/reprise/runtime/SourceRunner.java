@@ -83,6 +83,8 @@ final class SourceRunner extends TaskRunner {
   /** What a connector last said, since only the task's thread may call it. */
   private volatile @Nullable String held;
 
+  private volatile @Nullable Long backlog;
+
   private final SeenFiles seenFiles;
 
   private volatile boolean bounded;
@@ -314,6 +316,7 @@ final class SourceRunner extends TaskRunner {
     }
     if (task.watermark() == Long.MAX_VALUE) {
       held = null;
+      backlog = 0L;
       ended = true;
       return ENDED_POLL_NANOS;
     }
@@ -324,6 +327,7 @@ final class SourceRunner extends TaskRunner {
         discovered = true;
       }
       held = Objects.requireNonNull(source).holdUp().orElse(null);
+      backlog = intake.backlog();
       nextDiscoveryAt = now + DISCOVERY_NANOS;
     }
     // An idle task still looks for records, or its consumers would not know that it has woken.
@@ -419,6 +423,11 @@ final class SourceRunner extends TaskRunner {
   /** Whether it has been a while since the task ran out of input. */
   boolean behind() {
     return hasPartitions && !ended && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+  }
+
+  /** As {@link TaskWork#backlog}. Any thread may ask. */
+  @Nullable Long backlog() {
+    return backlog;
   }
 
   /** As {@link OperatorGauge#limited}. Any thread may ask. */

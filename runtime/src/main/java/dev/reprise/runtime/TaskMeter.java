@@ -47,6 +47,10 @@ final class TaskMeter {
     idle = isIdle;
   }
 
+  synchronized long events() {
+    return events;
+  }
+
   synchronized OperatorGauge read(
       String operator, int task, boolean behind, @Nullable String held, boolean live, long now) {
     var totals =

@@ -44,6 +44,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private final Thread thread;
   private volatile @Nullable Shipper granting;
   private final TaskMeter meter = new TaskMeter(System.nanoTime());
+  private final LongAdder carriedNanos = new LongAdder();
   private long events;
 
   /** When the task last ran out of work and then found more, or {@link #IDLE}. */
@@ -112,7 +114,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     this.droppedBefore =
         self.index() == 0 ? restored().stream().mapToLong(TaskSnapshot::droppedTimers).sum() : 0;
     this.thread =
-        Carriers.virtual()
+        Carriers.virtual(carriedNanos)
             .name(owner.assignment.submission().name() + "/" + self)
             .unstarted(this::run);
   }
@@ -542,6 +544,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             this instanceof SourceRunner source && source.live(),
             System.nanoTime())
         .limited(this instanceof SourceRunner source && source.limited());
+  }
+
+  final TaskWork work() {
+    Long backlog = this instanceof SourceRunner source ? source.backlog() : null;
+    return new TaskWork(self.id(), meter.events(), carriedNanos.sum(), backlog);
   }
 
   /** Whether its thread has work, as opposed to waiting or having ended. */

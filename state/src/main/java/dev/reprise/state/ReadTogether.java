@@ -24,6 +24,11 @@ final class ReadTogether implements Reads {
 
   private static final int MAX_HELPERS = 48;
 
+  /** A read that takes this long goes to a distant store, which can serve far more at once. */
+  private static final long DISTANT_NANOS = 5_000_000;
+
+  private static final int MAX_HELPERS_IF_DISTANT = 192;
+
   private final Executor helpers;
   private final ByteWriter scratch = new ByteWriter();
 
@@ -62,7 +67,8 @@ final class ReadTogether implements Reads {
     var slowReads = new AtomicInteger();
     var slowTotal = new AtomicLong();
     var failure = new AtomicReference<@Nullable Throwable>();
-    int threads = Math.min(to - from, Math.clamp(slowNanos / 10_000, 4, MAX_HELPERS));
+    int most = slowNanos >= DISTANT_NANOS ? MAX_HELPERS_IF_DISTANT : MAX_HELPERS;
+    int threads = Math.min(to - from, Math.clamp(slowNanos / 10_000, 4, most));
     var finished = new CountDownLatch(threads);
     Runnable helper =
         () -> {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What the keyed tasks of a node share: memory, a disk cache, and background threads. */
 public final class StateEngine implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int READ_THREADS = 64;
+  private static final int READ_THREADS = 256;
 
   /** Each download has a buffer of 4 MB on the heap. */
   static final int DOWNLOADS = Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 2, 32);

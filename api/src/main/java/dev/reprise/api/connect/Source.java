@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Named partitions, each of which can be read again from any cursor that it has given.
@@ -65,6 +66,14 @@ public interface Source extends Closeable {
 
     /** The place after all that was passed on. */
     Cursor cursor();
+
+    /**
+     * About how many records follow the cursor now, if that is known without waiting. It is asked a
+     * few times a second, for {@code reprise status} and for automatic scaling.
+     */
+    default OptionalLong backlog() {
+      return OptionalLong.empty();
+    }
   }
 
   /** Whether the input is the planned partitions up to their ends, after which it has ended. */

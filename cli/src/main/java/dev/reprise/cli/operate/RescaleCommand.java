@@ -2,6 +2,7 @@ package dev.reprise.cli.operate;
 
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.manifest.Scaling;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,11 +16,15 @@ public final class RescaleCommand extends ControlCommand {
       names = "--parallelism",
       required = true,
       paramLabel = "N",
-      description = "Tasks for each operator.")
-  int parallelism;
+      converter = Parallelism.Converter.class,
+      description = "Tasks for each operator." + Parallelism.AUTO)
+  Parallelism parallelism = Parallelism.DEFAULT;
 
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    return client.rescale(name, parallelism);
+    Scaling bounds = parallelism.scaling();
+    return bounds == null
+        ? client.rescale(name, parallelism.tasks())
+        : client.autoScale(name, bounds);
   }
 }

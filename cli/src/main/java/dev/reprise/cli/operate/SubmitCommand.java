@@ -14,6 +14,7 @@ import dev.reprise.client.Job;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Scaling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,8 +74,10 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--parallelism",
       paramLabel = "N",
-      description = "Tasks for each operator. Default: one for each core, up to 8.")
-  int parallelism;
+      converter = Parallelism.Converter.class,
+      description =
+          "Tasks for each operator." + Parallelism.AUTO + " Default: one for each core, up to 8.")
+  Parallelism parallelism = Parallelism.DEFAULT;
 
   @Option(
       names = "--freshness",
@@ -139,7 +142,7 @@ public final class SubmitCommand implements Callable<Integer> {
             Pairs.of("--set", parameters),
             PipelineFile.overridden(code.inputs(), Pairs.of("--in", inputs)),
             PipelineFile.overridden(code.outputs(), Pairs.of("--out", outputs)),
-            parallelism != 0 ? parallelism : code.parallelism(),
+            parallelism.tasks() != 0 ? parallelism.tasks() : code.parallelism(),
             requireNonNullElse(
                 EpochTime.beside(freshness, epoch),
                 requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
@@ -149,6 +152,10 @@ public final class SubmitCommand implements Callable<Integer> {
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       PipelineStatus submitted = waits ? client.submitPatiently(job) : client.submit(job);
+      Scaling bounds = parallelism.scaling();
+      if (bounds != null) {
+        submitted = client.autoScale(name, bounds);
+      }
       CheckCommand.warn(code.jar());
       PipelineStatus status = waits ? WaitCommand.await(client, name) : submitted;
       Terminal.print(format.of(status));

@@ -2,12 +2,14 @@ package dev.reprise.cli.terminal;
 
 import dev.reprise.console.CrashAdvice;
 import dev.reprise.console.QuantityText;
+import dev.reprise.protocol.Capacity;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Sampling;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Setbacks;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -69,6 +71,9 @@ final class StatusText {
               lines.add(
                   "waiting   the output '%s' lacks %s"
                       .formatted(output, Plurals.of(status.epoch() - epoch, "epoch"))));
+    }
+    if (status.capacity() != null) {
+      lines.addAll(capacity(status.capacity()));
     }
     status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
     for (OperatorGauge gauge : status.operators()) {
@@ -140,6 +145,42 @@ final class StatusText {
       advice.steps().forEach(it -> lines.add("          " + it.purpose() + ": " + it.command()));
     }
     return String.join("\n  ", lines.stream().map(Harmless::entry).toList());
+  }
+
+  private static List<String> capacity(Capacity capacity) {
+    List<String> lines = new ArrayList<>();
+    Capacity.Waiting waiting = capacity.waiting();
+    if (waiting != null && waiting.millis() > 0) {
+      lines.add(
+          "backlog   %s, of which the oldest has waited %s"
+              .formatted(Plurals.of(waiting.records(), "record"), seconds(waiting.millis())));
+    }
+    Scaling bounds = capacity.scaling();
+    if (bounds != null) {
+      String most = bounds.most() == Scaling.UNBOUNDED ? "up" : "to " + bounds.most();
+      lines.add(
+          "scaling   by itself, from %s %s: %s"
+              .formatted(bounds.least(), most, capacity.decision()));
+    }
+    var heirs = capacity.heirs();
+    if (heirs.keptBytes() + heirs.missingBytes() + heirs.skippedBytes() > 0) {
+      lines.add(
+          "heirs     hold "
+              + Plurals.ofBytes(heirs.keptBytes())
+              + (heirs.missingBytes() > 0
+                  ? ", are fetching " + Plurals.ofBytes(heirs.missingBytes())
+                  : "")
+              + (heirs.skippedBytes() > 0
+                  ? ", can't keep " + Plurals.ofBytes(heirs.skippedBytes())
+                  : ""));
+    }
+    Capacity.Moving moving = capacity.moving();
+    if (moving != null) {
+      lines.add(
+          "moving    once its nodes have fetched %s: %s"
+              .formatted(Plurals.ofBytes(moving.missingBytes()), moving.why()));
+    }
+    return lines;
   }
 
   private static String seconds(long millis) {

@@ -145,13 +145,15 @@ final class Controller {
     resting.keySet().forEach(pipeline -> leaders.put(pipeline, context.self));
     Map<String, Double> loads = new TreeMap<>();
     nodes.keySet().forEach(member -> loads.put(member.id(), balancer.load(member)));
+    Map<String, String> sick = new TreeMap<>();
+    health.sick().forEach((id, sickness) -> sick.put(id, sickness.why()));
     return new Reply.Cluster(
         context.self,
         List.copyOf(nodes.keySet()),
         leaders,
         loads,
         draining(),
-        health.sick(),
+        sick,
         List.copyOf(resting.keySet()));
   }
 

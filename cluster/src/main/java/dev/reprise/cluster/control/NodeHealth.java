@@ -4,6 +4,7 @@ import dev.reprise.protocol.Checkup;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Condition;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Roster.Sickness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -43,7 +44,7 @@ final class NodeHealth {
     int streak;
 
     long streakSince;
-    @Nullable String sickness;
+    @Nullable Sickness sickness;
     long sickUntil;
     int offences;
   }
@@ -51,7 +52,7 @@ final class NodeHealth {
   private final Map<Member, Chart> charts = new LinkedHashMap<>();
 
   /** Those that the last controller found sick, by id, until they join. */
-  private final Map<String, String> inherited;
+  private final Map<String, Sickness> inherited;
 
   /** Who is in the present round, and what each has reported. */
   private final Map<Member, @Nullable Checkup> examined = new LinkedHashMap<>();
@@ -59,14 +60,14 @@ final class NodeHealth {
   private long round;
   private long roundAt;
 
-  NodeHealth(long term, Map<String, String> sick) {
+  NodeHealth(long term, Map<String, Sickness> sick) {
     round = term << 32;
     inherited = new TreeMap<>(sick);
   }
 
   void heard(Member node, Condition condition, long now) {
     Chart chart = charts.computeIfAbsent(node, _ -> new Chart());
-    String sickness = inherited.remove(node.id());
+    Sickness sickness = inherited.remove(node.id());
     if (sickness != null) {
       fallSick(chart, sickness, now);
     }
@@ -91,8 +92,8 @@ final class NodeHealth {
   }
 
   /** Why each sick node is, by id. */
-  Map<String, String> sick() {
-    Map<String, String> sick = new TreeMap<>();
+  Map<String, Sickness> sick() {
+    Map<String, Sickness> sick = new TreeMap<>();
     charts.forEach((node, chart) -> sick.compute(node.id(), (_, _) -> chart.sickness));
     return sick;
   }
@@ -167,12 +168,12 @@ final class NodeHealth {
       chart.sickUntil = now;
     } else if (ailment != null
         && (ailment.disables() || 2 * (sick().size() + 1) <= charts.size())) {
-      fallSick(chart, ailment.describe(checkup), now);
-      LOG.warn("{} is sick, and takes no work: {}", node, chart.sickness);
+      fallSick(chart, new Sickness(ailment.describe(checkup), ailment.disables()), now);
+      LOG.warn("{} is sick, and takes no work: {}", node, ailment.describe(checkup));
     }
   }
 
-  private static void fallSick(Chart chart, String sickness, long now) {
+  private static void fallSick(Chart chart, Sickness sickness, long now) {
     chart.offences = now - chart.sickUntil > FORGIVEN_AFTER_MILLIS ? 0 : chart.offences;
     chart.sickness = sickness;
     chart.sickUntil =

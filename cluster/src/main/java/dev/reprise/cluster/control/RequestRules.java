@@ -16,6 +16,7 @@ final class RequestRules {
   static @Nullable String refusal(Request.OfPipeline request) {
     return switch (request) {
       case Request.Submit submit -> refusal(submit.submission(), submit.plan());
+      case Request.AutoScale auto -> auto.scaling().flaw();
       case Request.Keep keep when keep.hold().fromMillis() > keep.hold().toMillis() ->
           "the range to hold ends before it starts";
       case Request.Purge purge when purge.fromMillis() > purge.toMillis() ->

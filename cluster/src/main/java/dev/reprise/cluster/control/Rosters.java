@@ -2,6 +2,7 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Roster;
+import dev.reprise.protocol.Roster.Sickness;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -34,7 +35,7 @@ final class Rosters {
     return recent.getLast();
   }
 
-  void issue(Collection<Member> live, List<String> draining, Map<String, String> sick) {
+  void issue(Collection<Member> live, List<String> draining, Map<String, Sickness> sick) {
     Set<Member> inOrder = new LinkedHashSet<>(newest().members());
     inOrder.retainAll(live);
     inOrder.addAll(live);

@@ -37,6 +37,8 @@ final class Workers {
   /** A deployment or checkpoint that takes longer is a reason to check this node's health. */
   private static final long LATE_MILLIS = 2_000;
 
+  private static final long USAGE_MILLIS = 900;
+
   private final class Share {
     final Member leader;
     final String pipeline;
@@ -50,6 +52,7 @@ final class Workers {
     long steeredAt = context.now();
     long startedAt = -1;
     long injected;
+    long weighedAt;
 
     /** When the deployment or the checkpoint that the leader waits for began, or -1. */
     long awaitedSince = context.now();
@@ -219,7 +222,19 @@ final class Workers {
             gauges,
             context.env.logRoomUsed(),
             context.storeSilentMillis(),
-            context.stopping()));
+            context.stopping(),
+            usage(share)));
+  }
+
+  private ControlMessage.@Nullable Usage usage(Share share) {
+    if (share.deployment == null
+        || share.startedAt < 0
+        || context.now() - share.weighedAt < USAGE_MILLIS) {
+      return null;
+    }
+    share.weighedAt = context.now();
+    return new ControlMessage.Usage(
+        context.env.monotonicMillis(), context.env.processors(), share.deployment.work());
   }
 
   private void report(Share share, Report report) {

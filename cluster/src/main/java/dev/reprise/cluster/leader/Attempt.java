@@ -1,7 +1,6 @@
 package dev.reprise.cluster.leader;
 
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
-import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.reprise.api.connect.Sink;
@@ -69,6 +68,9 @@ final class Attempt {
     }
   }
 
+  /** Above this load, each second for which live input waits takes long to work off. */
+  private static final double PRESSED_LOAD = 0.3;
+
   private static final long STUCK_MILLIS = 5_000;
   private static final String STOPPED = "it was stopped";
 
@@ -76,7 +78,7 @@ final class Attempt {
   private static final long STOP_MILLIS = 30_000;
 
   private static final class Node {
-    long heardAt;
+
     boolean ready;
     boolean drained;
     boolean stopping;
@@ -91,6 +93,8 @@ final class Attempt {
   private final Version version;
   private final String pipeline;
   private final Seating seating;
+  private final Liveness liveness;
+  final WorkMeter meter;
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final PendingCaptures captures;
   private final Shedding shedding;
@@ -107,6 +111,7 @@ final class Attempt {
   private @Nullable String moving;
 
   private boolean hurried;
+  private boolean overloaded;
   private long stopBy = Long.MAX_VALUE;
 
   /** The epoch that a purge waits for, and when it is rolled back instead. */
@@ -153,6 +158,8 @@ final class Attempt {
     this.context = context;
     this.wake = wake;
     this.seating = seating;
+    liveness = new Liveness(context, seating.nodes());
+    meter = new WorkMeter(history.version().plan(), seating);
     number = history.attempt();
     version = history.version();
     pipeline = version.submission().name();
@@ -175,7 +182,7 @@ final class Attempt {
                     it.request().equals(version.request())
                         && history.committedAttempt() >= it.firstAttempt());
     for (Member member : members) {
-      nodes.computeIfAbsent(member, _ -> new Node()).heardAt = context.now();
+      nodes.put(member, new Node());
       captures.heard(number, member, members.size());
       Set<Integer> share =
           tasks.stream()
@@ -390,11 +397,7 @@ final class Attempt {
 
   void tick() {
     long now = context.now();
-    nodes.forEach((member, node) -> {
-      if (now - node.heardAt > SILENCE_MILLIS) {
-        lose(member, "has gone silent");
-      }
-    });
+    liveness.gone().forEach(this::giveUp);
     double load = 0;
     for (var node : nodes.entrySet()) {
       load = Math.max(load, EpochLength.load(node.getKey(), node.getValue().gauges));
@@ -404,7 +407,12 @@ final class Attempt {
         gauges(),
         context.env.monotonicMillis());
     weighedAt = now;
-    if (phase != Phase.OVER && now - steeredAt >= BEAT_MILLIS) {
+    boolean pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
+    Member stopped = pressed ? liveness.stopped() : null;
+    if (stopped != null) {
+      giveUp(stopped);
+    }
+    if (phase != Phase.OVER && (pressed || now - steeredAt >= BEAT_MILLIS)) {
       steer();
     }
   }
@@ -517,7 +525,10 @@ final class Attempt {
   }
 
   private void progress(Member from, Node node, Progress progress) {
-    node.heardAt = context.now();
+    liveness.heard(from);
+    if (progress.usage() != null) {
+      meter.add(from, progress.usage());
+    }
     node.ready = progress.ready();
     node.stopping = progress.stopping();
     node.gauges = progress.gauges();
@@ -576,6 +587,28 @@ final class Attempt {
             failed.event(),
             failed.crash());
     return new Outcome(why, true, crash);
+  }
+
+  /** Keeps a node that can't be heard out of the next attempts, unless overload explains that. */
+  void blame(Member member) {
+    if (liveness.isOverloadedBeside(member)) {
+      overloaded |= phase != Phase.OVER;
+      context.placement.excuse(member, context.now());
+    } else {
+      context.placement.suspect(member, context.now());
+    }
+  }
+
+  /** Whether it failed because its nodes were too busy to answer. */
+  boolean wasOverloaded() {
+    return overloaded;
+  }
+
+  private void giveUp(Member silent) {
+    if (phase != Phase.OVER) {
+      blame(silent);
+      fail(silent + " has gone silent" + (overloaded ? ", among overloaded nodes" : ""));
+    }
   }
 
   private void lose(Member member, String how) {

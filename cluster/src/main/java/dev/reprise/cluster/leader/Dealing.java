@@ -57,11 +57,6 @@ final class Dealing {
     return seating();
   }
 
-  /** Whether the tasks that have been dealt are as even as they can be. */
-  boolean isEven() {
-    return plan.operators().stream().allMatch(it -> shares.overloaded(it) == Seats.NOBODY);
-  }
-
   private void inherit(Plan.Task task) {
     Integer node = byAddress.getOrDefault(before.owner(task), byAddress.get(before.heir(task)));
     if (node != null) {

@@ -43,6 +43,8 @@ final class Housekeeper {
   private boolean lastWriteSpent;
   private boolean reserveRefused;
   private long consideredAt;
+  private long term;
+  private long lastAttempt;
   private long lastEpoch = -1;
   private long committedAt;
 
@@ -153,6 +155,12 @@ final class Housekeeper {
     watchCommits(history, attempt);
     sweeper.step(history, full(), () -> forfeit(history, attempt));
     reserved &= !context.storeFull(); // Any node may then spend it.
+    // An election or a node's start may have spent it while no upload saw that the store was full.
+    if (term != context.roster().term() || lastAttempt != history.attempt()) {
+      reserved &= Expiry.captureBytes(history) == 0;
+    }
+    term = context.roster().term();
+    lastAttempt = history.attempt();
     boolean hasSinks =
         !history.version().submission().outputs().values().stream().allMatch(Connectors::isFolder);
     if ((!reserved || (hasSinks && !reservedForSinks))

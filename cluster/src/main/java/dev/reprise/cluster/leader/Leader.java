@@ -211,8 +211,10 @@ public final class Leader {
   }
 
   public void receive(Member from, ControlMessage.ToLeader news) {
-    if (news instanceof ControlMessage.Abandoned abandoned && abandoned.unreachable() != null) {
-      context.placement.suspect(abandoned.unreachable(), context.now());
+    if (news instanceof ControlMessage.Abandoned abandoned
+        && abandoned.unreachable() != null
+        && attempt != null) {
+      attempt.blame(abandoned.unreachable());
     }
     if (attempt != null && attempt.number() == news.attempt()) {
       attempt.receive(from, news);
@@ -580,6 +582,7 @@ public final class Leader {
         now.holds(),
         context.env.sampling().results(pipeline),
         backlog.status(now),
+        state == PipelineStatus.State.RUNNING ? movePolicy.capacity(now) : null,
         now.setbacks().latest(SETBACKS_IN_STATUS),
         problem,
         now.crashes().isEmpty() ? null : now.crashes().getLast(),

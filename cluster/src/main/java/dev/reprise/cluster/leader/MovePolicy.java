@@ -1,10 +1,12 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.protocol.Capacity;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.ControlMessage.Demand;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Request;
+import dev.reprise.protocol.Roster;
 import dev.reprise.protocol.Seating;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.History;
@@ -14,6 +16,7 @@ import dev.reprise.store.manifest.Submission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +45,13 @@ public final class MovePolicy {
   /** Load is averaged over about this long, and trusted once an attempt has run for twice that. */
   private static final double AVERAGE_MILLIS = 15_000;
 
-  /** How long a sick node has to reach a last barrier, and then to hand over as a leader. */
+  /**
+   * How long a node that can't work has to reach a last barrier, and a sick leader to hand over.
+   */
   private static final long SICK_PATIENCE_MILLIS = 2_500;
+
+  /** A node that is only slow will reach the barrier, and so spare a rollback. */
+  private static final long SLOW_PATIENCE_MILLIS = 10_000;
 
   /** How long an upgrade waits for a last epoch. The code that it replaces may be stuck. */
   private static final long UPGRADE_PATIENCE_MILLIS = 5_000;
@@ -62,13 +70,23 @@ public final class MovePolicy {
     AT_ONCE
   }
 
-  /** Why the attempt should end. If it {@code vacates} a node, that node's heirs take over. */
-  private record Reason(String why, Haste haste, boolean vacates) {}
+  /** How the next attempt is seated. */
+  private enum Way {
+    /** Tasks stay where they are, but for those of a node that is to be left. */
+    INHERITED,
+    BEST,
+    SHIFTED
+  }
+
+  /** Why the attempt should end. */
+  private record Reason(String why, Haste haste, Way way) {}
 
   private final Context context;
   private final String pipeline;
   private final Seater seater;
   private final Heirs heirs;
+  private final SpeedPolicy speeds = new SpeedPolicy();
+  private final ScalePolicy scale;
   private final Preparation preparation;
 
   /** The busy cores, by node. */
@@ -85,7 +103,7 @@ public final class MovePolicy {
   private long fitAt;
   private long leaderFitAt;
   private long outgrownAttempt;
-  private boolean uneven;
+
   private long targetRoster;
   private @Nullable Reason reason;
   private Request.@Nullable Upgrade upgrade;
@@ -97,7 +115,8 @@ public final class MovePolicy {
     this.pipeline = pipeline;
     leaderFitAt = context.now();
     demand = new Demand(Map.of(context.self.address(), LEAST_LOAD), false);
-    seater = new Seater(context, pipeline, Member::cores);
+    seater = new Seater(context, pipeline, speeds::capacity);
+    scale = new ScalePolicy(context);
     heirs = new Heirs(context, pipeline, seater);
     preparation = new Preparation(context, pipeline);
   }
@@ -113,10 +132,16 @@ public final class MovePolicy {
 
   /** Whether this node has been sick for too long to wait for a tidy handover. Ask at each tick. */
   boolean leaderMustGo() {
-    if (context.roster().sickness(context.self) == null) {
+    Roster.Sickness sickness = context.roster().sickness(context.self);
+    if (sickness == null) {
       leaderFitAt = context.now();
+      return false;
     }
-    return context.now() - leaderFitAt > 2 * SICK_PATIENCE_MILLIS;
+    return context.now() - leaderFitAt > patienceWith(sickness) + SICK_PATIENCE_MILLIS;
+  }
+
+  private static long patienceWith(Roster.Sickness sickness) {
+    return sickness.disables() ? SICK_PATIENCE_MILLIS : SLOW_PATIENCE_MILLIS;
   }
 
   /** Where the attempt after the history's is to run. */
@@ -153,6 +178,18 @@ public final class MovePolicy {
 
   void propose(ChangeDraft draft) {
     heirs.propose(draft);
+    scale.propose(draft);
+  }
+
+  /** For the status of a pipeline that is running. */
+  Capacity capacity(History history) {
+    return new Capacity(
+        history.scaling(),
+        history.scaling() == null ? null : scale.decision(),
+        scale.wantedCores(),
+        scale.waiting(),
+        heirs.warmth(),
+        reason == null ? null : new Capacity.Moving(reason.why, preparation.missingBytes()));
   }
 
   /** Weighs the attempt, keeps its heirs warm, and has it retire once another is ready to start. */
@@ -160,10 +197,12 @@ public final class MovePolicy {
     long now = context.now();
     if (attempt.number() != measuredAttempt) {
       preparation.tick(history, null);
-      uneven = !seater.isEven(history, attempt.members());
     }
     if (attempt.number() != measuredAttempt || now - measuredAt >= 1_000) {
       measure(attempt, history, now);
+      Workload work = attempt.meter.workload();
+      speeds.observe(attempt.number(), work, now);
+      scale.observe(attempt, history, work);
     }
     heirs.tick(attempt, history);
     considerWidth(attempt, now);
@@ -224,17 +263,15 @@ public final class MovePolicy {
   }
 
   private void giveUpSickNodes(Attempt attempt, long now) {
-    String sickness = null;
+    boolean fit = true;
     for (Member node : attempt.members()) {
-      if (context.roster().sickness(node) != null) {
-        sickness = context.placement.reasonToLeave(pipeline, node, now);
+      Roster.Sickness sickness = context.roster().sickness(node);
+      fit &= sickness == null;
+      if (sickness != null && now - fitAt > patienceWith(sickness)) {
+        attempt.close(Attempt.Outcome.failed(node + " was sick: " + sickness.why()));
       }
     }
-    if (sickness == null) {
-      fitAt = now;
-    } else if (now - fitAt > SICK_PATIENCE_MILLIS) {
-      attempt.close(Attempt.Outcome.failed(sickness));
-    }
+    fitAt = fit ? now : fitAt;
   }
 
   private void prepare(Attempt attempt, History history) {
@@ -245,10 +282,10 @@ public final class MovePolicy {
     reason = reason(attempt, history, plan);
     Preparation.Target target = preparation.target();
     // A leader that follows this one finds a vacated node's heirs only in the manifest.
-    if (reason == null || (reason.vacates && !heirs.areNamed(attempt, history))) {
+    if (reason == null || (reason.way == Way.INHERITED && !heirs.areNamed(attempt, history))) {
       preparation.tick(history, null);
     } else if (reason.equals(before)
-        && !reason.vacates
+        && reason.way != Way.INHERITED
         && target != null
         && target.plan().equals(plan)
         && targetRoster == context.roster().version()
@@ -257,9 +294,11 @@ public final class MovePolicy {
     } else if (seater.anyFit(history)) {
       targetRoster = context.roster().version();
       Seating seating =
-          reason.vacates
-              ? seater.warmest(history, plan, width(plan))
-              : seater.best(history, plan, width(plan));
+          switch (reason.way) {
+            case INHERITED -> seater.warmest(history, plan, width(plan));
+            case BEST -> seater.best(history, plan, width(plan));
+            case SHIFTED -> Objects.requireNonNull(speeds.shift()).seating();
+          };
       preparation.tick(history, new Preparation.Target(plan, next.code(), seating));
     }
     retireIfReady(attempt);
@@ -272,26 +311,29 @@ public final class MovePolicy {
     for (Member node : Stream.concat(nodes.stream(), Stream.of(context.self)).toList()) {
       String why = context.placement.reasonToLeave(pipeline, node, now);
       if (why != null && (context.roster().sickness(node) != null || attempt.isStopping(node))) {
-        return new Reason(why, Haste.AT_ONCE, true);
+        return new Reason(why, Haste.AT_ONCE, Way.INHERITED);
       }
-      toLeave = why == null ? toLeave : new Reason(why, Haste.AWAITED, true);
+      toLeave = why == null ? toLeave : new Reason(why, Haste.AWAITED, Way.INHERITED);
     }
     if (toLeave != null) {
       return toLeave;
     } else if (awaitedUpgrade(history) != null) {
-      return new Reason("it was to be upgraded", Haste.AWAITED, false);
+      return new Reason("it was to be upgraded", Haste.AWAITED, Way.INHERITED);
     } else if (history.version().firstAttempt() > attempt.number()) {
-      return new Reason("it was rescaled", Haste.AWAITED, false);
+      return new Reason(scale.reasonFor(history.version().width()), Haste.AWAITED, Way.BEST);
     } else if (nodes.size() > width(plan)) {
-      return new Reason("it is small enough for one node", Haste.LEISURELY, false);
+      return new Reason("it is small enough for one node", Haste.LEISURELY, Way.BEST);
     } else if (context.placement.couldSpread(pipeline, width(plan), nodes.size(), now)) {
       return outgrownAttempt == attempt.number()
-          ? new Reason("it outgrew one node", Haste.AWAITED, false)
-          : new Reason("more nodes became available", Haste.LEISURELY, false);
-    } else if (measured() && (uneven || !nodes.contains(context.self))) {
-      return new Reason("its shares were uneven", Haste.LEISURELY, false);
+          ? new Reason("it outgrew one node", Haste.AWAITED, Way.BEST)
+          : new Reason("more nodes became available", Haste.LEISURELY, Way.BEST);
+    } else if (measured() && !nodes.contains(context.self)) {
+      return new Reason("its leader's node had none of its tasks", Haste.LEISURELY, Way.BEST);
     }
-    return null;
+    SpeedPolicy.Shift shift = speeds.shift();
+    return shift == null
+        ? null
+        : new Reason(shift.relieved() + " had more than its share", Haste.AWAITED, Way.SHIFTED);
   }
 
   private void retireIfReady(Attempt attempt) {
@@ -343,17 +385,21 @@ public final class MovePolicy {
     Map<String, Double> loads = new TreeMap<>();
     boolean gauged = true;
     load = state;
+    double present = state;
     for (Member node : nodes) {
       List<OperatorGauge> gauges = attempt.gauges(node);
       gauged &= !gauges.isEmpty();
       double busy = gauges.stream().mapToDouble(OperatorGauge::busy).sum();
       double average = cores.merge(node, busy, (was, is) -> was + weight * (is - was));
       load += average;
+      present += busy;
       loads.put(
           node.address(), Math.rint(1e3 * (LEAST_LOAD + average + state / nodes.size())) / 1e3);
     }
     measuredFor += gauged ? millis : 0;
     measuredAt = now;
-    demand = new Demand(loads, measured(), successor(attempt, history), reason != null);
+    // While its load is soaring, the average says little about where it would fit.
+    boolean steady = present <= 2 * load + SMALL_LOAD;
+    demand = new Demand(loads, measured() && steady, successor(attempt, history), reason != null);
   }
 }

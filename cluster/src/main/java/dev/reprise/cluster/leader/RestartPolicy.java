@@ -2,9 +2,12 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Member;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +15,13 @@ import org.slf4j.LoggerFactory;
 /** Why a pipeline's last attempt ended, and when its next may start. */
 final class RestartPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  /**
+   * After an overload, the nodes get this long to come to rest, and the controller to count them.
+   */
+  private static final long OVERLOAD_PAUSE_MILLIS = 1_500;
+
+  private static final long OVERLOAD_WAIT_MILLIS = 6_000;
 
   private final Context context;
   private final String pipeline;
@@ -24,6 +34,11 @@ final class RestartPolicy {
   private long mourned;
   private int failuresInARow;
   private long restartAt;
+
+  /** The nodes of an attempt that failed from overload, and until when the next waits for them. */
+  private List<Member> awaited = List.of();
+
+  private long awaitedUntil;
 
   RestartPolicy(Context context, String pipeline, Runnable wake) {
     this.context = context;
@@ -63,6 +78,11 @@ final class RestartPolicy {
           ended.crash() != null
               ? Context.backOff(500, failuresInARow, 30_000)
               : failuresInARow < 2 ? 0 : Context.backOff(25, failuresInARow, 10_000);
+      if (attempt.wasOverloaded()) {
+        pause = Math.max(pause, OVERLOAD_PAUSE_MILLIS);
+        awaited = attempt.members();
+        awaitedUntil = context.now() + OVERLOAD_WAIT_MILLIS;
+      }
       failuresInARow++;
       restartAt = context.env.monotonicMillis() + pause;
       context.env.schedule(pause, wake);
@@ -84,7 +104,9 @@ final class RestartPolicy {
   }
 
   boolean due() {
-    return context.env.monotonicMillis() >= restartAt;
+    return context.env.monotonicMillis() >= restartAt
+        && (context.now() >= awaitedUntil
+            || Set.copyOf(context.roster().members()).containsAll(awaited));
   }
 
   /** Why the attempt after the history's starts. */

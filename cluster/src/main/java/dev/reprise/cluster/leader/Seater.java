@@ -59,13 +59,6 @@ final class Seater {
     return dealing(history, plan, nodes).inherited();
   }
 
-  /** Whether the newest attempt, which runs on these nodes, has even shares. */
-  boolean isEven(History history, List<Member> nodes) {
-    Dealing dealing = dealing(history, history.version(history.attempt()).plan(), nodes);
-    dealing.inherited();
-    return dealing.isEven();
-  }
-
   /** The table of a seating, with heirs. */
   Seats seats(History history, Plan plan, Seating seating) {
     int enough = 2 * seating.nodes().size() + history.seats().nodes().size();

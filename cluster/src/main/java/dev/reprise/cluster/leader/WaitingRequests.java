@@ -156,6 +156,12 @@ final class WaitingRequests {
               "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
           case Request.Rescale rescale when overtaken(rescale, history) ->
               name + " was rescaled by someone else meanwhile; look, and try again";
+          case Request.AutoScale auto when auto.scaling().least() > version.plan().keyGroups() ->
+              "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
+          case Request.AutoScale auto
+              when !auto.scaling().equals(history.scaling())
+                  && history.lastRescale() > auto.seenChange() ->
+              name + " was rescaled by someone else meanwhile; look, and try again";
           case Request.Switch(_, boolean stop, long seen)
               when seen != history.switches() && stop != history.stopped() ->
               "%s was %s by someone else meanwhile; look, and try again"
@@ -189,7 +195,8 @@ final class WaitingRequests {
     Version version = history.version();
     Request.Seen seen = rescale.seen();
     return seen != null
-        && !version.plan().rescaled(rescale.parallelism()).equals(version.plan())
+        && (history.scaling() != null
+            || !version.plan().rescaled(rescale.parallelism()).equals(version.plan()))
         && (version.width() != seen.width() || history.lastRescale() > seen.change());
   }
 
@@ -236,6 +243,14 @@ final class WaitingRequests {
               ? List.of(new Entry.Upgraded(id, submission, plan))
               : Upgrades.from(origin, id, submission, plan, history.nextAttempt(), history, now);
       case Request.Restore restore -> guard.needed(restore, history);
+      case Request.AutoScale auto
+          when !auto.scaling().equals(history.scaling()) && !history.ended() ->
+          List.of(new Entry.ScalingSet(auto.scaling()));
+      case Request.Rescale _ when history.scaling() != null ->
+          Stream.concat(
+                  Stream.of(new Entry.ScalingSet(null)),
+                  Stream.ofNullable(oneEntry(question, history)))
+              .toList();
       default -> Stream.ofNullable(oneEntry(question, history)).toList();
     };
   }

@@ -9,6 +9,7 @@ import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.LocalTasks;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
@@ -144,6 +145,11 @@ final class Deployer {
     @Override
     public void grant(int task, int route, int bytes, long consumerWatermark) {
       tasks.grant(task, route, bytes, consumerWatermark);
+    }
+
+    @Override
+    public List<TaskWork> work() {
+      return tasks.work();
     }
 
     boolean closed() {

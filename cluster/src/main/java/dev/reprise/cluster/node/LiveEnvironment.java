@@ -18,6 +18,7 @@ import dev.reprise.protocol.net.Secret;
 import dev.reprise.protocol.net.Transport;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
 import dev.reprise.state.WarmRuns;
@@ -63,6 +64,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final Worker worker;
   private final Deployer deployer;
   private final JarCache jars;
+  private final String processors;
   private final CheckupRunner checkupRunner;
   private final Endpoints endpoints;
   private final Secret secret;
@@ -94,6 +96,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.sampling = sampling;
     this.worker = worker;
     this.jars = jars;
+    this.processors = ProcessorShare.allowedCores();
     this.endpoints = new Endpoints(jars);
     this.secret = secret;
     this.footprints = footprints;
@@ -298,6 +301,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         LOG.debug("{} will be fetched when it is needed", jar.name(), e);
       }
     });
+  }
+
+  @Override
+  public String processors() {
+    return processors;
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Standing;
@@ -111,6 +112,9 @@ final class ModelTasks implements Deployment {
   public void start() {
     readAt = time.now();
     ledger.started(node.member, assignment);
+    if (node.world.input != null) {
+      node.world.input.started(assignment, nodeOfTask);
+    }
     for (List<Run> own : runs.values()) {
       long cold = own.stream().filter(run -> node.disk.cached.add(run.object())).count();
       ledger.coldestStart = Math.max(ledger.coldestStart, cold);
@@ -153,7 +157,20 @@ final class ModelTasks implements Deployment {
   }
 
   @Override
+  public List<TaskWork> work() {
+    ModelLoad input = node.world.input;
+    return input == null
+        ? List.of()
+        : tasks.stream().map(task -> input.work(task, assignment.attempt())).toList();
+  }
+
+  @Override
   public List<OperatorGauge> gauges() {
+    if (node.world.input != null) {
+      return tasks.stream()
+          .map(task -> node.world.input.gauge(task, assignment.attempt()))
+          .toList();
+    }
     Double load = node.world.loads.get(assignment.submission().name());
     return tasks.stream()
         .filter(task -> load != null && (isSource(task) || node.world.operatorBusy > 0))

@@ -49,6 +49,9 @@ final class SimulatedNode extends Host implements Environment {
 
   String cores = member.address();
 
+  /** How much its core does in a second, beside an ordinary one. */
+  double speed = 1;
+
   SimulatedNode(World world, Member member) {
     super(world, member);
     clockErrorMillis = time.between(-world.clockErrorMillis, world.clockErrorMillis);
@@ -189,6 +192,11 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public void warmJar(StoredObject jar) {}
+
+  @Override
+  public String processors() {
+    return cores;
+  }
 
   @Override
   public void examine(Consumer<Checkup> done, Runnable failed) {

@@ -100,6 +100,9 @@ final class World {
   /** The size that each run is said to have. */
   long runBytes = 500;
 
+  /** The input of the pipeline "p", if its cost matters. */
+  ModelLoad input;
+
   /** A task merges its runs only when it has more than this. */
   int leastRunsMerged = 2;
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -452,6 +453,19 @@ public final class SourceIntake {
       lanes.remove(lane.number);
       own.remove(lane.name);
     }
+  }
+
+  /** The records that wait in its partitions, or null if a reader does not know. */
+  public @Nullable Long backlog() {
+    long records = 0;
+    for (Lane lane : lanes.values()) {
+      OptionalLong own = lane.reader.backlog();
+      if (own.isEmpty()) {
+        return null;
+      }
+      records += Math.max(0, own.getAsLong());
+    }
+    return records;
   }
 
   /** The task's positions, each with its reader's cursor. */

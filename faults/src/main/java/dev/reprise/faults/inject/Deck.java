@@ -27,7 +27,8 @@ public final class Deck {
                 StoreFaults.all(),
                 LateLogFaults.all(),
                 StepFaults.all(),
-                Operations.all())
+                Operations.all(),
+                MoveFaults.all())
             .flatMap(List::stream)
             .filter(fault -> Pattern.compile(only).matcher(fault.name()).find())
             .toList();

@@ -1,12 +1,16 @@
 package dev.reprise.faults.rig;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -124,6 +128,22 @@ public final class NodeProcess {
 
   public int damageDisk(RandomGenerator random) throws IOException {
     return damage(disk, random);
+  }
+
+  /** Damages the cached runs of a node that may be running. Returns how many there were. */
+  public int damageRuns(RandomGenerator random) throws IOException {
+    int damaged = 0;
+    for (File run : Objects.requireNonNull(disk.resolve("state").toFile().listFiles())) {
+      try (var file = FileChannel.open(run.toPath(), StandardOpenOption.WRITE)) {
+        for (long at = 0; at < file.size(); at += 1 + random.nextInt(8192)) {
+          file.write(ByteBuffer.wrap(new byte[] {(byte) random.nextInt()}), at);
+        }
+        damaged++;
+      } catch (NoSuchFileException _) {
+        // The node has just deleted it.
+      }
+    }
+    return damaged;
   }
 
   /** Truncates each file, or changes bytes all through it. Returns how many there were. */

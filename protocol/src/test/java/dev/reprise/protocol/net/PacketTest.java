@@ -135,7 +135,13 @@ class PacketTest {
             new ControlMessage.Orders(
                 1,
                 new Roster.Change(
-                    1, 1, 2, members, List.of("b"), List.of("a"), Map.of("c", "slow")),
+                    1,
+                    1,
+                    2,
+                    members,
+                    List.of("b"),
+                    List.of("a"),
+                    Map.of("c", new Roster.Sickness("slow", false))),
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
                 new ControlMessage.Advice(

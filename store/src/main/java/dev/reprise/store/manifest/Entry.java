@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.AttemptStarted.class),
   @JsonSubTypes.Type(Entry.AttemptEnded.class),
   @JsonSubTypes.Type(Entry.HeirsNamed.class),
+  @JsonSubTypes.Type(Entry.ScalingSet.class),
   @JsonSubTypes.Type(Entry.EpochCommitted.class),
   @JsonSubTypes.Type(Entry.CaptureListed.class),
   @JsonSubTypes.Type(Entry.Gap.class),
@@ -74,6 +75,9 @@ public sealed interface Entry {
 
   /** The newest attempt's tasks have other heirs from now on. Their owners are the same. */
   record HeirsNamed(Seats seats) implements Entry {}
+
+  /** From now on it chooses its own parallelism within these bounds, or with null does not. */
+  record ScalingSet(@Nullable Scaling scaling) implements Entry {}
 
   /**
    * Every task's runs and staged output are durable.

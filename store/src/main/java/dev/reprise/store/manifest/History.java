@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param switches how many times it has been stopped or resumed
  * @param storedSetbacks null in a summary of release 0.2.0 or earlier
  * @param storedSeats null unless the newest attempt is of a release after 0.4.0
+ * @param scaling null unless it chooses its own parallelism
  * @param storedDeliveries null until a release after 0.3.0 has published
  * @param departedRecords the committed input records that no position counts any more, as their
  *     file has gone, less those that count twice for now, as it is being renamed
@@ -60,6 +61,7 @@ public record History(
     long switches,
     @Nullable Setbacks storedSetbacks,
     @Nullable Seats storedSeats,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Scaling scaling,
     @Nullable Deliveries storedDeliveries,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long departedRecords,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cursorsOwed,
@@ -104,6 +106,7 @@ public record History(
           0,
           0,
           Setbacks.NONE,
+          null,
           null,
           null,
           0,

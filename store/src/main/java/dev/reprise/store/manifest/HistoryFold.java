@@ -34,6 +34,7 @@ final class HistoryFold {
   private long attempt;
   private List<String> nodes;
   private @Nullable Seats seats;
+  private @Nullable Scaling scaling;
   private long lastEpoch;
   private List<TaskSnapshot> snapshots;
   private long lateRecords;
@@ -61,6 +62,7 @@ final class HistoryFold {
     attempt = base.attempt();
     nodes = base.nodes();
     seats = base.storedSeats();
+    scaling = base.scaling();
     lastEpoch = base.lastEpoch();
     snapshots = base.snapshots();
     lateRecords = base.lateRecords();
@@ -128,6 +130,7 @@ final class HistoryFold {
         switches,
         setbacks,
         seats,
+        scaling,
         deliveries,
         departedRecords,
         cursorsOwed,
@@ -178,6 +181,10 @@ final class HistoryFold {
         lastEviction = change + 1;
       }
       case Entry.HeirsNamed named -> seats = named.seats();
+      case Entry.ScalingSet set -> {
+        scaling = set.scaling();
+        lastRescale = change + 1;
+      }
       case Entry.Lagged(Setbacks.Spell spell) -> setbacks = setbacks.with(spell);
       case Entry.EpochCommitted committed -> commit(committed, now);
       case Entry.CaptureListed listed -> {

@@ -1,0 +1,157 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Seating;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares an attempt's tasks by what each costs and by each node's measured speed. A pipeline goes
+ * at the pace of its busiest node, so tasks leave that node if it has long been clearly the
+ * busiest.
+ */
+final class SpeedPolicy {
+  /** A node with less load than this holds nothing up. */
+  private static final double STRAINED = 0.7;
+
+  /** The least share of the busiest node's load that a move must take off. */
+  private static final double GAIN = 0.12;
+
+  private static final long PERSISTS_MILLIS = 5_000;
+
+  /** Until its code has been compiled, any node looks slow. */
+  private static final long WARM_UP_MILLIS = 8_000;
+
+  private static final long FIRST_REST_MILLIS = 15_000;
+  private static final long LONGEST_REST_MILLIS = 600_000;
+
+  /** A better seating, and the node that it relieves. */
+  record Shift(Seating seating, Member relieved) {}
+
+  private final Map<Member, Double> speeds = new HashMap<>();
+  private long number;
+  private long evenAt;
+  private long restUntil;
+  private int shifts;
+  private @Nullable Shift shift;
+
+  /** The cores of average speed that a node is worth, as of the last shift. */
+  double capacity(Member node) {
+    return node.cores() * speeds.getOrDefault(node, 1.0);
+  }
+
+  /** Once there is one, it stands until the attempt ends. */
+  @Nullable Shift shift() {
+    return shift;
+  }
+
+  void observe(long attempt, @Nullable Workload work, long now) {
+    if (attempt != number) {
+      number = attempt;
+      shift = null;
+      evenAt = now + WARM_UP_MILLIS;
+    }
+    if (shift != null || now < evenAt) {
+      return;
+    }
+    Shift better = work == null || now < restUntil ? null : better(work);
+    if (work == null || better == null) {
+      evenAt = now;
+    } else if (now - evenAt >= PERSISTS_MILLIS) {
+      shift = better;
+      shifts = now - restUntil > LONGEST_REST_MILLIS ? 0 : shifts;
+      restUntil = now + Context.backOff(FIRST_REST_MILLIS, shifts++, LONGEST_REST_MILLIS);
+      double[] measured = work.speeds();
+      speeds.clear();
+      work.seating().nodes().forEach(node -> speeds.put(node, measured[speeds.size()]));
+    }
+  }
+
+  private static @Nullable Shift better(Workload work) {
+    double[] loads = work.loads();
+    int busiest = busiest(loads);
+    double before = loads[busiest];
+    if (before < STRAINED) {
+      return null;
+    }
+    var shifting = new Shifting(work, loads);
+    int moves = 0;
+    while (moves < work.tasks().size() && shifting.relieve(busiest(loads))) {
+      moves++;
+    }
+    // No seating helps a task that needs a whole core, as one with a hot key does.
+    double after = Math.max(loads[busiest(loads)], shifting.busiestTask());
+    List<Member> nodes = work.seating().nodes();
+    return after > (1 - GAIN) * before
+        ? null
+        : new Shift(new Seating(nodes, List.copyOf(shifting.places)), nodes.get(busiest));
+  }
+
+  private static int busiest(double[] loads) {
+    return IntStream.range(0, loads.length).reduce(0, (a, b) -> loads[b] > loads[a] ? b : a);
+  }
+
+  /** A seating as its tasks are moved one by one, and the loads that it would give. */
+  private static final class Shifting {
+    /** A move that gains less than this is not worth its download. */
+    private static final double LEAST_STEP = 0.005;
+
+    final List<Integer> places;
+    private final Workload work;
+    private final double[] loads;
+    private final double[] speeds;
+
+    Shifting(Workload work, double[] loads) {
+      this.work = work;
+      this.loads = loads;
+      places = new ArrayList<>(work.seating().places());
+      speeds = work.speeds();
+    }
+
+    /** Moves the task that leaves this node and the idlest most even, if any helps. */
+    boolean relieve(int from) {
+      int to =
+          IntStream.range(0, loads.length)
+              .filter(node -> !work.processors().get(node).equals(work.processors().get(from)))
+              .reduce(from, (a, b) -> loads[b] < loads[a] ? b : a);
+      int[] own = IntStream.range(0, places.size()).filter(it -> places.get(it) == from).toArray();
+      int best = -1;
+      double least = loads[from] - Math.min(LEAST_STEP, loads[from] / own.length / 2);
+      for (int task : own) {
+        double after = Math.max(loads[from] - load(task, from), loads[to] + load(task, to));
+        if (after < least && own.length > 1) {
+          best = task;
+          least = after;
+        }
+      }
+      if (best >= 0) {
+        places.set(best, to);
+        loads[from] -= load(best, from);
+        loads[to] += load(best, to);
+      }
+      return best >= 0;
+    }
+
+    double busiestTask() {
+      return IntStream.range(0, places.size())
+          .mapToDouble(task -> cores(task, places.get(task)))
+          .max()
+          .orElse(0);
+    }
+
+    private double load(int task, int node) {
+      return cores(task, node) / work.seating().nodes().get(node).cores();
+    }
+
+    private double cores(int task, int node) {
+      return work.tasks().get(task).cores()
+          * speeds[work.seating().places().get(task)]
+          / speeds[node];
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.reprise.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.protocol.Capacity;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Scaling;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a pipeline does by itself about its load, and about nodes that are slow or silent. */
+@Tag("slow")
+class AdaptingTest {
+  private Rig rig;
+  private Ledger ledger;
+  private ModelLoad input;
+
+  private void start(int nodes, int parallelism, double cores) {
+    rig = new Rig(1, nodes);
+    input = rig.world.input = new ModelLoad(rig.world, cores);
+    ledger = rig.start("p", parallelism, new Retention(40_000, Retention.NO_BUDGET));
+    rig.time.run(30_000);
+  }
+
+  private void scaleWithin(int least, int most) {
+    rig.status(new Request.AutoScale("p", new Scaling(least, most), ledger.history().change()));
+  }
+
+  private int width() {
+    return ledger.history().version().width();
+  }
+
+  private SimulatedNode worker() {
+    return rig.except(rig.leader("p")).stream()
+        .filter(it -> !it.equals(rig.controller()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFivefoldLoadIsCaughtUpWithInHalfAMinuteAndItShrinksAfterwards(boolean counts) {
+    start(8, 2, 0.8);
+    input.counts = counts;
+    scaleWithin(1, Scaling.UNBOUNDED);
+
+    input.cores = 4;
+    rig.time.run(1_000);
+
+    assertThat(rig.timeUntil(() -> !input.behind())).isLessThan(29_000);
+    assertThat(ledger.history().setbacks().restarts().getFirst().reason())
+        .startsWith("it was rescaled from 2 to ")
+        .contains("its input needs");
+    long attempt = ledger.history().attempt();
+    rig.time.run(400_000);
+    assertThat(ledger.history().attempt()).isEqualTo(attempt);
+    assertThat(rig.status("p").capacity().wantedCores()).isBetween(6.0, 7.0);
+
+    input.cores = 0.8;
+    rig.time.run(290_000);
+    assertThat(ledger.history().attempt()).isEqualTo(attempt);
+    rig.time.run(400_000);
+    assertThat(width()).isEqualTo(2);
+    assertThat(ledger.history().attempt()).isEqualTo(attempt + 1);
+    assertThat(ledger.rolledBack).isZero();
+  }
+
+  @Test
+  void aLoadThatComesAndGoesDoesNotKeepItChanging() {
+    start(4, 1, 0.3);
+    scaleWithin(1, 4);
+
+    for (int swing = 0; swing < 5; swing++) {
+      input.cores = 2;
+      rig.time.run(40_000);
+      input.cores = 0.3;
+      rig.time.run(360_000);
+    }
+
+    assertThat(ledger.history().attempt()).isLessThanOrEqualTo(6);
+    assertThat(width()).isEqualTo(4);
+  }
+
+  @Test
+  void nothingIsDoneForAHotKey() {
+    start(8, 3, 1);
+    scaleWithin(1, 8);
+
+    input.hot = 0.8;
+    input.cores = 1.5;
+    rig.time.run(400_000);
+
+    assertThat(ledger.history().attempt()).isOne();
+    assertThat(rig.status("p").capacity().decision()).startsWith("count[0] has a hot key");
+  }
+
+  @Test
+  void boundsOutlastALeaderAndEndWithARescale() {
+    start(8, 1, 0.1);
+    long seen = ledger.history().change();
+    scaleWithin(2, 3);
+    rig.timeUntil(() -> ledger.history().nodes().size() == 2);
+    rig.world.kill(rig.leader("p"), false);
+
+    input.cores = 4;
+    rig.time.run(60_000);
+    assertThat(width()).isEqualTo(3);
+    assertThat(rig.status("p").capacity().decision()).endsWith("it may have no more");
+
+    rig.status(new Request.Rescale("p", 1));
+    assertThat(rig.world.call(new Request.AutoScale("p", new Scaling(2, 3), seen)))
+        .isInstanceOf(Reply.Refused.class);
+    rig.time.run(60_000);
+    assertThat(width()).isOne();
+  }
+
+  @Test
+  void theBacklogIsGivenInRecordsAndInTime() {
+    start(1, 1, 0.5);
+
+    input.cores = 2;
+    rig.time.run(40_000);
+
+    Capacity.Waiting waiting = rig.status("p").capacity().waiting();
+    assertThat(waiting.records()).isBetween(37_000L, 41_000L);
+    assertThat(waiting.millis()).isBetween(17_000L, 21_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aNodeOfHalfSpeedLosesRangesAtABarrierAndRegainsThem(int which) {
+    start(4, 8, 1.8);
+    rig.world.nodes.get(which).speed = 0.5;
+
+    assertThat(rig.timeUntil(() -> input.peak() > 2.5)).isLessThan(15_000);
+    rig.time.run(200_000);
+    assertThat(ledger.history().attempt()).isEqualTo(2);
+
+    rig.world.nodes.get(which).speed = 1;
+    input.cores = 2.5;
+    assertThat(rig.timeUntil(() -> input.peak() > 3.9)).isLessThan(15_000);
+    assertThat(ledger.rolledBack).isZero();
+  }
+
+  @Test
+  void aSickNodeThatIsOnlySlowCausesNoRollback() {
+    start(4, 4, 0.4);
+    worker().illness = Illness.SLOW_PROCESSOR;
+
+    rig.timeUntil(() -> ledger.history().nodes().size() == 3);
+
+    assertThat(ledger.rolledBack).isZero();
+  }
+
+  @Test
+  void aBusyPipelineGivesASilentNodeUpWithinTwoSecondsButNotTheSameOneTwice() {
+    start(4, 4, 1.5);
+    SimulatedNode node = worker();
+
+    node.pause();
+    assertThat(rig.timeUntil(() -> ledger.history().attempt() == 2)).isLessThan(2_000);
+    node.resume();
+    rig.timeUntil(() -> ledger.history().nodes().size() == 4);
+    long attempt = ledger.history().attempt();
+    rig.time.run(100_000);
+
+    node.pause();
+    rig.time.run(3_000);
+    node.resume();
+    rig.time.run(10_000);
+    assertThat(ledger.history().attempt()).isEqualTo(attempt);
+  }
+
+  @Test
+  void nodesThatAreOftenLateGetTheFullWait() {
+    start(4, 4, 1.5);
+    SimulatedNode node = worker();
+
+    for (long pause = 1_100; pause < 3_700; pause += 500) {
+      node.pause();
+      rig.time.run(pause);
+      node.resume();
+      rig.time.run(20_000);
+    }
+
+    assertThat(ledger.history().attempt()).isOne();
+  }
+
+  @Test
+  void anAttemptThatFailsFromOverloadIsNotTriedOnFewerNodes() {
+    start(8, 8, 0.4);
+    List<SimulatedNode> workers = new ArrayList<>(rig.except(rig.leader("p")));
+    workers.remove(rig.controller());
+
+    for (int round = 0; round < 4; round++) {
+      long attempt = ledger.history().attempt();
+      workers.forEach(Host::pause);
+      rig.time.run(2_500);
+      workers.forEach(Host::resume);
+      rig.time.run(1_000);
+      workers.get(round).pause();
+      rig.time.run(6_000);
+      workers.get(round).resume();
+
+      rig.timeUntil(() -> ledger.history().attempt() > attempt);
+      assertThat(ledger.history().nodes()).hasSize(8);
+      rig.time.run(3_000);
+    }
+  }
+}
