@@ -49,3 +49,8 @@ An independent check, by a model, found that both this check and the one of new 
 The same walk let a Protobuf output of late records drop unknown fields. All three now use `Stage.sinks`, which has the late steps too. `LateOutputFieldsTest` covers windows, sessions, `inTimeOrder` and both sides of a join.
 
 A fork, and an upgrade that allowed another output, stayed held. A permission that was given under 0.4.0 carried over.
+
+## Epochs that the old release left unpublished
+
+Tasks were held, but the leader still published up to eight epochs that the old release had committed. Such an epoch has no token, so `OldEpochCheck` now looks at the code that made it, and holds that output until the newest version allows it.
+Staged lines can't lose a field, so the way to hide them is a redirect to a private place. Code that can't be defined counts as unknown, and waits too. `OldPipelineTest.soIsOneInAnEpochThatAnEarlierReleaseCommitted` has a running, a drained and a cancelled pipeline.

@@ -15,11 +15,18 @@ import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +34,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 @Tag("slow")
@@ -115,6 +124,77 @@ class OldPipelineTest {
       assertThat(client.await("p").state()).isEqualTo(PipelineStatus.State.FINISHED);
       assertThat(dir.resolve("out")).isDirectoryContaining("glob:**.jsonl");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "drained", "cancelled"})
+  void soIsOneInAnEpochThatAnEarlierReleaseCommitted(String state, @TempDir Path dir)
+      throws Exception {
+    Job job = job(dir, Indiscreet.class, state.equals("drained") ? "" : "?follow=true");
+    var allowed = Map.of("reprise.publish-ignored", "counts");
+    Path out = Files.createDirectory(dir.resolve("out"));
+    try (Store store = Stores.open(dir + "/store")) {
+      var manifest = new Manifest(store, "p");
+      Version old;
+      try (var _ = Node.start(Node.Options.local(store.url(), dir.resolve("old")));
+          var client = ClusterClient.connect(store)) {
+        submitAsAnEarlierRelease(client, store, job);
+        old = manifest.read().version();
+        client.upgrade("p", Upgrade.of(null, allowed, Map.of("counts", dir + "/unused")));
+        while (manifest.read().sourceRecords() == 0) {
+          Thread.sleep(20);
+        }
+      }
+      commitAsAnEarlierRelease(store, old, state.equals("cancelled"));
+      long term = Term.current(store).orElseThrow().number();
+
+      try (var _ = Node.start(Node.Options.local(store.url(), dir.resolve("new")));
+          var client = ClusterClient.connect(store)) {
+        while (Term.current(store).orElseThrow().number() == term) {
+          Thread.sleep(20);
+        }
+        while (!String.valueOf(client.status("p").problem()).contains("--redirect counts")) {
+          assertThat(out).isDirectoryNotContaining("glob:**.jsonl");
+          Thread.sleep(20);
+        }
+        var aside = Upgrade.of(null, allowed, Map.of("counts", dir + "/private"));
+        long epoch = client.upgrade("p", aside.redirecting(List.of("counts"))).epoch();
+        while (client.status("p").published() < epoch) {
+          Thread.sleep(20);
+        }
+        assertThat(out).isDirectoryNotContaining("glob:**.jsonl");
+        assertThat(dir.resolve("private")).isDirectoryContaining("glob:**.jsonl");
+      }
+    }
+  }
+
+  /** Writes the manifest again, with its epochs under that version, and with no tokens. */
+  private static void commitAsAnEarlierRelease(Store store, Version version, boolean cancelled)
+      throws IOException {
+    var manifest = new Manifest(store, "p");
+    History history = manifest.read();
+    List<Entry> entries = new ArrayList<>();
+    long attempt = 0;
+    for (Epoch epoch : history.epochs()) {
+      while (attempt < epoch.attempt()) {
+        entries.add(new Entry.AttemptStarted(++attempt, List.of("node"), "it was submitted"));
+      }
+      entries.add(
+          new Entry.EpochCommitted(
+              attempt, epoch.number(), epoch.startMillis(), manifest.snapshots(epoch)));
+      entries.add(new Entry.Gap(epoch.number(), Map.of()));
+    }
+    if (cancelled) {
+      entries.add(new Entry.Cancelled());
+    }
+    for (Store.Listed object : store.list(Layout.pipeline("p") + "manifest/", "")) {
+      store.delete(object.name());
+    }
+    var again = new Manifest(store, "p");
+    long now = System.currentTimeMillis();
+    Entry submitted = new Entry.Submitted("old", version.submission(), version.plan());
+    History begun = again.append(History.EMPTY, history.fence(), now, List.of(submitted)).history();
+    again.append(begun, history.fence(), now, entries);
   }
 
   /** As in release 0.2.0, the code is not checked as new, and the plan names no lifetime. */

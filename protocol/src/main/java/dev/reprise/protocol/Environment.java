@@ -63,6 +63,11 @@ public interface Environment {
   /** Likewise, opens an output that is not a folder. */
   LoadedSink sink(Submission submission, String output, String url) throws IOException;
 
+  /** Blocks to find the outputs of some code that may have a hidden field, and words on each. */
+  default Map<String, String> ignoredFields(Submission submission) throws IOException {
+    return Map.of();
+  }
+
   /** Blocks to open the cursor writer of an input that is not a folder. */
   CursorWriter cursorWriter(Submission submission, String input) throws IOException;
 

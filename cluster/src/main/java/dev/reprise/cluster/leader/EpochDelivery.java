@@ -55,6 +55,7 @@ final class EpochDelivery {
   private final Manifest manifest;
   private final RestoreGuard guard;
   private final CommitNotes notes;
+  private final OldEpochCheck oldEpochs;
   private final String output;
 
   EpochDelivery(Context context, Manifest manifest, RestoreGuard guard, String output) {
@@ -63,6 +64,7 @@ final class EpochDelivery {
     this.guard = guard;
     this.output = output;
     notes = new CommitNotes(context.env, guard);
+    oldEpochs = new OldEpochCheck(context.env);
   }
 
   /** Where each of an epoch's outputs goes. */
@@ -118,6 +120,7 @@ final class EpochDelivery {
       Epoch epoch = epochs.get(i);
       List<OutgoingPart> parts = own.get(i);
       if (!parts.isEmpty()) {
+        oldEpochs.refuseUnlessAllowed(history, epoch, output);
         given.add(
             given.isEmpty()
                 ? partsFor(history, target, epoch, before, parts, noted)

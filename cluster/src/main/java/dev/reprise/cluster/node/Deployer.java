@@ -29,12 +29,19 @@ final class Deployer {
 
   private final Worker worker;
   private final JarCache jars;
+  private final KeptFootprints footprints;
   private final Transport transport;
   private final Executor background;
 
-  Deployer(Worker worker, JarCache jars, Transport transport, Executor background) {
+  Deployer(
+      Worker worker,
+      JarCache jars,
+      KeptFootprints footprints,
+      Transport transport,
+      Executor background) {
     this.worker = worker;
     this.jars = jars;
+    this.footprints = footprints;
     this.transport = transport;
     this.background = background;
   }
@@ -79,7 +86,7 @@ final class Deployer {
       LocalTasks tasks = worker.deploy(assignment, loaded.code, task -> peers[task], reports);
       exchange.receiveInto(tasks);
       exchange.takeTimeWhile(tasks::behind);
-      return new Connected(tasks, exchange, loaded);
+      return new Connected(assignment, tasks, exchange, loaded);
     } catch (RuntimeException e) {
       if (exchange != null) {
         exchange.close();
@@ -101,12 +108,17 @@ final class Deployer {
 
   /** Only the control thread uses it. */
   final class Connected implements Deployment {
+    private final Assignment assignment;
     private final LocalTasks tasks;
     private final Exchange exchange;
     private final LoanedCode loaded;
+    private long firstUncommitted;
     private boolean closed;
 
-    private Connected(LocalTasks tasks, Exchange exchange, LoanedCode loaded) {
+    private Connected(
+        Assignment assignment, LocalTasks tasks, Exchange exchange, LoanedCode loaded) {
+      this.assignment = assignment;
+      this.firstUncommitted = assignment.firstEpoch();
       this.tasks = tasks;
       this.exchange = exchange;
       this.loaded = loaded;
@@ -120,6 +132,10 @@ final class Deployer {
     @Override
     public void committedBefore(long epoch) {
       tasks.committedBefore(epoch);
+      if (epoch > firstUncommitted) {
+        firstUncommitted = epoch;
+        footprints.remember(assignment, epoch - 1);
+      }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Sink;
@@ -13,10 +14,12 @@ import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.sink.ConnectorSink;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.IgnoredFields;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Json;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -27,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /**
  * Opens sources and sinks outside any task: to publish, to settle, and to answer a client's {@link
@@ -111,19 +115,37 @@ final class Endpoints {
   }
 
   private ZoneSurvey.Answer answer(ZoneSurvey survey) throws IOException {
-    try (var loan = new LoanedCode(jars, survey.jar())) {
-      var plan =
-          new FutureTask<>(
-              () -> Dataflow.of(loan.code.get(), survey.parameters()).plan(1, Map.of()));
-      Thread.ofPlatform().daemon().name("zone survey").start(plan);
-      try {
-        return new ZoneSurvey.Answer(ZoneHistory.zonesOf(plan.get(PATIENCE_SECONDS, SECONDS)));
-      } finally {
-        plan.cancel(true);
-      }
+    try {
+      return new ZoneSurvey.Answer(
+          inspect(
+              survey.jar(), survey.parameters(), it -> ZoneHistory.zonesOf(it.plan(1, Map.of()))));
     } catch (IllegalArgumentException | ExecutionException | TimeoutException _) {
       // Code that can't be defined here cuts no windows, and must not stand in the way of its fix.
       return new ZoneSurvey.Answer(Map.of());
+    }
+  }
+
+  Map<String, String> ignoredFields(Submission submission) throws IOException {
+    try {
+      return inspect(
+          submission.code(), submission.parameters(), it -> IgnoredFields.hiddenIn(it.stages()));
+    } catch (IllegalArgumentException | ExecutionException | TimeoutException e) {
+      String doubt = "They may have a hidden field, as their code can't be defined: " + e;
+      return submission.outputs().keySet().stream().collect(toMap(it -> it, _ -> doubt));
+    }
+  }
+
+  private <T> T inspect(
+      StoredObject jar, Map<String, String> parameters, Function<Dataflow, T> look)
+      throws IOException, ExecutionException, TimeoutException {
+    try (var loan = new LoanedCode(jars, jar)) {
+      var result = new FutureTask<>(() -> look.apply(Dataflow.of(loan.code.get(), parameters)));
+      Thread.ofPlatform().daemon().name("code survey").start(result);
+      try {
+        return result.get(PATIENCE_SECONDS, SECONDS);
+      } finally {
+        result.cancel(true);
+      }
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
     }

@@ -105,7 +105,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     int cores = Runtime.getRuntime().availableProcessors();
     this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
     this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
-    this.deployer = new Deployer(worker, jars, transport, threads);
+    this.deployer = new Deployer(worker, jars, footprints, transport, threads);
   }
 
   Member join(InetSocketAddress listen, String advertisedHost) throws IOException {
@@ -224,6 +224,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public LoadedSink sink(Submission submission, String output, String url) throws IOException {
     return endpoints.sink(submission, output, url);
+  }
+
+  @Override
+  public Map<String, String> ignoredFields(Submission submission) throws IOException {
+    return endpoints.ignoredFields(submission);
   }
 
   @Override

@@ -127,11 +127,12 @@ final class FollowedFile extends FileReader {
       return false;
     }
     long directory = listing.directoryInode();
-    return watch.repeatsAreNew() && watch.seen.sawChanged(name)
-        ? !source.isAnotherFile(name, read.traits(), now, directory)
-        : read.all()
-            && now.length() == read.offset()
-            && source.isTouched(name, read.traits(), now, directory);
+    if (watch.repeatsAreNew() && watch.seen.sawChanged(name)) {
+      return !source.isAnotherFile(name, read.traits(), now, directory);
+    }
+    return read.all()
+        && now.length() == read.offset()
+        && source.isTouched(name, read.traits(), now, directory);
   }
 
   /** If repeats are new, the next attempt must not take the same bytes for the same records. */

@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.formats.ForeignAnnotations;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -16,16 +17,38 @@ public final class IgnoredFields {
 
   /** Throws if a stage writes such an output, unless its owner has allowed that. */
   public static void refuseUnlessAllowed(Stage stage, Map<String, String> parameters) {
-    String allowed = parameters.getOrDefault(PUBLISHED_TO, "");
-    for (FusedStep.ToSink<?> sink : stage.sinks()) {
-      String output = stage.target(sink.port());
-      String hidden = ForeignAnnotations.hiddenIn(sink.format(), sink.type(), output);
-      if (hidden != null && !List.of(allowed.split(" *, *")).contains(output)) {
-        throw new IllegalArgumentException(
-            "%s Or go on publishing it, with `reprise upgrade NAME --set %s=%s`. The input waits until you choose."
-                .formatted(
-                    hidden, PUBLISHED_TO, allowed.isEmpty() ? output : allowed + "," + output));
+    hiddenIn(List.of(stage))
+        .forEach((output, hidden) -> {
+          if (!isAllowed(output, parameters)) {
+            throw new IllegalArgumentException(
+                "%s Or go on publishing it, with `reprise upgrade NAME %s`. The input waits until you choose."
+                    .formatted(hidden, optionToAllow(output, parameters)));
+          }
+        });
+  }
+
+  /** For each output of these stages that has such a field, words that name it. */
+  public static Map<String, String> hiddenIn(List<Stage> stages) {
+    Map<String, String> found = new LinkedHashMap<>();
+    for (Stage stage : stages) {
+      for (FusedStep.ToSink<?> sink : stage.sinks()) {
+        String output = stage.target(sink.port());
+        String hidden = ForeignAnnotations.hiddenIn(sink.format(), sink.type(), output);
+        if (hidden != null) {
+          found.putIfAbsent(output, hidden);
+        }
       }
     }
+    return found;
+  }
+
+  public static boolean isAllowed(String output, Map<String, String> parameters) {
+    return List.of(parameters.getOrDefault(PUBLISHED_TO, "").split(" *, *")).contains(output);
+  }
+
+  public static String optionToAllow(String output, Map<String, String> parameters) {
+    String allowed = parameters.getOrDefault(PUBLISHED_TO, "");
+    return "--set %s=%s"
+        .formatted(PUBLISHED_TO, allowed.isEmpty() ? output : allowed + "," + output);
   }
 }
