@@ -29,7 +29,7 @@ That is sound for places, since nothing is delivered before they are checked. A 
 **Deleting a lost history's marks under `--republish`** would hide them from the restore of a second backup. The output takes a new name in the place instead, and the restore lists the stamps
 that it accepted.
 
-**A note of what was read** stands in for the operator's word only if it is surely the last. A node's may be an earlier leader's, so it can only name files. A folder's marks missed every epoch
+**A note of what was read** was to stand in for the operator's word if it was surely the last, but [none is](#no-note-is-surely-the-last). A node's may be an earlier leader's, so it can only name files. A folder's marks missed every epoch
 that had no output, such as an hour's worth before a window closes, so those epochs now write `.commit`. Our first version also trusted a folder that the lost history, or an earlier restore,
 had left. Both now write `.left`.
 
@@ -72,8 +72,35 @@ Twice an old disk was taken for a restore. `AwaitedRestoreTest` now has both.
 - **A node's note of a lost fork stopped a later fork of that name.** The two are of one family, so a note now goes by the pipeline's own id.
 - **A disk from between two restores asked for a third.** A restore now answers for every timeline of which it found a stamp. If it found none, such a disk still asks once. Ignoring all unknown timelines would miss a volume that is rolled back to before a restore.
 
-**Ids came again after a restore.** Starting above the lost stamps' attempts does nothing for at-least-once output, a sink with no marks or a lost fork, whose readers are the likeliest to drop known ids. Two restores of one backup can then see exactly the same, so only chance or a clock can part them. A restore now adds a random leap of up to nine million attempts, and a fork of a restored pipeline up to half a million. Those are the odds against meeting any one lost attempt. A fork of such a fork gets no offset unless it may repeat lost output.
+**Ids came again after a restore.** Starting above the lost stamps' attempts does nothing for at-least-once output, a sink with no marks or a lost fork, whose readers are the likeliest to drop known ids. Two restores of one backup can then see exactly the same, so only chance or a clock can part them. A restore now adds a random leap of up to nine million attempts, and every fork up to half a million. Those are the odds against meeting any one lost attempt. At first only a restored pipeline's own forks leapt, and a fork's fork had the same attempt in two histories. Handing that fact down would still have missed a fork of a store that waits, and a rollback that nobody noticed.
 
 `BackupTest` once timed out as it waited for a `Collected` entry. That hid no bug: an ended pipeline writes the entry after 60 s, which was also the test's limit, and the objects had gone long before. The present test fails if the sweep ignores the backup's hold.
 
 Five rewritten cases are as strict as before, given the contract. The sixth, `upgrade-from-0.3.0-stops-a-moved-output`, allowed the very stop that it was written to show, so the old one is back among the known bugs.
+
+## No note is surely the last
+
+In run A a file comes, its epoch commits, a cleaner deletes it, and the store and the leader's disk are lost before the folder gets its note. In run B the file never came. The backup, the input and the output are the same in both.
+`AwaitedRestoreTest.noNoteIsTakenForTheLast` stages A, and `restore` went on without a question.
+
+| Option | Verdict |
+|---|---|
+| Write the note before the commit | It is exact. But each commit takes one more write in a row, and no epoch could commit, nor `stop` keep its work, while an output folder is away. |
+| Publish nothing until the note is written | It closes only the case of a failed write, and a folder for dead letters that is away would stop a Kafka output. |
+| `restore` always asks for `--inputs-whole` | Chosen, and the only one built. Notes still name what they can, and no word overrides them. |
+
+`upgrade --redirect` is how the manual of 0.4.0 ends a restore, and it has no way to give that word. It still goes by the folder's notes, and now warns. To close that too, drop `notesSuffice` from `RestoreCheck`.
+Then `.left` and `ReadByAnother.namesAll` can go, but every script that restores by a redirect, such as the check of promises, needs the new command. A fork from an earlier epoch of a store that waits would need the option too.
+
+## A rollback in place that leaves no trace
+
+In run A a cluster is switched off. In run B it runs on, and then its volume is rolled back to that instant. If no output keeps marks and the nodes come back with empty disks, every read gets the same reply in both.
+A is owed a restart from the store alone, so B gets one too. An input's consumer group that is ahead proves nothing, as anyone may move it. So the guarantee assumes `reprise restore`.
+
+More was knowable than we used, though. Only leaders kept a stamp, while every node with a task hears of each commit. Those now keep one too, in the background, in a file of its own so that a former leader's names of files stay.
+`aNodeThatOnlyRanTasksNoticesARollback` failed first.
+
+## A check of the rewritten tests
+
+A model that had not written them compared `RestoredStoreTest` and the simulation's `RestoreScenario` with their earlier forms, and tightened each in one place.
+The scenario excused any suspicion after the first, even of a restored copy that had lost nothing. And one test compared its rows as soon as no task ran, which is at once, so it now does so after the nodes have stopped.

@@ -2,7 +2,6 @@ package dev.reprise.client;
 
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
@@ -113,14 +112,11 @@ final class ForkClaim {
   }
 
   /**
-   * After a restore a lost fork may have had this number, so the fork starts at a random offset.
+   * A fork that the store has lost may have had this number, and nothing need show that. So each
+   * starts at a random offset.
    */
-  long attemptsBefore(History origin) {
-    Ancestry ancestry = origin.version().submission().ancestry();
-    boolean restored =
-        !origin.pedigree().restores().isEmpty()
-            || (ancestry != null && !ancestry.repeated().isEmpty());
-    long offset = restored ? ThreadLocalRandom.current().nextLong(ATTEMPTS_A_FORK / 2) : 0;
+  long attemptsBefore() {
+    long offset = ThreadLocalRandom.current().nextLong(ATTEMPTS_A_FORK / 2);
     return ((number - 1) % FORKS + 1) * ATTEMPTS_A_FORK + offset;
   }
 

@@ -1,6 +1,7 @@
 package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.protocol.Request;
@@ -104,12 +105,25 @@ final class RestoreCheck {
     refuse(new LostInputs(store, history, inputs).missing(lost));
   }
 
+  /** For a command that goes on without {@code --inputs-whole}. */
+  static void warnOfInputs(Map<String, String> inputs) {
+    for (String input : FolderUrl.followed(inputs)) {
+      LOG.warn(
+          "Input '{}' must hold every file that came since the backup. A deleted one that no note"
+              + " names is skipped",
+          input);
+    }
+  }
+
   /**
    * The request that lets the pipeline go on. It throws all that stands in the way at once.
    *
    * @param redirected the outputs to which this command has given a place
+   * @param notesSuffice whether a folder's notes may stand for the operator's word on the inputs,
+   *     for a command that has no way to give it
    */
-  Request.Restore request(RestoreChoice choice, Collection<String> redirected) throws IOException {
+  Request.Restore request(RestoreChoice choice, Collection<String> redirected, boolean notesSuffice)
+      throws IOException {
     List<String> objections = new ArrayList<>(missingObjects().stream().toList());
     if (choice.moved()) {
       lost.stream()
@@ -131,7 +145,7 @@ final class RestoreCheck {
     if (publishes && !choice.republish()) {
       used.stream().map(this::objection).distinct().forEach(objections::add);
     }
-    objections.addAll(aboutInputs(choice));
+    objections.addAll(aboutInputs(choice, notesSuffice));
     refuse(objections);
     List<Stamp> met =
         used.stream().flatMap(it -> it.foreign().stream()).map(Footprint::stamp).toList();
@@ -208,10 +222,11 @@ final class RestoreCheck {
   }
 
   /**
-   * Only the output folders that were in use have the last footprint, and only if all of them do. A
-   * node's may be an earlier leader's, so it can show that a file is missing, but not that none is.
+   * A footprint is left after its commit, so it can show that a file is missing, but not that none
+   * is. That of the last published epoch is in the output folders that were in use, if none was
+   * left.
    */
-  private List<String> aboutInputs(RestoreChoice choice) throws IOException {
+  private List<String> aboutInputs(RestoreChoice choice, boolean notesSuffice) throws IOException {
     var inputs = new LostInputs(store, history, history.version().submission().inputs());
     Collection<String> inUse = history.committed().submission().outputs().values();
     List<PlaceSurvey> keepers =
@@ -226,9 +241,9 @@ final class RestoreCheck {
     for (String input :
         choice.inputsWhole()
             ? List.<String>of()
-            : inputs.unaccountedFor(current ? last : List.of())) {
+            : inputs.unaccountedFor(notesSuffice && current ? last : List.of())) {
       objections.add(
-          "Nothing lists all the files that input '%s' read since the backup, so any that have been deleted would be skipped unnoticed. Put back every file that came or grew since then, and add --inputs-whole."
+          "Nothing is sure to list all the files that input '%s' read since the backup, so any that have been deleted would be skipped unnoticed. Put back every file that came or grew since then, and add --inputs-whole."
               .formatted(input));
     }
     objections.addAll(inputs.missing(lost));

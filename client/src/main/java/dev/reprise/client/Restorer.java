@@ -81,15 +81,16 @@ public final class Restorer {
       ClusterClient.untilCurrent(
           () -> new Upgrader(client, store, client.history(name), name, change).run());
     }
-    return release(name, choice, choice.outputs().keySet());
+    return release(name, choice, choice.outputs().keySet(), false);
   }
 
-  private PipelineStatus release(String name, RestoreChoice choice, Collection<String> redirected)
+  private PipelineStatus release(
+      String name, RestoreChoice choice, Collection<String> redirected, boolean notesSuffice)
       throws IOException {
     return ClusterClient.untilCurrent(() -> {
       History history = client.history(name);
       var check = new RestoreCheck(client, store, history);
-      PipelineStatus status = client.ask(check.request(choice, redirected));
+      PipelineStatus status = client.ask(check.request(choice, redirected, notesSuffice));
       check.leaveAllBut(
           history.ended() ? List.of() : history.version().submission().outputs().values());
       return status;
@@ -105,7 +106,9 @@ public final class Restorer {
       return status;
     }
     try {
-      return release(name, RestoreChoice.NONE, change.redirected());
+      PipelineStatus released = release(name, RestoreChoice.NONE, change.redirected(), true);
+      RestoreCheck.warnOfInputs(client.history(name).version().submission().inputs());
+      return released;
     } catch (IllegalArgumentException refusal) {
       LOG.warn(
           "The redirect is made, but `reprise restore {}` has more to ask. {}",

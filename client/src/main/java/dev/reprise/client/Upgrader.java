@@ -199,8 +199,7 @@ final class Upgrader {
               change.republish(),
               () -> checkRepublishing(job, start, own));
 
-      return client.ask(
-          new Request.Submit(id, submission, plan, origin, claim.attemptsBefore(history)));
+      return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
     } catch (IllegalArgumentException refused) {
       if (!sameJar) {
         store.delete(code.name());
@@ -230,6 +229,7 @@ final class Upgrader {
         throw new IllegalArgumentException(waiting);
       } else if (forks) {
         check.leaveAllBut(job.outputs().values());
+        RestoreCheck.warnOfInputs(job.inputs());
       }
     }
     for (Pedigree.Restore restore : history.pedigree().restores()) {

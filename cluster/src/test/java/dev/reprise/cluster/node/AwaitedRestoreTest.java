@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.Upgrade;
+import dev.reprise.store.FileTrees;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,9 +71,54 @@ class AwaitedRestoreTest {
       assertThat(refusal(cluster.client, "p", MOVED)).contains("not just moved");
       assertThat(refusal(cluster.client, "p", WHOLE)).endsWith(" lost=a.jsonl");
       Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
-      assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).isNull();
+      assertThat(refusal(cluster.client, "p", WHOLE)).isNull();
       cluster.client.resume("p");
       eventually(() -> cluster.client.status("p").sourceRecords() == 2);
+    }
+  }
+
+  /** The folder's note is as it would be if the store had gone just after the second commit. */
+  @Test
+  void noNoteIsTakenForTheLast() throws Exception {
+    readAndDelete("a.jsonl");
+    Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
+    Path note = table.folder.resolve(".reprise/p/.commit");
+    byte[] earlier = Files.readAllBytes(note);
+    Path late = Files.writeString(dir.resolve("in/b.jsonl"), "{\"n\":-3}\n");
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.resume("p");
+      eventually(() -> cluster.client.status("p").sourceRecords() == 3);
+    }
+    Files.write(note, earlier);
+    Files.delete(late);
+
+    Restores.putBack(backup, dir, false);
+    Restores.loseDisks(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).contains("--inputs-whole");
+    }
+  }
+
+  @Test
+  void aNodeThatOnlyRanTasksNoticesARollback() throws Exception {
+    int leader;
+    try (var cluster = new TestCluster(dir, 2)) {
+      cluster.client.rescale("p", 2);
+      cluster.client.resume("p");
+      eventually(() -> cluster.client.status("p").nodes().size() == 2);
+      awaitCommits(cluster.client);
+      String address = cluster.client.stop("p").leader();
+      leader = cluster.nodes.getFirst().member().address().equals(address) ? 0 : 1;
+    }
+    Restores.putBack(backup, dir, true);
+    FileTrees.delete(dir.resolve("node-" + leader));
+    Files.deleteIfExists(table.folder.resolve(".reprise/p/.commit"));
+    try (var cluster = new TestCluster(dir, 2)) {
+      assertThat(cluster.client.restorer().waiting(false)).containsExactly("p");
+      cluster.client.restorer().restore("p", WHOLE);
+    }
+    try (var cluster = new TestCluster(dir, 2)) {
+      assertThat(cluster.client.restorer().waiting(false)).isEmpty();
     }
   }
 
@@ -89,6 +135,7 @@ class AwaitedRestoreTest {
     try (var cluster = new TestCluster(dir, 1)) {
       var repeat = new RestoreChoice(Map.of(), Map.of(), true, false, false);
       assertThat(refusal(cluster.client, "p", repeat)).contains("--inputs-whole");
+      assertThat(waitsAfterRedirect(cluster.client, "again")).isTrue();
     }
   }
 
@@ -98,12 +145,11 @@ class AwaitedRestoreTest {
     Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
     Restores.putBack(backup, dir, false);
     try (var cluster = new TestCluster(dir, 1)) {
-      var elsewhere =
-          new RestoreChoice(Map.of("unsigned", dir + "/later"), Map.of(), false, false, false);
-      assertThat(refusal(cluster.client, "p", elsewhere)).isNull();
+      assertThat(waitsAfterRedirect(cluster.client, "later")).isFalse();
     }
     Restores.putBack(backup, dir, false);
     try (var cluster = new TestCluster(dir, 1)) {
+      assertThat(waitsAfterRedirect(cluster.client, "again")).isTrue();
       assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).contains("--inputs-whole");
     }
   }
@@ -190,7 +236,11 @@ class AwaitedRestoreTest {
         fork(cluster.client, "f" + history);
         cluster.client.resume("p");
         table.awaitPublished(cluster.client, "p");
-        for (String name : List.of("p", "f")) {
+        var third = Map.of("unsigned", dir + "/g" + history);
+        cluster.client.fork("f", "g", Upgrade.of(null, Map.of(), third));
+        table.send();
+        table.awaitPublished(cluster.client, "g");
+        for (String name : List.of("p", "f", "g")) {
           attempts.add(new Manifest(cluster.store, name).read().committedAttempt());
         }
       }
@@ -204,6 +254,12 @@ class AwaitedRestoreTest {
       cluster.client.restorer().restore("p", REPUBLISH);
       assertThat(new Manifest(cluster.store, "p").read().pedigree().restores()).isEmpty();
     }
+  }
+
+  private boolean waitsAfterRedirect(ClusterClient client, String folder) throws Exception {
+    var elsewhere = Upgrade.of(null, Map.of(), Map.of("unsigned", dir + "/" + folder));
+    client.upgrade("p", elsewhere.redirecting(List.of("unsigned")));
+    return client.restorer().waiting(false).contains("p");
   }
 
   private void fork(ClusterClient client, String folder) throws Exception {

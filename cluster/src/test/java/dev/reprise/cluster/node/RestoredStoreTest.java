@@ -137,8 +137,8 @@ class RestoredStoreTest {
               ? status.epoch() == status.published() + 8
               : status.nodes().isEmpty();
         });
-        assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(before);
       }
+      assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(before);
     }
   }
 
@@ -359,12 +359,12 @@ class RestoredStoreTest {
         due.add("{\"n\":-2}");
         client
             .restorer()
-            .restore("p", new RestoreChoice(elsewhere.outputs(), Map.of(), false, false, false));
+            .restore("p", new RestoreChoice(elsewhere.outputs(), Map.of(), false, true, false));
       } else {
         var inputs = Map.of("rows", in + "?follow=true&lost=late.jsonl");
         client
             .restorer()
-            .restore("p", new RestoreChoice(elsewhere.outputs(), inputs, false, false, false));
+            .restore("p", new RestoreChoice(elsewhere.outputs(), inputs, false, true, false));
       }
       client.resume("p");
       eventually(() -> Table.rows(again).size() >= due.size());

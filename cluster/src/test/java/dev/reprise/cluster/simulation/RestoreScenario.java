@@ -23,7 +23,7 @@ final class RestoreScenario {
   private final Timeline time;
   private final String name;
   private boolean lostCommits;
-
+  private boolean copied;
   private boolean warned;
   private boolean ended;
 
@@ -58,6 +58,7 @@ final class RestoreScenario {
     time.run(time.between(0, time.chance(0.3) ? 1_000 : 20_000));
     long lost = world.ledger(name).history().lastEpoch();
     world.restore(backup, time.chance(0.5));
+    copied = world.copyWaits;
     lostCommits = lost > world.ledger(name).history().lastEpoch();
 
     watch();
@@ -70,13 +71,14 @@ final class RestoreScenario {
   }
 
   private void watch() {
+    boolean unrestoredCopy = copied && world.ledger(name).history().pedigree().restores().isEmpty();
     world.ask(
         new Request.Status(name),
         reply -> {
           if (reply instanceof Reply.Done(var status)
               && String.valueOf(status.problem()).contains("restored from a backup")) {
             check(
-                lostCommits || world.copyWaits || warned,
+                lostCommits || unrestoredCopy,
                 "only a copy, or a store that has lost epochs, is suspected",
                 status.problem());
             History now = world.ledger(name).history();
