@@ -109,9 +109,10 @@ final class OwedFiles {
     if (untouched || (file != null && reached.leadsTo(file.read))) {
       return reached.isLastIn(source.folder, name);
     }
-    return file != null && file.read.leadsTo(reached) && file.read.from() == reached.from()
-        ? reached.followsIn(source.folder, name, file.read)
-        : reached.startsFile(source.folder, name);
+    if (file != null && file.read.leadsTo(reached) && file.read.from() == reached.from()) {
+      return reached.followsIn(source.folder, name, file.read);
+    }
+    return reached.startsFile(source.folder, name);
   }
 
   /** One file can't stand for two that had its name, even if their bytes were equal. */
