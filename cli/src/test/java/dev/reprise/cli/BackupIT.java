@@ -90,7 +90,7 @@ class BackupIT {
     if (how.equals("stopped")) {
       shell.ok("upgrade", "p", "--out", "out=again", "--redirect", "out");
     } else {
-      shell.ok("restore", "p", "--out", "out=again");
+      shell.ok("restore", "p", "--out", "out=again", "--inputs-whole");
     }
     writing = false;
     int count = written.get();
