@@ -82,7 +82,7 @@ class AwaitedRestoreTest {
   void noNoteIsTakenForTheLast() throws Exception {
     readAndDelete("a.jsonl");
     Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
-    Path note = table.folder.resolve(".reprise/p/.commit");
+    Path note = table.folder.resolve(".reprise/p/.commit-unsigned");
     byte[] earlier = Files.readAllBytes(note);
     Path late = Files.writeString(dir.resolve("in/b.jsonl"), "{\"n\":-3}\n");
     try (var cluster = new TestCluster(dir, 1)) {
@@ -112,7 +112,7 @@ class AwaitedRestoreTest {
     }
     Restores.putBack(backup, dir, true);
     FileTrees.delete(dir.resolve("node-" + leader));
-    Files.deleteIfExists(table.folder.resolve(".reprise/p/.commit"));
+    Files.deleteIfExists(table.folder.resolve(".reprise/p/.commit-unsigned"));
     try (var cluster = new TestCluster(dir, 2)) {
       assertThat(cluster.client.restorer().waiting(false)).containsExactly("p");
       cluster.client.restorer().restore("p", WHOLE);
