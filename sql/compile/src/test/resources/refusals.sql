@@ -35,7 +35,7 @@ SELECT * FROM orders MATCH_RECOGNIZE (PATTERN (A) DEFINE A AS TRUE);
 --> line 2, column 22: MATCH_RECOGNIZE is not supported
 
 SELECT id FROM orders ORDER BY id;
---> line 2, column 1: ORDER BY without a positive LIMIT is not supported
+--> line 2, column 1: ORDER BY needs a LIMIT, unless it begins with the event time of rows that only append
 
 SELECT /*+ STATE_TTL('orders' = '1d') */ id FROM orders;
 --> line 2, column 8: the hint STATE_TTL is not supported

@@ -220,6 +220,8 @@ s LIKE '%o%'
 s LIKE '___ß%'
 s NOT LIKE 'a%,'
 s LIKE w
+num SIMILAR TO '(3|4)[0-9]%'
+s NOT SIMILAR TO '[[:upper:]]_l+o.%'
 s LIKE '%!%%' ESCAPE '!'
 REGEXP(s, '[a-z]{4}')
 REGEXP_REPLACE(s, '(o|,)+', '$1')

@@ -249,5 +249,39 @@ SELECT window_start, COUNT(*) FROM TABLE(TUMBLE((SELECT * FROM (SELECT ts FROM t
 
 -- repeated-changes
 SET 'table.exec.source.cdc-events-duplicate' = 'true';
-CREATE TABLE g (PRIMARY KEY (id) NOT ENFORCED) LIKE c;
 SELECT k, COUNT(*), SUM(n) FROM g GROUP BY k
+
+-- order-by-time
+SELECT id, ts FROM t ORDER BY ts, n DESC
+
+-- rank-with-a-filter
+SELECT id, r FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY n DESC, id) AS r FROM c) WHERE r <= 4 AND s <> 'a' AND k > 0
+
+-- nested-keys
+SELECT a[1], m['k'], COUNT(*), COUNT(DISTINCT b) FROM (SELECT ARRAY[k, k] AS a, MAP['k', s] AS m, CAST(s AS BYTES) AS b FROM c) GROUP BY a, m['k']
+
+-- nested-columns-in-a-join
+SELECT x.a, x.m, x.b, d.id FROM (SELECT k, s, ARRAY[n, id] AS a, MAP['k', p] AS m, CAST(s AS BYTES) AS b, COUNT(*) FROM c GROUP BY k, s, n, id, p) x LEFT JOIN d ON x.k = d.k AND x.b = CAST(d.s AS BYTES)
+
+-- variance-of-whole-numbers
+SELECT k, VAR_POP(n), STDDEV_SAMP(n), VAR_SAMP(p) FROM t GROUP BY k
+
+-- sessions-in-a-zone
+SET 'table.local-time-zone' = 'Asia/Kolkata';
+SELECT k, window_start, window_end, COUNT(*) FROM TABLE(SESSION(TABLE z PARTITION BY k, DESCRIPTOR(ts), INTERVAL '2' HOUR)) GROUP BY k, window_start, window_end
+
+-- group-windows-in-a-zone
+SET 'table.local-time-zone' = 'Europe/Paris';
+SELECT TUMBLE_START(ts, INTERVAL '1' DAY), TUMBLE_END(ts, INTERVAL '1' DAY), COUNT(*) FROM z GROUP BY TUMBLE(ts, INTERVAL '1' DAY)
+
+-- sessions-of-changes
+SELECT k, window_start, window_end, COUNT(*) FROM TABLE(SESSION(TABLE e PARTITION BY k, DESCRIPTOR(ts), INTERVAL '5' SECOND)) GROUP BY k, window_start, window_end
+
+-- filter-after-a-session
+SELECT k, window_start, window_end, COUNT(*) FROM TABLE(SESSION(TABLE t PARTITION BY k, DESCRIPTOR(ts), INTERVAL '5' SECOND)) WHERE n > 3 GROUP BY k, window_start, window_end
+
+-- two-orders-of-over
+SELECT id, total, COUNT(*) OVER (PARTITION BY s ORDER BY ts) FROM (SELECT *, SUM(n) OVER (PARTITION BY k ORDER BY ts) AS total FROM t)
+
+-- limit
+SELECT id FROM t LIMIT 3

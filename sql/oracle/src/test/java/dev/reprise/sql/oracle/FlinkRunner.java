@@ -53,6 +53,8 @@ final class FlinkRunner {
                 "taskmanager.memory.network.min", "40m",
                 "taskmanager.memory.network.max", "40m",
                 "rest.bind-port", "0"));
+    // The only watermark is then the last, so no result depends on how fast Flink runs.
+    settings.setString("pipeline.auto-watermark-interval", "1 h");
     for (String host :
         List.of(
             "rest.address",

@@ -98,6 +98,16 @@ class LateRowsTest {
     }
   }
 
+  @Test
+  void orderByTimeGivesRowsInOrderAndDropsLateOnes() {
+    try (var test = start("SELECT ms, k FROM t ORDER BY ts, k DESC")) {
+      test.sendLines("t", "0,2000\n2,2000\n");
+      assertThat(send(test, "t", 2000, 3000, 2000, 1000))
+          .containsExactly("1000,1", "2000,2", "2000,1", "2000,0");
+      assertThat(send(test, "t", 9000, 1500)).endsWith("2000,0", "3000,1");
+    }
+  }
+
   private static TestPipeline start(String query) {
     return TestPipeline.of(SqlScript.of(TABLES + query));
   }

@@ -23,11 +23,12 @@ final class RandomQuery {
   }
 
   static Question draw(Path dir, long seed) throws IOException {
-    RandomQuery query = new RandomQuery(seed);
+    RandomQuery drawing = new RandomQuery(seed);
+    String query = drawing.any(2 + drawing.random.nextInt(2));
+    // Flink's operator for a top 1 fails to retract the rows that it replaces.
+    String forFlink = query.replace("place <= 1", "place <= 2 AND MOD(place, 2) = 1");
     return new Question(
-        "seed-" + seed,
-        SampleTables.write(dir.resolve("tables-" + seed), seed),
-        query.any(2 + query.random.nextInt(2)));
+        "seed-" + seed, SampleTables.write(dir.resolve("tables-" + seed), seed), query, forFlink);
   }
 
   private String any(int depth) {

@@ -19,9 +19,10 @@ import java.util.stream.IntStream;
  * that no answer depends on when a watermark comes.
  *
  * <p>All have the same columns. {@code t} and {@code u} append and have watermarks. {@code c} and
- * {@code d} have updates and deletions. {@code e} is {@code c} with a watermark, {@code f} is
- * {@code u} with none, and {@code clocked} is {@code t} with processing time. {@code r} has
- * versions by {@code k}, and {@code z} has instants around two changes of Europe's clocks.
+ * {@code d} have updates and deletions. {@code e} is {@code c} with a watermark, {@code g} is
+ * {@code c} with a key, {@code f} is {@code u} with none, and {@code clocked} is {@code t} with
+ * processing time. {@code r} has versions by {@code k}, and {@code z} has instants around two
+ * changes of Europe's clocks.
  */
 final class SampleTables {
   static final int ROWS = 150;
@@ -63,6 +64,7 @@ final class SampleTables {
         tables.create("d", COLUMNS, "d-changes"),
         tables.create("e", COLUMNS + WATERMARK.replace("SECOND", "HOUR"), "c-changes"),
         tables.create("f", COLUMNS, "u"),
+        tables.create("g", COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED", "c-changes"),
         tables.create("clocked", COLUMNS + ", pt AS PROCTIME()", "t"),
         tables.create("r", COLUMNS + WATERMARK + ", PRIMARY KEY (k) NOT ENFORCED", "r"),
         tables.create("z", COLUMNS.replace("TIMESTAMP", "TIMESTAMP_LTZ") + WATERMARK, "z"));

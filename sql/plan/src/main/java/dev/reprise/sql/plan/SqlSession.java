@@ -142,9 +142,9 @@ public final class SqlSession {
     InsertPlan filling =
         definition.query() == null ? null : filling(definition, definition.query());
     Table table = filling == null ? new TableBinder(definition, planner).bind() : filling.target();
-    var _ =
-        TableBinder.rows(
-            table, ScriptSettings.of(settings)); // Refuses it now, if it lacks a key that it needs.
+    if (table.changes() == Table.Changes.UPSERTS) {
+      var _ = TableBinder.rows(table, ScriptSettings.of(settings)); // Refuses it if it has no key.
+    }
     planner.addTable(table.name(), () -> TableBinder.rows(table, ScriptSettings.of(settings)));
     tables.put(table.name(), table);
     return filling == null ? List.of() : List.of(filling);

@@ -175,6 +175,7 @@ public final class ExpressionCode {
           type);
     }
     return switch (name) {
+      case "SIMILAR TO" -> calls.builtIn("SIMILAR_TO", values, type);
       case "||" -> calls.builtIn("CONCAT", values, type);
       case "CARDINALITY" ->
           source.strict(values.getFirst(), it -> JavaValue.notNull(it + ".size()", type));

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowKey;
@@ -15,8 +16,11 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class OrderCode {
   private OrderCode() {}
 
-  /** A {@code Sorting}. */
-  static String sorting(RowClass row, List<PlanStep.Order> order) {
+  /**
+   * A {@code Sorting}. It may break ties by a hash of those columns whose hash codes every JDK must
+   * agree on.
+   */
+  static String sorting(RowClass row, List<PlanStep.Order> order, boolean breakTies) {
     StringBuilder code = new StringBuilder("(r, key) -> {");
     for (PlanStep.Order term : order) {
       JavaValue value = value(row, "r", term);
@@ -26,6 +30,15 @@ final class OrderCode {
                 .formatted(value, term.nullsLast() ? "==" : "!="));
       }
       code.append(" key.%s(%s);".formatted(term.descending() ? "descending" : "ascending", value));
+    }
+    if (breakTies) {
+      List<String> hashed =
+          row.values("r").stream()
+              .filter(it -> isOrdered(it.type()) && !SqlTypeUtil.isBinary(it.type()))
+              .map(
+                  it -> SqlTypeUtil.isDecimal(it.type()) ? "String.valueOf(" + it + ")" : it.code())
+              .toList();
+      code.append(" key.ascending(Objects.hash(%s));".formatted(JavaSource.list(hashed)));
     }
     return code + " }";
   }

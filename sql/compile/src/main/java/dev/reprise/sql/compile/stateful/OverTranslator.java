@@ -7,14 +7,19 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.util.List;
 
-/** Translates aggregates with OVER. */
+/**
+ * Translates aggregates with OVER, and ORDER BY, which is planned as an OVER with no aggregates.
+ */
 final class OverTranslator {
   private OverTranslator() {}
 
   static RowFlow translate(PlanStep.Over step, Translation t) {
     RowFlow input = t.translate(step.input());
-    if (input.updates()) {
+    if (step.calls().isEmpty()) {
+      return sort(step, input, t);
+    } else if (input.updates()) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
           "OVER on rows that may be updated or deleted, other than ROW_NUMBER with an upper"
@@ -64,5 +69,24 @@ final class OverTranslator {
             "%s.byArrival(%s, %s, %s, (r, a) -> %s)"
                 .formatted(frame, keyed, name, result.token(), result.inserted()))
         .withRoles(input.roles(), input.window());
+  }
+
+  private static RowFlow sort(PlanStep.Over step, RowFlow input, Translation t) {
+    PlanStep.Order first = step.order().getFirst();
+    if (input.updates() || first.descending() || !input.has(first.column(), TimeRole.EVENT_TIME)) {
+      throw new SqlRefused(
+          Place.UNKNOWN,
+          "ORDER BY needs a LIMIT, unless it begins with the event time of rows that only append");
+    }
+    return t.flow(
+            input.row(),
+            "TimeSort.of(%s, %s, %s, %s, %s)"
+                .formatted(
+                    RowKey.keyBy(input, List.of()),
+                    t.operator("sort", "the rows that are ahead of the watermark"),
+                    input.row().token(),
+                    input.dueAt(first.column()),
+                    OrderCode.sorting(input.row(), step.order(), false)))
+        .withRoles(input.rolesWhenDue(first.column()), null);
   }
 }

@@ -5,13 +5,10 @@ import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
-import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.calcite.sql.type.SqlTypeName;
 
 /** Translates a filter on ROW_NUMBER into a deduplication, a top-N or a window's top-N. */
@@ -98,21 +95,14 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
   }
 
   private String topN() {
-    List<PlanStep.Order> order = new ArrayList<>(order());
-    if (input.updates() && !isBy(TimeRole.PROCESSING_TIME) && !isBy(TimeRole.EVENT_TIME)) {
-      // A retraction searches the rows that tie with it, so the other columns keep those few.
-      List<Integer> settled =
-          PlanStep.concat(step.partition(), order.stream().map(PlanStep.Order::column).toList());
-      List<Field> fields = input.row().fields();
-      IntStream.range(0, fields.size())
-          .filter(i -> !settled.contains(i) && OrderCode.isOrdered(fields.get(i).type()))
-          .forEach(i -> order.add(new PlanStep.Order(i, false, false)));
-    }
+    // A retraction searches the rows that tie with it, so those must be few.
+    boolean breakTies =
+        input.updates() && !isBy(TimeRole.PROCESSING_TIME) && !isBy(TimeRole.EVENT_TIME);
     return "new TopN<%s>(%s, %s, %dL, %s)"
         .formatted(
             input.row().name(),
             input.row().token(),
-            OrderCode.sorting(input.row(), order),
+            OrderCode.sorting(input.row(), order(), breakTies),
             step.last(),
             laterWins());
   }

@@ -91,10 +91,7 @@ final class Lowering {
   }
 
   static SqlRefused correlated(StepOrigin origin) {
-    return new SqlRefused(
-        origin.place(),
-        "a subquery in ON, or one that refers to the query around it, is not supported; write it as"
-            + " a join");
+    return new SqlRefused(origin.place(), "this subquery is not supported; write it as a join");
   }
 
   private static PlanStep union(LogicalUnion union, StepOrigin origin) {
@@ -173,10 +170,6 @@ final class Lowering {
   }
 
   private static PlanStep limit(LogicalSort sort, StepOrigin origin) {
-    if (!(sort.fetch instanceof RexLiteral fetch) || RexLiteral.longValue(fetch) == 0) {
-      throw SqlRefused.unsupported(origin.place(), "ORDER BY without a positive LIMIT");
-    }
-    long skipped = sort.offset == null ? 0 : RexLiteral.longValue(sort.offset);
     List<PlanStep.Order> order =
         sort.getCollation().getFieldCollations().stream()
             .map(it ->
@@ -185,6 +178,14 @@ final class Lowering {
                     it.direction.isDescending(),
                     it.nullDirection == RelFieldCollation.NullDirection.LAST))
             .toList();
+    if (sort.fetch == null && sort.offset == null) {
+      return new PlanStep.Over(
+          origin, of(sort.getInput(), origin), List.of(), order, false, null, List.of());
+    }
+    if (!(sort.fetch instanceof RexLiteral fetch) || RexLiteral.longValue(fetch) == 0) {
+      throw SqlRefused.unsupported(origin.place(), "LIMIT 0, or OFFSET without a LIMIT,");
+    }
+    long skipped = sort.offset == null ? 0 : RexLiteral.longValue(sort.offset);
     return new PlanStep.Rank(
         origin,
         of(sort.getInput(), origin),

@@ -24,6 +24,11 @@ public final class PatternFunctions {
     return LikePattern.escaping(pattern, escape).matches(text);
   }
 
+  @SqlFunction("SIMILAR_TO(STRING, STRING) BOOLEAN")
+  public static boolean similarTo(String text, SimilarPattern pattern) {
+    return pattern.matches(text);
+  }
+
   @SqlFunction("REGEXP(STRING, STRING) BOOLEAN")
   public static boolean regexp(String text, Regex regex) {
     Matcher matcher = regex.matcher(text);

@@ -52,14 +52,7 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
             name,
             aggregator.type(),
             resultType,
-            (row, state, _) -> {
-              if (time.applyAsLong(row) <= state.watermark()) {
-                state.countLate();
-              } else {
-                waiting.add(state, time.applyAsLong(row), row);
-                state.wakeAt(waiting.firstTime(state));
-              }
-            },
+            (row, state, _) -> waiting.holdUntilDue(state, time.applyAsLong(row), row),
             (_, state, out) -> {
               long now = waiting.firstTime(state);
               if (now == TimeQueue.NEVER) { // No frame can reach the key's rows any more.

@@ -26,6 +26,16 @@ record TimeQueue<R>(StateField<SortedMapState<Arrival, R>> field) {
     return arrival;
   }
 
+  /** Adds a row and sets the timer for the first, unless the row is late, which is counted. */
+  void holdUntilDue(KeyState<?> state, long time, R row) {
+    if (time <= state.watermark()) {
+      state.countLate();
+    } else {
+      add(state, time, row);
+      state.wakeAt(firstTime(state));
+    }
+  }
+
   long firstTime(KeyState<?> state) {
     Map.Entry<Arrival, R> first = state.get(field).firstEntry();
     return first == null ? NEVER : first.getKey().time();
