@@ -178,7 +178,11 @@ final class Ledger {
         case Entry.AttemptStarted started ->
             check(!stopped || restores, "a stopped pipeline starts no attempt", started);
         case Entry.EpochCommitted commit -> {
-          committed(commit, before.pedigree().token());
+          var whole = commit.snapshotsAfter(before.snapshots());
+          committed(
+              new Entry.EpochCommitted(
+                  commit.attempt(), commit.epoch(), commit.startMillis(), whole),
+              before.pedigree().token());
           restore = restores ? commit : restore;
         }
         case Entry.CaptureListed capture -> listed(capture);
@@ -414,7 +418,8 @@ final class Ledger {
             0,
             0,
             0,
-            token);
+            token,
+            0);
     for (TaskSnapshot task : commit.snapshots()) {
       task.runs()
           .forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));

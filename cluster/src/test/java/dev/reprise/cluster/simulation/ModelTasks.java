@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Stands in for the engine on one node. A source reads one line a millisecond from each partition,
@@ -229,8 +230,10 @@ final class ModelTasks implements Deployment {
         assignment.restore().stream()
             .filter(s -> s.operator().equals(task.operator().name()))
             .toList();
+
     List<Run> own = Runs.forTask(before, firstGroup(task, 0), firstGroup(task, 1) - 1);
-    runs.put(task.id(), new ArrayList<>(own));
+    runs.put(
+        task.id(), new ArrayList<>(own.stream().filter(it -> it.writtenMillis() == 0).toList()));
   }
 
   private int firstGroup(Plan.Task task, int tasksOn) {
@@ -313,7 +316,19 @@ final class ModelTasks implements Deployment {
         task.index(),
         0,
         read,
-        List.copyOf(own),
+        own.stream()
+            .flatMap(run ->
+                IntStream.range(0, node.world.runsAnObject)
+                    .mapToObj(i ->
+                        new Run(
+                            run.object(),
+                            run.firstKeyGroup(),
+                            run.lastKeyGroup(),
+                            0,
+                            -1,
+                            Long.MIN_VALUE,
+                            i)))
+            .toList(),
         staged,
         1,
         0,

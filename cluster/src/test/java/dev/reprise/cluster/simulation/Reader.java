@@ -1,11 +1,15 @@
 package dev.reprise.cluster.simulation;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -39,7 +43,13 @@ final class Reader extends Host {
       if (!listed.isEmpty()) {
         epoch = listed.getFirst();
         manifest.startingSnapshots(history, epoch);
-        manifest.snapshots(epoch);
+        Violation.check(
+            TaskSnapshot.runs(manifest.snapshots(epoch)).stream()
+                .map(StoredObject::name)
+                .collect(toSet())
+                .equals(ledger.epochs().get((int) epoch.number() - 1).runs),
+            "a reader sees the true manifest",
+            epoch);
         Violation.check(
             manifest.capture(epoch).operators().equals(epoch.operators()),
             "a reader sees the true manifest",

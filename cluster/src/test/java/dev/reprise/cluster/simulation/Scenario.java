@@ -55,7 +55,10 @@ final class Scenario {
     var shape = new SplittableRandom(~seed);
     world = new World(seed, shape.nextInt(1, 6), shape.nextBoolean() ? 0 : 2_000);
     time = world.time;
+
     world.runBytes = shape.nextBoolean() ? 500 : 20_000_000;
+
+    world.runsAnObject = shape.nextInt(10) == 0 ? 64 : 1;
   }
 
   /** Returns the world as it ended, or throws an error that says how to run the seed again. */

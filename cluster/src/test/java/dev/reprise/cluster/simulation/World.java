@@ -39,6 +39,9 @@ final class World {
 
   int tableCommits;
 
+  /** How many times a snapshot names each run, as if the state were large. */
+  int runsAnObject = 1;
+
   /** What lies beneath the output's directory. */
   final Bucket mountPoint = new Bucket("simulated:");
 

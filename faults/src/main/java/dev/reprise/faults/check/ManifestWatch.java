@@ -12,6 +12,7 @@ import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -205,7 +206,9 @@ public final class ManifestWatch {
               .formatted(committed.attempt(), number, commits.size(), attempt));
       return;
     }
-    var commit = new Commit(pipeline, epoch.get(), committed.snapshots());
+    List<TaskSnapshot> before =
+        commits.isEmpty() ? List.of() : commits.lastEntry().getValue().snapshots();
+    var commit = new Commit(pipeline, epoch.get(), committed.snapshotsAfter(before));
     verify(commit.runs(), number, "the commit of epoch " + number);
     verify(commit.staged(), number, "the commit of epoch " + number);
     commits.put(number, commit);

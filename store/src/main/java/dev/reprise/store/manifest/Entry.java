@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.reprise.store.StoredObject;
@@ -83,9 +84,26 @@ public sealed interface Entry {
    * Every task's runs and staged output are durable.
    *
    * @param startMillis when the epoch began
+   * @param keptRuns null if the snapshots have whole lists of runs, and otherwise what they leave
+   *     out
    */
-  record EpochCommitted(long attempt, long epoch, long startMillis, List<TaskSnapshot> snapshots)
-      implements Entry {}
+  record EpochCommitted(
+      long attempt,
+      long epoch,
+      long startMillis,
+      List<TaskSnapshot> snapshots,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<KeptRuns> keptRuns)
+      implements Entry {
+    public EpochCommitted(
+        long attempt, long epoch, long startMillis, List<TaskSnapshot> snapshots) {
+      this(attempt, epoch, startMillis, snapshots, null);
+    }
+
+    /** Its snapshots with whole lists of runs, given those of the epoch before. */
+    public List<TaskSnapshot> snapshotsAfter(List<TaskSnapshot> before) {
+      return keptRuns == null ? snapshots : KeptRuns.restore(snapshots, keptRuns, before);
+    }
+  }
 
   /**
    * The epoch can be replayed for {@code operators}.

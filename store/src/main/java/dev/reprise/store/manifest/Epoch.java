@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param listChange the number of the change that listed it, or 0
  * @param deleteAtMillis for an expired epoch, when its objects may go
  * @param token its attempt's, as in {@link Entry.AttemptStarted}
+ * @param earlierChanges how many changes before {@code commitChange} its lists of runs need too
  */
 public record Epoch(
     long number,
@@ -28,12 +29,21 @@ public record Epoch(
     long commitChange,
     long listChange,
     long deleteAtMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String token) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String token,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int earlierChanges) {
 
   /** How the reason begins and ends for the gap that a restored epoch is. */
   public static final String RESTORED = "it was restored from ";
 
   public static final String NO_EVENTS = ", and has no events";
+
+  static final int MOST_EARLIER_CHANGES = 31;
+
+  public Epoch {
+    if (earlierChanges < 0 || earlierChanges > MOST_EARLIER_CHANGES) {
+      throw new IllegalArgumentException("no epoch needs " + earlierChanges + " earlier changes");
+    }
+  }
 
   /** One whose attempt has no token. */
   public Epoch(
@@ -60,7 +70,8 @@ public record Epoch(
         commitChange,
         listChange,
         deleteAtMillis,
-        null);
+        null,
+        0);
   }
 
   public enum Status {
@@ -126,7 +137,8 @@ public record Epoch(
         0,
         listChange,
         deleteAtMillis,
-        token);
+        token,
+        0);
   }
 
   private Epoch settled(
@@ -148,6 +160,7 @@ public record Epoch(
         commitChange,
         change,
         at,
-        token);
+        token,
+        earlierChanges);
   }
 }

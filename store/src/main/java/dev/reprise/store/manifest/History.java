@@ -209,6 +209,15 @@ public record History(
     return version(epoch(epoch.number() - 1).orElse(epoch).attempt());
   }
 
+  /**
+   * How many earlier changes the next would need, if its commit left out runs that the last has.
+   */
+  long changesSinceWholeRuns() {
+    return epoch(lastEpoch)
+        .map(last -> change + 1 - last.commitChange() + last.earlierChanges())
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Whether this attempt may commit an epoch. */
   public boolean mayCommit(long ofAttempt) {
     return state == State.ACTIVE && ofAttempt == attempt && ofAttempt > replacedAttempt;

@@ -249,7 +249,9 @@ final class HistoryFold {
         "commits for an ended attempt");
     require(change > 0, "commits an epoch, which would keep it from being trimmed");
     require(committed.epoch() == lastEpoch + 1, "misnumbers an epoch");
-    List<TaskSnapshot> closing = committed.snapshots();
+    List<TaskSnapshot> closing = committed.snapshotsAfter(snapshots);
+    long earlier = committed.keptRuns() == null ? 0 : history().changesSinceWholeRuns();
+    require(earlier <= Epoch.MOST_EARLIER_CHANGES, "keeps runs from too long ago");
     Set<StoredObject> runs = TaskSnapshot.runs(closing);
     var sizes =
         new Epoch.Sizes(
@@ -282,7 +284,8 @@ final class HistoryFold {
                 change + 1,
                 0,
                 0,
-                pedigree.token()));
+                pedigree.token(),
+                (int) earlier));
   }
 
   private long recordsRead(List<TaskSnapshot> closing) {

@@ -109,14 +109,29 @@ public final class Manifest {
    * @throws NoSuchFileException if they have been collected
    */
   public List<TaskSnapshot> snapshots(Epoch epoch) throws IOException {
-    for (Entry entry : entries(epoch.commitChange(), epoch)) {
-      if (entry instanceof Entry.EpochCommitted committed
-          && committed.epoch() == epoch.number()
-          && committed.attempt() == epoch.attempt()) {
-        return committed.snapshots();
+    List<TaskSnapshot> whole = List.of();
+    for (List<Entry> change :
+        Parallel.map(
+            executor, changesOfRuns(epoch).boxed().toList(), number -> entries(number, epoch))) {
+      for (Entry entry : change) {
+        if (entry instanceof Entry.EpochCommitted committed) {
+          try {
+            whole = committed.snapshotsAfter(whole);
+          } catch (IllegalStateException e) {
+            throw damaged(e);
+          }
+          if (committed.epoch() == epoch.number() && committed.attempt() == epoch.attempt()) {
+            return whole;
+          }
+        }
       }
     }
     throw gone(epoch);
+  }
+
+  private static LongStream changesOfRuns(Epoch epoch) {
+    return LongStream.rangeClosed(
+        epoch.commitChange() - epoch.earlierChanges(), epoch.commitChange());
   }
 
   /**
@@ -154,7 +169,12 @@ public final class Manifest {
    */
   public Appended append(History base, Fence fence, long nowMillis, List<Entry> entries)
       throws IOException {
-    var change = new Change(base.change() + 1, fence, nowMillis, entries);
+    var change =
+        new Change(
+            base.change() + 1,
+            fence,
+            nowMillis,
+            entries.stream().map(it -> shortened(it, base)).toList());
     History next = base.after(change);
     long number = change.number();
     if (!holds(base)) {
@@ -170,6 +190,16 @@ public final class Manifest {
       store.delete(changeName(number));
     }
     return new Appended(latest, false);
+  }
+
+  private static Entry shortened(Entry entry, History base) {
+    return entry instanceof Entry.EpochCommitted commit
+            && commit.epoch() == base.lastEpoch() + 1
+            && commit.attempt() == base.committedAttempt()
+            && commit.snapshots().size() == base.snapshots().size()
+            && base.changesSinceWholeRuns() <= Epoch.MOST_EARLIER_CHANGES
+        ? KeptRuns.omit(commit, base.snapshots())
+        : entry;
   }
 
   /** Throws if the store has been put back to before this history, which may then harm it. */
@@ -257,7 +287,7 @@ public final class Manifest {
 
   private static LongStream changesUsed(History history) {
     return history.epochs().stream()
-        .flatMapToLong(it -> LongStream.of(it.commitChange(), it.listChange()))
+        .flatMapToLong(it -> LongStream.concat(changesOfRuns(it), LongStream.of(it.listChange())))
         .filter(number -> number != 0);
   }
 
@@ -291,8 +321,12 @@ public final class Manifest {
       tail.forEach(fold::apply);
       return tail.isEmpty() ? base : fold.history();
     } catch (IllegalStateException e) {
-      throw new Damaged("the manifest of " + pipeline + " is damaged: " + e.getMessage(), e);
+      throw damaged(e);
     }
+  }
+
+  private Damaged damaged(IllegalStateException e) {
+    return new Damaged("the manifest of " + pipeline + " is damaged: " + e.getMessage(), e);
   }
 
   private Marks marks() throws IOException {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record PackedEpochs(EpochDigest digest, List<RowShape> shapes, byte[] numbers) {
-  private static final int COLUMNS = 13;
+  private static final int COLUMNS = 14;
 
   /** What many rows have in common. */
   record RowShape(
@@ -46,7 +46,8 @@ record PackedEpochs(EpochDigest digest, List<RowShape> shapes, byte[] numbers) {
         sizes.supersededBytes(),
         row.commitChange(),
         row.listChange(),
-        row.deleteAtMillis()
+        row.deleteAtMillis(),
+        row.earlierChanges()
       };
       for (int i = 0; i < COLUMNS; i++) {
         write(out, values[i] - before[i]);
@@ -79,7 +80,8 @@ record PackedEpochs(EpochDigest digest, List<RowShape> shapes, byte[] numbers) {
               at[10],
               at[11],
               at[12],
-              shape.token));
+              shape.token,
+              Math.toIntExact(at[13])));
     }
     return rows;
   }

@@ -75,7 +75,8 @@ class EpochTableTest {
         number + 2,
         number + 3,
         0,
-        number < 300 ? null : "token");
+        number < 300 ? null : "token",
+        (int) (number % 2));
   }
 
   private static long captureBytes(List<Epoch> rows) {

@@ -15,11 +15,14 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -281,6 +284,47 @@ class ManifestTest {
         .hasMessageContaining("0000000002");
     store.delete("pipelines/p/manifest/marks/summary-0000000001");
     assertThatThrownBy(manifest::read).isInstanceOf(Damaged.class);
+  }
+
+  @Test
+  void aCommitHoldsOnlyItsNewRunsAndIsWholeAfterTheOnesBeforeItHaveGone() throws IOException {
+    var random = new SplittableRandom(1);
+    List<Run> runs = new ArrayList<>();
+    List<List<TaskSnapshot>> committed = new ArrayList<>();
+    for (int epoch = 1; epoch <= 64; epoch++) {
+      if (epoch > 1) {
+        runs.remove(random.nextInt(runs.size()));
+      }
+      while (runs.size() < 500 + epoch) {
+        var object = new StoredObject("run-" + random.nextLong(), 1, 1);
+        runs.addFirst(new Run(object, 0, 7, 0, -1, epoch + random.nextLong(40), 0));
+      }
+      long wakesFrom = epoch;
+      committed.add(
+          List.of(
+              commit(1, epoch)
+                  .snapshots()
+                  .getFirst()
+                  .withRuns(runs.stream().map(it -> it.wakingFrom(wakesFrom)).toList())));
+      append(
+          new Entry.EpochCommitted(1, epoch, 0, committed.getLast()),
+          list(epoch),
+          new Entry.Published(epoch));
+      assertThat(history.snapshots()).isEqualTo(committed.getLast());
+    }
+    assertThat(store.list("pipelines/p/manifest/changes/", ""))
+        .filteredOn(it -> it.length() > 2_000)
+        .hasSize(2);
+    assertThat(manifest.read()).isEqualTo(history);
+
+    append(
+        new Entry.Expired(1, 50, 0),
+        new Entry.Collected(LongStream.rangeClosed(1, 50).boxed().toList()));
+    manifest.summarise(history);
+    manifest.trim(history.change(), history);
+    for (int epoch = 51; epoch <= 64; epoch++) {
+      assertThat(manifest.snapshots(epoch(epoch))).isEqualTo(committed.get(epoch - 1));
+    }
   }
 
   private Store counting(AtomicInteger reads) {
