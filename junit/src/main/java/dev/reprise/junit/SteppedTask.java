@@ -137,7 +137,8 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
         byte[] records = outbox.takeBatch(i).toArray();
         consumer.deliver(
             route.channel(),
-            new Batch(records, outbox.takeStamps(i), ended ? lastWatermark : sentWatermark, null));
+            new Batch(
+                records, outbox.stampsOfBatch(), ended ? lastWatermark : sentWatermark, null));
         if (ended) {
           consumer.deliver(route.channel(), new Batch(new byte[0], sentWatermark, null));
         }

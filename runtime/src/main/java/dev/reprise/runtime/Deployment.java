@@ -1,11 +1,10 @@
 package dev.reprise.runtime;
 
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Peer;
 import java.util.List;
 
 /** A node's running share of an attempt. No method blocks. */
-public interface Deployment extends Peer, AutoCloseable {
+public interface Deployment extends AutoCloseable {
   /** Starts the tasks. Every node of the attempt must be ready to take batches by now. */
   void start();
 

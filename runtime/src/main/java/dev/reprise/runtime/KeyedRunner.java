@@ -71,7 +71,7 @@ final class KeyedRunner extends TaskRunner {
   KeyedRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
     long watermark = TaskStart.watermark(self.operator(), owner.assignment.restore());
-    this.inbox = new Inbox(owner.assignment.plan().channels(self), owner::peerOf, watermark);
+    this.inbox = owner.shuffles.inbox(self, watermark, this::wake);
   }
 
   @Override
@@ -112,11 +112,6 @@ final class KeyedRunner extends TaskRunner {
                 epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
     openedStates.add(opened);
     return opened;
-  }
-
-  void deliver(int channel, Batch batch) {
-    inbox.add(channel, batch);
-    wake();
   }
 
   @Override

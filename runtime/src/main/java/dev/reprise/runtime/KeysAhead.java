@@ -27,9 +27,12 @@ final class KeysAhead {
 
   /** Takes each batch that is polled, before it is handled. */
   void prepare(Inbox.Arrival next) {
+    if (next.batch().length() == 0) {
+      return;
+    }
     if (seen > 0) {
       seen--;
-    } else if (state.readsSlowly() && next.batch().length() > 0) {
+    } else if (state.readsSlowly()) {
       readAhead(next);
     }
   }

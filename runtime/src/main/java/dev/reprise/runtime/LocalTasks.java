@@ -1,7 +1,12 @@
 package dev.reprise.runtime;
 
+import dev.reprise.runtime.exchange.Peer;
+
 /** A deployment whose tasks run in this process. */
 public interface LocalTasks extends Deployment {
+  /** Takes what other nodes send to these tasks. */
+  Peer peer();
+
   /** Whether a source here has a backlog. Any thread may ask. */
   boolean behind();
 }

@@ -7,7 +7,7 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.sink.TaskOutput;
 import dev.reprise.connect.source.SharedListing;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.NodeShuffles;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
@@ -19,14 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The tasks of one attempt on this node, and what they share. */
 final class RunningTasks implements LocalTasks, Recording.Load {
@@ -40,6 +38,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   final UploadQueue.Session uploads;
   final TaskOutput.Shared staging;
   final EpochReports epochs;
+  final NodeShuffles shuffles;
 
   /** The pipeline's classes, once a task has loaded them. */
   volatile Reference<ClassLoader> loader = new WeakReference<>(null);
@@ -47,9 +46,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   /** Only the watchdog uses it. */
   int ticksSinceClosed;
 
-  private final IntFunction<Peer> remote;
   private final Consumer<Report> reports;
-  private final @Nullable TaskRunner[] byId;
   private final List<TaskRunner> runners = new ArrayList<>();
   private final List<SourceRunner> sources = new ArrayList<>();
   private final CompressionTrials trials = new CompressionTrials();
@@ -69,7 +66,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     this.worker = worker;
     this.assignment = assignment;
     this.code = code;
-    this.remote = remote;
+    this.shuffles = new NodeShuffles(assignment.plan(), assignment.tasks()::contains, remote);
     this.reports = reports;
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
@@ -85,7 +82,6 @@ final class RunningTasks implements LocalTasks, Recording.Load {
             assignment.submission(),
             assignment.attempt(),
             assignment.pedigree());
-    this.byId = new TaskRunner[all.size()];
     this.epochs = new EpochReports(this, here, reports);
     for (Plan.Task task : here) {
       TaskRunner runner =
@@ -96,7 +92,6 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         sources.add(source);
       }
       runners.add(runner);
-      byId[task.id()] = runner;
     }
   }
 
@@ -148,17 +143,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   }
 
   @Override
-  public void deliver(int task, int channel, Batch batch) {
-    ((KeyedRunner) runner(task)).deliver(channel, batch);
-  }
-
-  @Override
-  public void grant(int task, int route, int bytes, long consumerWatermark) {
-    runner(task).granted(route, bytes, consumerWatermark);
-  }
-
-  private TaskRunner runner(int task) {
-    return Objects.requireNonNull(byId[task], "that task is not on this node");
+  public Peer peer() {
+    return shuffles;
   }
 
   @Override
@@ -175,10 +161,6 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   Connectors connectors() {
     return new Connectors(
         assignment.submission().name(), Thread.currentThread().getContextClassLoader());
-  }
-
-  Peer peerOf(int task) {
-    return byId[task] != null ? this : remote.apply(task);
   }
 
   /** A name that no other object has: the lowest task id stands for this node. */

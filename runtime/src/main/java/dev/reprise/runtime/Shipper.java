@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.capture.log.LogEntry;
@@ -12,27 +11,22 @@ import dev.reprise.connect.sink.Stager;
 import dev.reprise.connect.sink.TaskOutput;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.output.Outbox;
-import dev.reprise.engine.output.Stamps;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
-import dev.reprise.runtime.exchange.EarnedCredit;
+import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
-import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +39,6 @@ final class Shipper {
   private static final int ALL_EDGES_BYTES = 512 << 10;
   private static final int BATCH_BYTES = 32 << 10;
 
-  /** Any credit lets a batch go, so large records could otherwise wait on every channel at once. */
-  private static final int MOST_OVERDRAFT_BYTES = 2 << 20;
-
   private static final long LINGER_NANOS_A_CHANNEL = 250_000;
 
   /** Hurrying gains nothing while a task still has input, or its node has no core to spare. */
@@ -56,23 +47,19 @@ final class Shipper {
   private final TaskRunner runner;
   private final Task task;
   private final Outbox outbox;
-  private final List<Edge> edges = new ArrayList<>();
+  private final List<Outlet> outlets;
   private final TaskOutput output;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Exit> exits = new ArrayList<>();
-  private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
-  private final Map<String, AtomicLong> watermarkOfConsumer = new HashMap<>();
-  private final Set<Integer> pausedRoutes = ConcurrentHashMap.newKeySet();
   private final long lingerNanos;
   private long flushedAt = System.nanoTime();
   private long watermarksSentAt = flushedAt;
   private long leastWatermark = Long.MIN_VALUE;
-  private boolean allKnowAwake;
-  private volatile boolean asked;
 
   private sealed interface Exit {}
 
-  private record Edge(int route, int port, String consumer, Outlet outlet) implements Exit {}
+  /** Stands for all the routes of a shuffle. */
+  private record Edge(Outlet outlet) implements Exit {}
 
   private record Sink(int route, Plan.Port port, Stager stager, @Nullable AtLeastOnceSender sender)
       implements Exit {}
@@ -91,11 +78,10 @@ final class Shipper {
             runner.self,
             runner.owner.assignment.firstEpoch(),
             () -> runner.objectName(Layout.Kind.OUTPUT));
-    // On many nodes a packet costs more, credit returns later, and each node has fewer buffers.
     Plan.Operator operator = runner.self.operator();
-    int room =
-        Math.clamp(operator.parallelism() / runner.owner.assignment.tasksOf(operator) / 2, 1, 4);
-    Map<String, Integer> channels = new HashMap<>();
+    int room = Credit.room(operator.parallelism(), runner.owner.assignment.tasksOf(operator));
+    outlets = runner.owner.shuffles.outlets(runner.self, runner::wake);
+    Iterator<Outlet> nextOutlet = outlets.iterator();
     for (Plan.Route route : plan.routes(runner.self)) {
       Plan.Task consumer = route.consumer();
       int number = exits.size();
@@ -104,22 +90,17 @@ final class Shipper {
         sinks.add(new Sink(number, port, output.stager(number, port), sender(port)));
         exits.add(sinks.getLast());
       } else {
-        int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
-        Peer peer = runner.owner.peerOf(consumer.id());
-        var outlet = new Outlet(peer, consumer, route.channel(), count, room, earned(peer, count));
-        edges.add(new Edge(number, route.port(), route.target(), outlet));
-        exits.add(edges.getLast());
-        watermarkOfConsumer.putIfAbsent(route.target(), new AtomicLong(Long.MIN_VALUE));
+        exits.add(consumer.index() == 0 ? new Edge(nextOutlet.next()) : exits.getLast());
       }
     }
     sinks.stream().collect(groupingBy(sink -> sink.port.target())).forEach(this::keepInOrder);
-    this.lingerNanos = Math.clamp(edges.size() * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
-    int edgeBytes = Math.clamp(room * allEdgesBytes() / (edges.size() + 1), 2 << 10, BATCH_BYTES);
+    int edges = exits.size() - sinks.size();
+    this.lingerNanos = Math.clamp(edges * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
+    int edgeBytes = Math.clamp(room * allEdgesBytes() / (edges + 1), 2 << 10, BATCH_BYTES);
     outbox.keepStamps();
     outbox.whenFull(edgeBytes, BATCH_BYTES, this::empty);
     if (task instanceof SourceTask source) {
-      source.compareNewPartitionsWith(
-          () -> Math.max(runner.lastWatermark(), consumersWatermark.get()));
+      source.compareNewPartitionsWith(() -> Math.max(runner.lastWatermark(), highestOfConsumers()));
     }
   }
 
@@ -138,14 +119,6 @@ final class Shipper {
             sink.route, () -> others.stream().filter(this::isUrgent).forEach(this::stage));
       }
     }
-  }
-
-  /** Credit comes back late from another node, and from a task that takes turns with hundreds. */
-  private EarnedCredit earned(Peer peer, int channels) {
-    return new EarnedCredit(
-        peer.equals(runner.owner) ? 128 << 10 : 1 << 20,
-        Math.clamp(channels * 3_000_000L, 64_000_000, 200_000_000),
-        System::nanoTime);
   }
 
   /** What the rows on all of a task's edges may take. They need about three times that of heap. */
@@ -174,42 +147,55 @@ final class Shipper {
   }
 
   private static List<String> describe(List<Plan.Route> routes) {
-    return routes.stream().map(route -> route.port() + " " + route.target()).toList();
+    return routes.stream()
+        .filter(route -> route.consumer() == null || route.consumer().index() == 0)
+        .map(route -> route.port() + " " + route.target())
+        .toList();
   }
 
   private void empty(int route) {
     switch (exits.get(route)) {
-      case Edge edge -> send(edge, null);
+      case Edge edge -> send(edge.outlet, route, false);
       case Sink sink -> stage(sink);
     }
   }
 
-  private void send(Edge edge, @Nullable Barrier barrier) {
-    while (barrier == null && !edge.outlet.hasCredit()) {
-      runner.park(Long.MAX_VALUE);
+  private void send(Outlet outlet, int route, boolean beforeBarrier) {
+    Bytes records = outbox.takeBatch(route);
+    if (records.length() == 0) {
+      return;
+    } else if (runner.mustRecordOutputTo(outlet.target())) {
+      runner.record(new LogEntry.Output(route, records));
     }
-    Bytes records = outbox.takeBatch(edge.route);
-    Stamps stamps = outbox.takeStamps(edge.route);
-    if (records.length() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
-      runner.record(new LogEntry.Output(edge.route, records));
+    // The end is for all consumers to hear together.
+    long watermark = watermark() == Long.MAX_VALUE ? runner.lastWatermark() : watermark();
+    Batch batch = Batch.copyOf(records, outbox.stampsOfBatch(), watermark, null);
+    if (beforeBarrier) {
+      outlet.sendAtOnce(route - outlet.firstRoute(), batch);
+      return;
     }
-    long idleness = records.length() == 0 ? idleness() : Idleness.AWAKE;
-    allKnowAwake &= idleness == Idleness.AWAKE;
-    long watermark = edge.outlet.toSay(watermark(), idleness);
-    if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(runner.lastWatermark())) {
-      edge.outlet.send(Batch.copyOf(records, stamps, runner.lastWatermark(), null));
-      records = Bytes.EMPTY;
-      stamps = Stamps.NONE;
-    }
-    edge.outlet.send(Batch.copyOf(records, stamps, watermark, barrier));
+    outlet.send(route - outlet.firstRoute(), batch);
     boolean large = records.length() > 2 * BATCH_BYTES;
-    while (large && barrier == null && overdraft() > MOST_OVERDRAFT_BYTES) {
+    while (outlet.isBlocked() || (large && outlet.isOverdrawn())) {
       runner.park(Long.MAX_VALUE);
     }
   }
 
-  private long overdraft() {
-    return edges.stream().mapToLong(edge -> edge.outlet.overdraft()).sum();
+  /** Sends the records that wait for some operators. */
+  private void sendWaiting(Predicate<String> operators, boolean beforeBarrier) {
+    for (int route = outbox.nextInUse(0); route >= 0; route = outbox.nextInUse(route + 1)) {
+      if (exits.get(route) instanceof Edge(Outlet outlet) && operators.test(outlet.target())) {
+        send(outlet, route, beforeBarrier);
+      }
+    }
+  }
+
+  private void say(@Nullable Barrier barrier) {
+    long watermark = watermark();
+    long last = watermark == Long.MAX_VALUE ? runner.lastWatermark() : watermark;
+    for (Outlet outlet : outlets) {
+      outlet.say(watermark, last, idleness(), barrier);
+    }
   }
 
   private long watermark() {
@@ -230,10 +216,7 @@ final class Shipper {
    * take long, or stop for the credit of a consumer that is waiting to hear from other tasks.
    */
   void sayAwake() {
-    if (!allKnowAwake) {
-      edges.forEach(edge -> edge.outlet.sayAwake());
-      allKnowAwake = true;
-    }
+    outlets.forEach(Outlet::sayAwake);
   }
 
   private void stage(Sink sink) {
@@ -253,11 +236,7 @@ final class Shipper {
   /** Puts all output so far where a reader of the log's open segment will look for it. */
   void settle() {
     sinks.forEach(this::stage);
-    for (Edge edge : edges) {
-      if (!outbox.isEmpty(edge.route) && runner.mustRecordOutputTo(edge.consumer)) {
-        send(edge, null);
-      }
-    }
+    sendWaiting(runner::mustRecordOutputTo, false);
   }
 
   /** Where each route stands, once settled. */
@@ -277,10 +256,9 @@ final class Shipper {
   }
 
   private void flush(long now, boolean quietChannelsToo) {
-    for (Edge edge : edges) {
-      if (!outbox.isEmpty(edge.route) || (quietChannelsToo && hasNews(edge))) {
-        send(edge, null);
-      }
+    sendWaiting(_ -> true, false);
+    if (quietChannelsToo) {
+      say(null);
     }
     for (Sink sink : sinks) {
       if (isUrgent(sink)) {
@@ -295,8 +273,13 @@ final class Shipper {
     return sink.sender != null && outbox.buffer(sink.route).size() > 0;
   }
 
-  private boolean hasNews(Edge edge) {
-    return edge.outlet.isNews(watermark(), idleness());
+  private boolean hasNews() {
+    for (Outlet outlet : outlets) {
+      if (outlet.isNews(watermark(), idleness())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void flushIfOverdue(long now) {
@@ -309,14 +292,10 @@ final class Shipper {
   long flushIfIdle(long now) {
     long untilWatermarks = watermarksSentAt + lingerNanos * LINGERS_WHEN_BUSY - now;
     long wait = Long.MAX_VALUE;
-    for (Edge edge : edges) {
-      if (!outbox.isEmpty(edge.route)) {
-        long linger = lingerNanos * (Carriers.saturated() ? LINGERS_WHEN_BUSY : 1);
-        wait = Math.min(wait, flushedAt + linger - now);
-        break;
-      }
-      wait = hasNews(edge) ? untilWatermarks : wait;
+    if (outbox.nextInUse(0) >= 0) {
+      wait = flushedAt + lingerNanos * (Carriers.saturated() ? LINGERS_WHEN_BUSY : 1) - now;
     }
+    wait = hasNews() ? Math.min(wait, untilWatermarks) : wait;
     for (Sink sink : sinks) {
       wait = isUrgent(sink) ? Math.min(wait, flushedAt + lingerNanos - now) : wait;
     }
@@ -329,7 +308,8 @@ final class Shipper {
 
   /** Sends the barrier on every channel, and returns the epoch's output once it is durable. */
   CompletableFuture<List<StagedPart>> endEpoch(Barrier barrier) {
-    edges.forEach(edge -> send(edge, barrier));
+    sendWaiting(_ -> true, true);
+    say(barrier);
     for (Sink sink : sinks) {
       stage(sink);
       if (sink.sender != null) {
@@ -350,43 +330,44 @@ final class Shipper {
 
   /** The latest news of the lowest watermark among this operator's tasks. */
   long consumersWatermark() {
-    return edges.isEmpty() ? Long.MAX_VALUE : consumersWatermark.get();
+    return outlets.isEmpty() ? Long.MAX_VALUE : highestOfConsumers();
+  }
+
+  private long highestOfConsumers() {
+    long highest = Long.MIN_VALUE;
+    for (Outlet outlet : outlets) {
+      highest = Math.max(highest, outlet.consumersWatermark());
+    }
+    return highest;
   }
 
   /** The same of one operator that this one feeds. */
   long watermarkOf(String consumer) {
-    return requireNonNull(watermarkOfConsumer.get(consumer)).get();
+    return outlets.stream()
+        .filter(it -> it.target().equals(consumer))
+        .mapToLong(Outlet::consumersWatermark)
+        .max()
+        .orElseThrow();
   }
 
   /** Whether some task behind this one has timers to catch up with before it takes more input. */
   boolean paused() {
-    return !pausedRoutes.isEmpty();
+    for (Outlet outlet : outlets) {
+      if (outlet.paused()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Has one consumer send its watermark, which wakes this task. */
   void askForWatermark(long now) {
     flush(now);
-    asked = true;
-    send(edges.get(runner.self.index() % edges.size()), null);
-  }
-
-  /** Takes a grant, on any thread, and returns whether the task should wake for it. */
-  boolean granted(int route, int bytes, long consumerWatermark) {
-    if (consumerWatermark == Peer.PAUSE) {
-      return pausedRoutes.add(route);
-    } else if (consumerWatermark == Peer.RESUME) {
-      return pausedRoutes.remove(route);
+    Outlet outlet = outlets.getFirst();
+    outlet.askForWatermark();
+    while (outlet.isBlocked()) {
+      runner.park(Long.MAX_VALUE);
     }
-    boolean rose =
-        consumersWatermark.getAndAccumulate(consumerWatermark, Math::max) < consumerWatermark;
-    boolean answers = rose && asked;
-    if (answers) {
-      asked = false;
-    }
-    var edge = (Edge) exits.get(route);
-    requireNonNull(watermarkOfConsumer.get(edge.consumer))
-        .accumulateAndGet(consumerWatermark, Math::max);
-    return edge.outlet.grant(bytes) || answers;
   }
 
   void discard() {

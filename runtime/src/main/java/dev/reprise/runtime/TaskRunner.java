@@ -67,7 +67,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final Plan.Task self;
   final TaskEffects taskEffects = new TaskEffects(this);
   private final Thread thread;
-  private volatile @Nullable Shipper granting;
   private final TaskMeter meter = new TaskMeter(System.nanoTime());
   private final LongAdder carriedNanos = new LongAdder();
   private long events;
@@ -174,7 +173,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       IgnoredFields.refuseUnlessAllowed(
           dataflow.stage(self.operator().name()), owner.assignment.submission().parameters());
       task = open(dataflow);
-      granting = shipper = new Shipper(this, task);
+      shipper = new Shipper(this, task);
       beginEpoch();
       loop();
     } catch (EventFailed e) {
@@ -185,7 +184,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       if (log != null) {
         log.discard();
       }
-      if (granting != null) {
+      if (shipper != null) {
         shipper.discard();
       }
       taskEffects.outside.close();
@@ -517,14 +516,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     owner.report(
         new Report.Failed(
             inEpoch, self.operator().name(), self.index(), Thrown.explain(thrown), event, crash));
-  }
-
-  /** Credit only comes back for batches that were sent, so the shipper exists by then. */
-  final void granted(int route, int bytes, long consumerWatermark) {
-    Shipper target = granting;
-    if (target != null && target.granted(route, bytes, consumerWatermark)) {
-      wake();
-    }
   }
 
   /** Whether it has been a while since the task ran out of work. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.record.Records;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.DriverClock;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
@@ -38,10 +39,8 @@ class KeysAheadTest {
           IntStream.range(0, 3)
               .mapToObj(i -> new Plan.Channel(new Plan.Task(i, SOURCE, i), 0))
               .toList(),
-          _ -> {
-            throw new AssertionError("too little is sent for a grant");
-          },
-          0);
+          0,
+          DriverClock.SYSTEM);
 
   /** Sends 600 batches of one record, a third of them a table's, and returns the order taken. */
   private List<Long> drain() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *           name, context (the rest)
  * Packed    a head (see {@link LineUnpacker}), then as Lines     rows
  * Input     channel, watermark: t, channel's watermark: t       records
+ * Watermarks  as Input, for one with no records                 see {@link ChannelWatermarks}
  * Fired     the first timer's time: t                           see {@link TimerColumns}
  * Timers    time: i64, key (the rest)                           fired timers
  * DueKeys                                                       keys
@@ -71,6 +72,7 @@ public final class LogEncoder {
   static final int RESULT = 13;
   static final int FIRED = 14;
   static final int PACKED_LINES = 18;
+  static final int WATERMARKS = 24;
 
   private final ByteWriter fields = new ByteWriter();
   private final ByteWriter head = new ByteWriter();
@@ -146,7 +148,11 @@ public final class LogEncoder {
     switch (cause) {
       case LogEntry.Input input -> {
         batchHead(input.channel(), input.channelWatermark(), input.watermark());
-        write(INPUT, input.records());
+        if (input.earlier().length() == 0) {
+          write(INPUT, input.records());
+        } else {
+          write(WATERMARKS, input.earlier());
+        }
       }
       case LogEntry.Lines lines -> {
         Bytes rows = packer == null ? null : packer.finish(lines.lines(), fields);

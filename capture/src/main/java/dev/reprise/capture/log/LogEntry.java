@@ -104,9 +104,15 @@ public sealed interface LogEntry {
    * A batch of records from one channel. Its watermarks hold after its records.
    *
    * @param watermark the lowest of all channels, which is the one that the operator sees
+   * @param earlier the {@link ChannelWatermarks} that came just before it, each as if in an empty
+   *     batch. Only a batch with no records has any
    */
-  record Input(int channel, long channelWatermark, long watermark, Bytes records)
-      implements Cause {}
+  record Input(int channel, long channelWatermark, long watermark, Bytes records, Bytes earlier)
+      implements Cause {
+    public Input(int channel, long channelWatermark, long watermark, Bytes records) {
+      this(channel, channelWatermark, watermark, records, Bytes.EMPTY);
+    }
+  }
 
   /**
    * Fires every timer up to and including this time and key, in timer order.
@@ -136,7 +142,7 @@ public sealed interface LogEntry {
     }
   }
 
-  /** The channel's barrier arrived, so it is held until the epoch ends. */
+  /** The barrier has arrived on the channel, and from format 5 on every other of its shuffle. */
   record Aligned(int channel) implements LogEntry {}
 
   /**

@@ -55,7 +55,9 @@ public final class LogReader {
     return switch (kind) {
       case LogEncoder.HEADER -> header(fields.readVarint(), payload);
       case LogEncoder.LINES -> lines(fields, payload);
-      case LogEncoder.INPUT -> input(fields, packed ? payload : Rows.canonical(payload));
+      case LogEncoder.INPUT ->
+          input(fields, packed ? payload : Rows.canonical(payload), Bytes.EMPTY);
+      case LogEncoder.WATERMARKS -> input(fields, Bytes.EMPTY, payload);
       case LogEncoder.PACKED_LINES -> lines(fields, unpacker.unpack(fields, payload));
       case LogEncoder.FIRED -> timerColumns.read(watermark + fields.readZigzag(), payload);
       case LogEncoder.RESULT ->
@@ -88,10 +90,10 @@ public final class LogReader {
     timerColumns = new TimerColumns();
   }
 
-  private LogEntry input(ByteReader fields, Bytes records) {
+  private LogEntry input(ByteReader fields, Bytes records, Bytes earlier) {
     int channel = (int) fields.readVarint();
     long lowest = watermark(fields);
-    return new LogEntry.Input(channel, lowest + fields.readZigzag(), lowest, records);
+    return new LogEntry.Input(channel, lowest + fields.readZigzag(), lowest, records, earlier);
   }
 
   private long watermark(ByteReader fields) {

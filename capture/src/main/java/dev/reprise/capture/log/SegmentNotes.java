@@ -72,10 +72,11 @@ public final class SegmentNotes {
   private long lastAnchored;
 
   public SegmentNotes(List<Plan.Route> routes) {
+    var none = new LineEnds(0);
     // A list that had to grow would have its operator's loop compiled again.
     lineEnds =
         routes.stream()
-            .map(route -> new LineEnds(route.consumer() == null ? LINES_IN_A_BUFFER : 0))
+            .map(route -> route.consumer() == null ? new LineEnds(LINES_IN_A_BUFFER) : none)
             .toArray(LineEnds[]::new);
   }
 

@@ -12,7 +12,6 @@ import dev.reprise.runtime.Report;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
 import java.io.IOException;
 import java.util.List;
@@ -84,7 +83,7 @@ final class Deployer {
         }
       }
       LocalTasks tasks = worker.deploy(assignment, loaded.code, task -> peers[task], reports);
-      exchange.receiveInto(tasks);
+      exchange.receiveInto(tasks.peer());
       exchange.takeTimeWhile(tasks::behind);
       return new Connected(assignment, tasks, exchange, loaded);
     } catch (RuntimeException e) {
@@ -151,16 +150,6 @@ final class Deployer {
     @Override
     public List<OperatorGauge> gauges() {
       return tasks.gauges();
-    }
-
-    @Override
-    public void deliver(int task, int channel, Batch batch) {
-      tasks.deliver(task, channel, batch);
-    }
-
-    @Override
-    public void grant(int task, int route, int bytes, long consumerWatermark) {
-      tasks.grant(task, route, bytes, consumerWatermark);
     }
 
     @Override

@@ -15,7 +15,6 @@ import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.state.Runs;
 import dev.reprise.store.Checked;
@@ -203,16 +202,6 @@ final class ModelTasks implements Deployment {
   public void close() {
     ledger.rolledBack += ledger.heldEpoch == ledger.history().lastEpoch() ? 0 : 1;
     closed = true;
-  }
-
-  @Override
-  public void deliver(int task, int channel, Batch batch) {
-    throw new UnsupportedOperationException("the model exchanges no records");
-  }
-
-  @Override
-  public void grant(int task, int route, int bytes, long consumerWatermark) {
-    throw new UnsupportedOperationException("the model exchanges no records");
   }
 
   private void restore(Plan.Task task) {

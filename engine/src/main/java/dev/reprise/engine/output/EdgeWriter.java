@@ -20,7 +20,6 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
   private final InlineKeys.Encoder inlineKeys;
   private final Codec<K> keyCodec;
   private final RowCodec<T> codec;
-  private final RowWriter[] routes;
   private final Outbox outbox;
   private final int firstRoute;
   private final int keyGroups;
@@ -38,7 +37,6 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
     this.inlineKeys = InlineKeys.of(keying.keyType());
     this.keyCodec = Codecs.of(keying.keyType());
     this.codec = keying.type().rows(keying.keyType());
-    this.routes = outbox.rows(firstRoute, consumers, codec);
     this.outbox = outbox;
     this.firstRoute = firstRoute;
     this.keyGroups = keyGroups;
@@ -54,7 +52,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
     long hash = inline.isInline() ? inline.hash() : encode(itsKey);
     int consumer = Keys.owner(Keys.group(hash, keyGroups), ownerFactor);
     T value = valueOf.apply(record);
-    RowWriter rows = routes[consumer];
+    RowWriter rows = outbox.rows(firstRoute + consumer, codec);
     if (inline.isInline()) {
       rows.begin(outbox.time(), inline);
     } else {

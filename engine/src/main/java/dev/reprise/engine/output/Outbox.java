@@ -9,8 +9,13 @@ import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.store.manifest.Plan;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +26,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
 
-  /** The rows that wait on a route to an operator. The routes of one port share a packer. */
-  private record Edge(RowWriter rows, RowPacker packer) {}
+  /** What the routes of one port share. A route has rows only while some wait on it. */
+  private record Edge(RowCodec<?> codec, RowPacker packer, ArrayDeque<Waiting> spare) {}
+
+  private record Waiting(Edge edge, RowWriter rows, Stamps.Writer stamps) {}
 
   private final List<Plan.Route> routes;
-  private final ByteWriter[] buffers;
-  private final @Nullable Edge[] edges;
+  private final @Nullable ByteWriter[] buffers;
+
+  /** By port. */
+  private final Map<Integer, Edge> edges = new HashMap<>();
+
+  private final @Nullable Waiting[] waiting;
+
+  /** The routes to operators that have been written to since their last batch was taken. */
+  private final BitSet inUse = new BitSet();
+
   private final long[] outputs;
   private final TraceWriter trace;
-  private final Stamps.@Nullable Writer[] stamps;
+  private boolean keepsStamps;
+  private Stamps stampsOfBatch = Stamps.NONE;
   private @Nullable StampListener stampListener;
   private LongSupplier stamp = () -> Stamps.UNSTAMPED;
   private int fullBytes = Integer.MAX_VALUE;
@@ -49,11 +65,10 @@ public final class Outbox {
   Outbox(List<Plan.Route> routes, LogHeader start) {
     this.trace = new TraceWriter(routes.size(), start);
     this.routes = routes;
-    this.edges = new Edge[routes.size()];
-    this.stamps = new Stamps.Writer[routes.size()];
+    this.waiting = new Waiting[routes.size()];
     this.onLine = new Runnable[routes.size()];
     this.outputs = new long[routes.size()];
-    this.buffers = routes.stream().map(route -> new ByteWriter()).toArray(ByteWriter[]::new);
+    this.buffers = new ByteWriter[routes.size()];
   }
 
   /** The routes of the code that is running, which a fix may have changed. */
@@ -63,26 +78,49 @@ public final class Outbox {
 
   /** Whole records in canonical form, or whole lines for a sink. */
   public ByteWriter buffer(int route) {
-    Edge edge = edges[route];
-    if (edge != null) {
-      edge.rows.drainTo(buffers[route]);
+    ByteWriter buffer = buffers[route];
+    if (buffer == null) {
+      buffers[route] = buffer = new ByteWriter();
     }
-    return buffers[route];
+    Waiting its = waiting[route];
+    if (its != null) {
+      its.rows.drainTo(buffer);
+    }
+    return buffer;
+  }
+
+  private int bufferedBytes(int route) {
+    ByteWriter buffer = buffers[route];
+    return buffer == null ? 0 : buffer.size();
   }
 
   public boolean isEmpty(int route) {
-    Edge edge = edges[route];
-    return buffers[route].size() == 0 && (edge == null || edge.rows.count() == 0);
+    Waiting its = waiting[route];
+    return bufferedBytes(route) == 0 && (its == null || its.rows.count() == 0);
+  }
+
+  /** The first route to an operator, from this one on, that may have records; or -1. */
+  public int nextInUse(int route) {
+    return inUse.nextSetBit(route);
   }
 
   /** Empties a route to an operator. The batch lasts until the outbox is next used. */
   public Bytes takeBatch(int route) {
-    Edge edge = edges[route];
-    if (edge != null && edge.rows.count() > 0 && buffers[route].size() == 0) {
-      return edge.packer.pack(edge.rows);
+    Waiting its = waiting[route];
+    Bytes records;
+    if (its != null && its.rows.count() > 0 && bufferedBytes(route) == 0) {
+      records = its.edge.packer.pack(its.rows);
+    } else {
+      ByteWriter buffer = buffer(route);
+      records = Bytes.of(buffer);
+      buffer.release(2L * fullBytes);
     }
-    Bytes records = Bytes.of(buffer(route));
-    buffers[route].release(2L * fullBytes);
+    inUse.clear(route);
+    stampsOfBatch = its == null ? Stamps.NONE : its.stamps.take();
+    if (its != null) {
+      waiting[route] = null;
+      its.edge.spare.push(its);
+    }
     return records;
   }
 
@@ -91,15 +129,9 @@ public final class Outbox {
     stamp = watermark;
   }
 
-  /**
-   * Keeps records' stamps from now on. Whoever asks for that must {@link #takeStamps take} them.
-   */
+  /** Keeps records' stamps from now on, until their batch is taken. */
   public void keepStamps() {
-    for (int route = 0; route < stamps.length; route++) {
-      if (edges[route] != null && stamps[route] == null) {
-        stamps[route] = new Stamps.Writer();
-      }
-    }
+    keepsStamps = true;
   }
 
   /** Hears the stamp of each record that is written to a channel. */
@@ -112,22 +144,28 @@ public final class Outbox {
     stampListener = listener;
   }
 
-  /** The stamps of the records that were written to a route since this was last called. */
-  public Stamps takeStamps(int route) {
-    Stamps.Writer kept = stamps[route];
-    return kept == null ? Stamps.NONE : kept.take();
+  /** The stamps of the batch that was last taken. */
+  public Stamps stampsOfBatch() {
+    return stampsOfBatch;
   }
 
-  /** The rows of one port's routes, for an edge to write. */
-  RowWriter[] rows(int firstRoute, int count, RowCodec<?> codec) {
-    var packer = new RowPacker();
-    var rows = new RowWriter[count];
-    for (int i = 0; i < count; i++) {
-      Edge edge = edges[firstRoute + i];
-      edges[firstRoute + i] = edge = edge == null ? new Edge(new RowWriter(codec), packer) : edge;
-      rows[i] = edge.rows;
-    }
-    return rows;
+  /** The rows of a route, for an edge to write. */
+  RowWriter rows(int route, RowCodec<?> codec) {
+    Waiting its = waiting[route];
+    return (its != null ? its : lendRows(route, codec)).rows;
+  }
+
+  private Waiting lendRows(int route, RowCodec<?> codec) {
+    Edge edge =
+        edges.computeIfAbsent(
+            routes.get(route).port(), _ -> new Edge(codec, new RowPacker(), new ArrayDeque<>()));
+    Waiting lent =
+        edge.spare.isEmpty()
+            ? new Waiting(edge, new RowWriter(edge.codec), new Stamps.Writer())
+            : edge.spare.pop();
+    waiting[route] = lent;
+    inUse.set(route);
+    return lent;
   }
 
   public TraceWriter trace() {
@@ -240,14 +278,15 @@ public final class Outbox {
     if (trace.on()) {
       trace.output(route);
     }
-    count(route, buffers[route].size() >= fullBytes);
+    inUse.set(route);
+    count(route, bufferedBytes(route) >= fullBytes);
   }
 
   /** Adds the row that an edge has filled in. Rows take about twice their canonical bytes. */
   public void endRow(int route, RowWriter rows) {
     boolean full = rows.end(2L * fullBytes);
-    Stamps.Writer kept = stamps[route];
-    if (kept != null && !kept.isIncomplete()) {
+    Stamps.Writer kept = Objects.requireNonNull(waiting[route]).stamps;
+    if (keepsStamps && !kept.isIncomplete()) {
       kept.add(time, stamp.getAsLong());
     } else if (stampListener != null) {
       stampListener.stamped(route, stamp.getAsLong());
@@ -261,13 +300,13 @@ public final class Outbox {
   /** Notes one more line in a sink's buffer. */
   public void wroteLine(int route) {
     if (trace.on()) {
-      trace.line(route, buffers[route].size());
+      trace.line(route, bufferedBytes(route));
     }
     Runnable action = onLine[route];
     if (action != null) {
       action.run();
     }
-    count(route, buffers[route].size() >= fullLineBytes);
+    count(route, bufferedBytes(route) >= fullLineBytes);
   }
 
   private void count(int route, boolean full) {

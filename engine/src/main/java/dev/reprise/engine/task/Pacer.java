@@ -105,7 +105,7 @@ public final class Pacer {
     if (!more) {
       batch = null;
       return new LogEntry.Input(
-          whole.channel(), whole.channelWatermark(), whole.watermark(), piece);
+          whole.channel(), whole.channelWatermark(), whole.watermark(), piece, whole.earlier());
     }
     long watermark = Math.max(task.watermark(), stamp());
     long said = Math.min(whole.channelWatermark(), watermark);

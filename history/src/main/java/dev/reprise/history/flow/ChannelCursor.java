@@ -100,7 +100,7 @@ final class ChannelCursor {
     if (Idleness.is(said)) {
       passToIdleness(said, news, clock, feed);
     } else {
-      passToWatermark(said, step.events() > 0, clock, feed);
+      passToWatermark(said, step.events() > 0 || batch.earlier().length() > 0, clock, feed);
     }
     if (said == Inbox.WOKE && idleness != Idleness.AWAKE && waiting.peek() == null) {
       wakeBehindBarrier(clock);
@@ -156,7 +156,7 @@ final class ChannelCursor {
     }
   }
 
-  private void passToWatermark(long said, boolean hadRecords, long clock, Feed feed) {
+  private void passToWatermark(long said, boolean inexact, long clock, Feed feed) {
     while (signal == null || signal.was() < said || idleness != Idleness.AWAKE || isEnding(said)) {
       Signal next = waiting.nextSignal();
       boolean isBefore =
@@ -172,10 +172,10 @@ final class ChannelCursor {
       }
       passNext(feed);
     }
-    // Production's batch may have ended in the middle of one of the sender's steps.
+    // Production's batch may have ended in the middle of one of the sender's steps, or have had
+    // the lowest watermark of several senders.
     long stamp = nextStamp();
-    if (idleness == Idleness.AWAKE
-        && (stamp != Stamps.UNSTAMPED || (hadRecords && keepsTime(said)))) {
+    if (idleness == Idleness.AWAKE && (stamp != Stamps.UNSTAMPED || (inexact && keepsTime(said)))) {
       raise(Math.min(said, stamp));
     }
   }
@@ -197,8 +197,7 @@ final class ChannelCursor {
    */
   private boolean keepsTime(long said) {
     Signal next = waiting.nextSignal();
-    return signal != null
-        && signal.is() == signal.was()
+    return (signal == null || signal.is() == signal.was())
         && next != null
         && said <= next.is()
         && next.is() == next.was();

@@ -274,7 +274,7 @@ final class KeyedRun extends TaskRun {
 
   private void take(Step step, LogEntry.Input batch) throws IOException {
     if (driver == null) {
-      var _ = scheduler().take(step, batch, departures().clock);
+      scheduler().take(step, batch, departures().clock);
       feed(
           new LogEntry.Input(
               batch.channel(),

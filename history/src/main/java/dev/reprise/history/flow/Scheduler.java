@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.capture.log.ChannelWatermarks;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.Bytes;
@@ -64,6 +65,7 @@ final class Scheduler {
   private final Set<ChannelCursor> notRun = new LinkedHashSet<>();
 
   private final Map<Integer, ChannelCursor> byRecordedChannel = new HashMap<>();
+  private final int recordedChannels;
   private final boolean hasRecordedChannels;
 
   /**
@@ -80,6 +82,12 @@ final class Scheduler {
 
   /** Production's watermark, as of the last of its batches. */
   private long was;
+
+  /** Whether watermarks are to reach the task only with a later batch, as production's did. */
+  private boolean quiet;
+
+  /** The last channel of those, until such a batch comes. */
+  private @Nullable ChannelCursor untold;
 
   /** When the batch that the inbox is given arrives. */
   private long now;
@@ -112,8 +120,8 @@ final class Scheduler {
       }
     }
     Plan.Task before = wiring.recorded(task);
-    this.hasRecordedChannels =
-        before != null && wiring.was.channels(before).size() == byRecordedChannel.size();
+    this.recordedChannels = before == null ? 0 : wiring.was.channels(before).size();
+    this.hasRecordedChannels = before != null && recordedChannels == byRecordedChannel.size();
   }
 
   void beginEpoch(Traffic traffic, long clock) {
@@ -166,7 +174,33 @@ final class Scheduler {
     long reached = inbox.watermark();
     boolean inStep = reached == was;
     boolean rises = batch.watermark() > was;
-    ChannelCursor channel = take(step, batch, clock);
+    for (LogEntry.Input earlier : earlier(batch)) {
+      quiet = true;
+      deliver(step, earlier, clock, reached, inStep, false);
+    }
+    quiet = false;
+    deliver(step, batch, clock, reached, inStep, rises);
+    if (untold != null) {
+      feed.clear();
+      arrive(untold, untold.again());
+    }
+  }
+
+  /** The watermarks that came with a batch, as batches that left production's own as it was. */
+  private List<LogEntry.Input> earlier(LogEntry.Input batch) {
+    List<LogEntry.Input> batches = new ArrayList<>();
+    for (var all = new ChannelWatermarks(batch.earlier(), recordedChannels); all.next(); ) {
+      batches.add(
+          new LogEntry.Input(all.channel(), all.watermark(), was, Bytes.EMPTY, batch.earlier()));
+    }
+    return batches;
+  }
+
+  private void deliver(
+      Step step, LogEntry.Input batch, long clock, long reached, boolean inStep, boolean rises)
+      throws IOException {
+    feed.clear();
+    ChannelCursor channel = takeOne(step, batch, clock);
     if (channel == null) {
       return;
     }
@@ -208,8 +242,16 @@ final class Scheduler {
   }
 
   /** Puts the records that stand in place of a batch into the feed, and delivers nothing. */
-  @Nullable ChannelCursor take(Step step, LogEntry.Input batch, long clock) throws Damaged {
+  void take(Step step, LogEntry.Input batch, long clock) throws Damaged {
     feed.clear();
+    for (LogEntry.Input earlier : earlier(batch)) {
+      var _ = takeOne(step, earlier, clock);
+    }
+    var _ = takeOne(step, batch, clock);
+  }
+
+  private @Nullable ChannelCursor takeOne(Step step, LogEntry.Input batch, long clock)
+      throws Damaged {
     was = Math.max(was, batch.watermark());
     ChannelCursor channel = byRecordedChannel.get(batch.channel());
     if (channel != null && notRun.contains(channel)) {
@@ -281,6 +323,13 @@ final class Scheduler {
    * They must be handled in their own step, so what would have arrived meanwhile comes now.
    */
   private void arrive(ChannelCursor channel, Batch batch) throws IOException {
+    if (quiet && batch.length() == 0) {
+      inbox.hear(channel.number, batch.watermark());
+      untold = channel;
+      return;
+    }
+    quiet = false;
+    untold = null;
     inbox.add(channel.number, batch);
     while (receiver.receive() == null) {
       long graceEnd = graceEnd();

@@ -1,6 +1,7 @@
 package dev.reprise.protocol.net;
 
 import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt's batches and grants, between this node and the others. */
 public final class Exchange implements AutoCloseable {
@@ -21,7 +23,11 @@ public final class Exchange implements AutoCloseable {
         public void deliver(int task, int channel, Batch batch) {}
 
         @Override
-        public void grant(int task, int route, int bytes, long consumerWatermark) {}
+        public void announce(
+            int shuffle, int producer, long watermark, @Nullable Barrier barrier) {}
+
+        @Override
+        public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {}
       };
 
   private static final int CALLS_AT_ONCE = 8;

@@ -1,6 +1,7 @@
 package dev.reprise.protocol.net;
 
 import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
 import io.netty.channel.Channel;
@@ -256,7 +257,8 @@ final class Link {
     }
   }
 
-  private record Grant(int task, int route, int credit, long watermark) implements Frame {
+  private record Announcement(int shuffle, int producer, long watermark, @Nullable Barrier barrier)
+      implements Frame {
     @Override
     public int bytes() {
       return 0;
@@ -264,7 +266,19 @@ final class Link {
 
     @Override
     public void writeTo(Peer packet) {
-      packet.grant(task, route, credit, watermark);
+      packet.announce(shuffle, producer, watermark, barrier);
+    }
+  }
+
+  private record Grant(int shuffle, int consumer, int credit, long watermark) implements Frame {
+    @Override
+    public int bytes() {
+      return 0;
+    }
+
+    @Override
+    public void writeTo(Peer packet) {
+      packet.grant(shuffle, consumer, credit, watermark);
     }
   }
 
@@ -294,8 +308,13 @@ final class Link {
     }
 
     @Override
-    public void grant(int task, int route, int bytes, long consumerWatermark) {
-      add(new Grant(task, route, bytes, consumerWatermark));
+    public void announce(int shuffle, int producer, long watermark, @Nullable Barrier barrier) {
+      add(new Announcement(shuffle, producer, watermark, barrier));
+    }
+
+    @Override
+    public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {
+      add(new Grant(shuffle, consumer, bytes, consumerWatermark));
     }
 
     private void add(Frame frame) {

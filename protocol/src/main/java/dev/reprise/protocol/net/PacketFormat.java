@@ -11,10 +11,11 @@ package dev.reprise.protocol.net;
  * MESSAGE  | 2 | payload length |                        for the control plane
  * ATTEMPT  | 3 | name |                                  owns the frames after it in this packet
  * BATCH    | 4 | task | channel | watermark | payload length | count | that many stamps |
- * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names | 1 if it holds | standings |
- * GRANT    | 6 | task | route | watermark | bytes |
+ * BARRIER  | 5 | as TIME | epoch | count | that many operators' names | 1 if it holds | standings |
+ * GRANT    | 6 | shuffle | consumer | watermark | bytes |
  * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
  * PIECE    | 8 | payload length |                        goes in front of the next batch's payload
+ * TIME     | 9 | shuffle | producer | watermark |        for all the node's consumers
  * </pre>
  *
  * <p>Standings are a count, and for each operator its name, state, watermark and the time after
@@ -34,6 +35,7 @@ final class PacketFormat {
   static final int GRANT = 6;
   static final int QUERY = 7;
   static final int PIECE = 8;
+  static final int TIME = 9;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;
   static final int MAX_PAYLOAD_BYTES = 128 << 20;

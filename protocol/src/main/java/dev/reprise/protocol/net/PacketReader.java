@@ -128,7 +128,8 @@ final class PacketReader extends ByteToMessageDecoder {
       case PacketFormat.MESSAGE ->
           unfinished = new Unfinished(readPayloadLength(), frames::message);
       case PacketFormat.ATTEMPT -> attempt = frames.attempt(readText());
-      case PacketFormat.BATCH, PacketFormat.BARRIER, PacketFormat.GRANT -> readForTask(type);
+      case PacketFormat.BATCH, PacketFormat.TIME, PacketFormat.BARRIER, PacketFormat.GRANT ->
+          readForTask(type);
       case PacketFormat.QUERY -> {
         String name = readText();
         unfinished = new Unfinished(readPayloadLength(), request -> frames.query(name, request));
@@ -147,19 +148,22 @@ final class PacketReader extends ByteToMessageDecoder {
     if (tasks == null) {
       throw new Malformed("a frame belongs to no attempt");
     }
-    int task = readInt();
-    int channelOrRoute = readInt();
+    int taskOrShuffle = readInt();
+    int within = readInt();
     watermark += headers.readZigzag();
     if (type == PacketFormat.GRANT) {
-      tasks.grant(task, channelOrRoute, readInt(), watermark);
+      tasks.grant(taskOrShuffle, within, readInt(), watermark);
+      return;
+    } else if (type != PacketFormat.BATCH) {
+      Barrier barrier = type == PacketFormat.BARRIER ? readBarrier() : null;
+      tasks.announce(taskOrShuffle, within, watermark, barrier);
       return;
     }
     int length = bounded(pieceBytes + readPayloadLength(), PacketFormat.MAX_PAYLOAD_BYTES);
     Stamps stamps = Stamps.readFrom(headers);
-    Barrier barrier = type == PacketFormat.BARRIER ? readBarrier() : null;
-    Batch batch = Batch.blank(length, stamps, watermark, barrier);
+    Batch batch = Batch.blank(length, stamps, watermark, null);
     var rest =
-        new Unfinished(batch.array(), length, _ -> tasks.deliver(task, channelOrRoute, batch));
+        new Unfinished(batch.array(), length, _ -> tasks.deliver(taskOrShuffle, within, batch));
     for (byte[] piece : pieces) {
       System.arraycopy(piece, 0, rest.payload, rest.filled, piece.length);
       rest.filled += piece.length;

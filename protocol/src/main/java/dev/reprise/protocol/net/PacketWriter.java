@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers frames into a packet, as {@link PacketFormat} draws it. */
 final class PacketWriter implements Peer {
@@ -71,15 +72,16 @@ final class PacketWriter implements Peer {
 
   /** The batch's first {@code sent} bytes have gone as pieces. */
   void deliver(int task, int channel, Batch batch, int sent) {
-    Barrier barrier = batch.barrier();
-    writeStart(
-        barrier == null ? PacketFormat.BATCH : PacketFormat.BARRIER,
-        task,
-        channel,
-        batch.watermark());
+    writeStart(PacketFormat.BATCH, task, channel, batch.watermark());
     writePayload(sent == 0 ? batch.records() : slice(batch, sent, batch.length() - sent));
     batch.stamps().writeTo(headers);
     batches.add(batch);
+  }
+
+  @Override
+  public void announce(int shuffle, int producer, long itsWatermark, @Nullable Barrier barrier) {
+    int type = barrier == null ? PacketFormat.TIME : PacketFormat.BARRIER;
+    writeStart(type, shuffle, producer, itsWatermark);
     if (barrier != null) {
       headers.writeVarint(barrier.epoch());
       headers.writeVarint(barrier.captureNext().size());
@@ -91,8 +93,8 @@ final class PacketWriter implements Peer {
   }
 
   @Override
-  public void grant(int task, int route, int bytes, long consumerWatermark) {
-    writeStart(PacketFormat.GRANT, task, route, consumerWatermark);
+  public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {
+    writeStart(PacketFormat.GRANT, shuffle, consumer, consumerWatermark);
     headers.writeVarint(bytes);
   }
 
@@ -120,10 +122,10 @@ final class PacketWriter implements Peer {
     return packet;
   }
 
-  private void writeStart(int type, int task, int channelOrRoute, long newWatermark) {
+  private void writeStart(int type, int taskOrShuffle, int within, long newWatermark) {
     headers.writeByte(type);
-    headers.writeVarint(task);
-    headers.writeVarint(channelOrRoute);
+    headers.writeVarint(taskOrShuffle);
+    headers.writeVarint(within);
     headers.writeZigzag(newWatermark - watermark);
     watermark = newWatermark;
   }

@@ -3,6 +3,7 @@ package dev.reprise.protocol.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /** The client's end of a {@link Query}'s reply. It ends only if the whole reply has come. */
 final class ReplyInput extends InputStream {
@@ -81,6 +83,9 @@ final class ReplyInput extends InputStream {
     }
 
     @Override
-    public void grant(int task, int route, int bytes, long consumerWatermark) {}
+    public void announce(int shuffle, int producer, long watermark, @Nullable Barrier barrier) {}
+
+    @Override
+    public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {}
   }
 }

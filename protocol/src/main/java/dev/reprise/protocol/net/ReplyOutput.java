@@ -3,6 +3,7 @@ package dev.reprise.protocol.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** The node's end of a {@link Query}'s reply. */
 final class ReplyOutput extends OutputStream {
@@ -23,6 +25,9 @@ final class ReplyOutput extends OutputStream {
 
     @Override
     public void deliver(int task, int channel, Batch unexpected) {}
+
+    @Override
+    public void announce(int shuffle, int producer, long watermark, @Nullable Barrier barrier) {}
 
     @Override
     public void grant(int meaning, int route, int bytes, long consumerWatermark) {

@@ -35,14 +35,14 @@ import org.junit.jupiter.api.Test;
 
 class PacketTest {
   private static final String SAMPLE =
-      "0000002d" // length of the headers
+      "0000002f" // length of the headers
           + "01016101680502" // HELLO from a, at h:5, with 2 cores
           + "0202" // MESSAGE of 2 bytes
           + "0303702f31" // ATTEMPT p/1
           + "040102d00f03" // BATCH for task 1, channel 2, at 1000, of 3 bytes
           + "0102" // whose stamps are all 1 ms before their records
-          + "050102020000070101" // BARRIER at 1001, of no bytes, ending epoch 7, naming one
-          // operator
+          + "09010200" // TIME of shuffle 1, producer 2, at 1000
+          + "05010202070101" // BARRIER at 1001, ending epoch 7, naming one operator
           + "73" // s
           + "01" // and holding the next epoch back
           + "010173010408" // with one standing: s is idle at 2, and owes results after 4
@@ -63,8 +63,8 @@ class PacketTest {
     stamps.add(1001, 1000);
     var standings = Map.of("s", new Standing(Standing.State.IDLE, 2, 4));
     packet.deliver(1, 2, new Batch(new byte[] {1, 2, 3}, stamps.take(), 1000, null));
-    packet.deliver(
-        1, 2, new Batch(new byte[0], 1001, new Barrier(7, Set.of("s"), true, standings)));
+    packet.announce(1, 2, 1000, null);
+    packet.announce(1, 2, 1001, new Barrier(7, Set.of("s"), true, standings));
     packet.grant(3, 4, 512, 999);
 
     assertThat(ByteBufUtil.hexDump(packet.finish(UnpooledByteBufAllocator.DEFAULT)))
@@ -84,7 +84,8 @@ class PacketTest {
             "message [8, 9]",
             "attempt p/1",
             "batch 1 2 [1, 2, 3] 1000 null",
-            "batch 1 2 [] 1001 Barrier[epoch=7, captureNext=[s], holds=true,"
+            "time 1 2 1000 null",
+            "time 1 2 1001 Barrier[epoch=7, captureNext=[s], holds=true,"
                 + " standings={s=Standing[state=IDLE, watermark=2, owedAfter=4]}]",
             "grant 3 4 512 999");
   }
@@ -239,6 +240,11 @@ class PacketTest {
                   Arrays.toString(Arrays.copyOf(batch.array(), batch.length())),
                   batch.watermark(),
                   batch.barrier()));
+    }
+
+    @Override
+    public void announce(int shuffle, int producer, long watermark, Barrier barrier) {
+      frames.add("time %d %d %d %s".formatted(shuffle, producer, watermark, barrier));
     }
 
     @Override

@@ -94,6 +94,11 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   }
 
   @Override
+  public void announce(int shuffle, int producer, long watermark, Barrier barrier) {
+    received.add(new Delivered(shuffle, producer, null, watermark, barrier));
+  }
+
+  @Override
   public void grant(int task, int route, int bytes, long consumerWatermark) {
     received.add(new Granted(task, route, bytes, consumerWatermark));
   }

@@ -74,8 +74,10 @@ class TransportTest {
       byte[] records = new byte[random.nextInt(i % 500 == 0 ? 3 << 20 : 1 << random.nextInt(14))];
       random.nextBytes(records);
       Barrier barrier = i % 100 == 0 ? new Barrier(i, Set.of("scans", "größe")) : null;
-      peer.deliver(task, channel, new Batch(records, watermark, barrier));
-      sent.add(new Delivered(task, channel, ByteBuffer.wrap(records), watermark, barrier));
+      peer.deliver(task, channel, new Batch(records, watermark, null));
+      sent.add(new Delivered(task, channel, ByteBuffer.wrap(records), watermark, null));
+      peer.announce(task, channel, watermark, barrier);
+      sent.add(new Delivered(task, channel, null, watermark, barrier));
     }
     return sent;
   }

@@ -5,11 +5,12 @@ import dev.reprise.engine.output.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a channel carries: records, then the producer's watermark, then perhaps a barrier.
+ * What a channel carries: records, then the producer's watermark.
  *
  * @param array starts with {@code length} bytes of whole records, which may be packed
  * @param stamps those of a keyed operator's task speak for all of that operator's tasks
- * @param barrier ends the producer's epoch, or null
+ * @param barrier one that every producer of the shuffle has sent, or null. Only the consumer's node
+ *     sets it
  * @param borrowed whether the array is used again after {@link #release}
  */
 @SuppressWarnings("ArrayRecordComponent") // Batches are passed on, never compared.
@@ -29,6 +30,11 @@ public record Batch(
 
   public Batch(byte[] records, Stamps stamps, long watermark, @Nullable Barrier barrier) {
     this(records, records.length, stamps, watermark, barrier, false);
+  }
+
+  /** One with no records. */
+  static Batch saying(long watermark) {
+    return new Batch(new byte[0], watermark, null);
   }
 
   /** A batch whose records the caller has yet to fill in. */

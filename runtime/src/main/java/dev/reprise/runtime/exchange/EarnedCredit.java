@@ -3,9 +3,9 @@ package dev.reprise.runtime.exchange;
 import java.util.function.LongSupplier;
 
 /**
- * What a channel may send beyond its window, so that a quick one is not held to it. It may have in
+ * What a node may send beyond its window, so that a quick one is not held to it. It may have in
  * flight what its consumer has lately handled in one period, so a barrier queues for about that
- * long, and a slow consumer's channels keep to their windows.
+ * long, and a slow consumer's senders keep to their windows.
  */
 public final class EarnedCredit {
   private final int mostInFlight;
@@ -13,7 +13,7 @@ public final class EarnedCredit {
   private final LongSupplier clock;
   private long markedAt;
   private long handledThen;
-  private volatile int bytes;
+  private int bytes;
 
   public EarnedCredit(int mostInFlight, long periodNanos, LongSupplier nanos) {
     this.mostInFlight = mostInFlight;
@@ -22,7 +22,7 @@ public final class EarnedCredit {
     this.markedAt = nanos.getAsLong();
   }
 
-  /** Takes, on the producer's thread, the cost of all that the consumer has handled so far. */
+  /** Takes the cost of all that the consumer has handled so far. */
   void review(long handled, int window) {
     long now = clock.getAsLong();
     if (now - markedAt >= periodNanos) {
@@ -33,7 +33,6 @@ public final class EarnedCredit {
     }
   }
 
-  /** Any thread may ask. */
   int bytes() {
     return bytes;
   }

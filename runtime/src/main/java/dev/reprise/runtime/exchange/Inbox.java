@@ -1,17 +1,18 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.capture.log.ChannelWatermarks;
 import dev.reprise.data.batch.Rows;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,30 +20,57 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges a task's channels into one order, aligns their barriers, and combines their watermarks.
  *
- * <p>Each channel has its own credit, so those that wait for alignment can't starve the others. Any
- * thread may {@link #add}; all else belongs to the task's thread.
+ * <p>Any thread may {@link #add}; all else belongs to the task's thread.
  */
 public final class Inbox {
-  public record Arrival(int channel, Batch batch, long nanos) {}
+  /** How something comes to a task. */
+  public enum Carriage {
+    /** A batch for this task alone, which took credit. */
+    DIRECT,
+    /** Word that a producer has started, fallen idle, woken or ended. */
+    NEWS,
+    /** The watermarks of many producers, which neither wake a channel nor make it idle. */
+    SUMMARY
+  }
+
+  /**
+   * What a task is given, or takes.
+   *
+   * @param epoch how many barriers its producer had sent in this attempt
+   * @param earlier the {@link ChannelWatermarks} that come before the batch
+   */
+  public record Arrival(
+      int channel, Batch batch, long nanos, long epoch, Carriage carriage, Bytes earlier) {
+    public Arrival(int channel, Batch batch, long nanos) {
+      this(channel, batch, nanos, 0, Carriage.DIRECT);
+    }
+
+    Arrival(int channel, Batch batch, long nanos, long epoch, Carriage carriage) {
+      this(channel, batch, nanos, epoch, carriage, Bytes.EMPTY);
+    }
+  }
 
   /** The watermark of the empty batch which says that a channel has woken behind its barrier. */
   public static final long WOKE = Long.MIN_VALUE;
 
   private final Queue<Arrival> arrived = new ConcurrentLinkedQueue<>();
   private final List<Plan.Channel> channels;
-  private final @Nullable IntFunction<Peer> peers;
+  private final @Nullable Senders senders;
   final DriverClock clock;
-  private final Grants grants;
   private final Watermarks watermarks;
   private final Rows rows = new Rows();
-  private final boolean[] aligned;
+  private final ChannelWatermarks.Writer earlier = new ChannelWatermarks.Writer();
 
-  /** Arrivals of the next epoch, from channels that are aligned. */
+  /** Arrivals of later epochs. */
   private final List<Arrival> held = new ArrayList<>();
 
   private final ArrayDeque<Arrival> released = new ArrayDeque<>();
-  private int alignedCount;
+  private long epoch;
+  private int alignedShuffles;
   private boolean paused;
+
+  /** The merged watermark as the last batch was polled. */
+  private long given = Long.MIN_VALUE;
 
   /** The channels whose records are paced if they come from the only partition. */
   private final BitSet paced = new BitSet();
@@ -58,26 +86,18 @@ public final class Inbox {
   /** Arrivals of one channel, which wait until it is known whether that is alone. */
   private final ArrayDeque<Arrival> early = new ArrayDeque<>();
 
-  /** The merged watermark starts at {@code watermark}, and never falls. */
-  public Inbox(List<Plan.Channel> channels, IntFunction<Peer> peers, long watermark) {
-    this(channels, peers, watermark, DriverClock.SYSTEM);
-  }
-
-  /** One whose senders need no credit. */
+  /**
+   * One whose senders need no credit and send no barriers. The merged watermark starts at {@code
+   * watermark}, and never falls.
+   */
   public Inbox(List<Plan.Channel> channels, long watermark, DriverClock clock) {
     this(channels, null, watermark, clock);
   }
 
-  Inbox(
-      List<Plan.Channel> channels,
-      @Nullable IntFunction<Peer> peers,
-      long watermark,
-      DriverClock clock) {
+  Inbox(List<Plan.Channel> channels, @Nullable Senders senders, long watermark, DriverClock clock) {
     this.clock = clock;
     this.channels = channels;
-    this.peers = peers;
-    this.grants = new Grants(channels.size());
-    this.aligned = new boolean[channels.size()];
+    this.senders = senders;
     this.watermarks = new Watermarks(groups(channels), watermark, clock);
     this.start = EndOfInput.plain(watermark);
     for (int channel = 0; channel < channels.size(); channel++) {
@@ -159,8 +179,8 @@ public final class Inbox {
 
   /** Tells the senders whether the sources before this task must stop reading, if that is news. */
   public void pauseSenders(boolean pause) {
-    for (int channel = 0; pause != paused && channel < channels.size(); channel++) {
-      grant(channel, 0, pause ? Peer.PAUSE : Peer.RESUME);
+    if (pause != paused && senders != null) {
+      senders.tell(pause ? Peer.PAUSE : Peer.RESUME);
     }
     paused = pause;
   }
@@ -181,25 +201,98 @@ public final class Inbox {
         watermarks.passTime(now);
         continue;
       }
-      unheard.clear(next.channel);
-      boolean woke = watermarks.arrived(next.channel, next.batch.watermark(), next.nanos);
-      if (aligned[next.channel]) {
-        held.add(next);
-        if (woke) {
-          // The batch belongs to the next epoch, but its channel holds the watermark back from now.
-          // This epoch's log must say so, or a trial would take the task for idle.
-          return new Arrival(next.channel, new Batch(new byte[0], WOKE, null), next.nanos);
-        }
-      } else if (isEarly(next)) {
-        early.add(next);
-        if (Idleness.is(next.batch.watermark())) {
-          watermarks.endGrace(); // All are idle again, so the next to wake must start another.
-        }
-      } else {
-        take(next.channel, next.batch, next.nanos);
-        return next;
+      Arrival taken = next.carriage == Carriage.SUMMARY ? admitSummary(next) : admit(next);
+      if (taken != null) {
+        given = watermarks.merged();
+        return taken;
       }
     }
+  }
+
+  /** Returns null if it has to wait. */
+  private @Nullable Arrival admit(Arrival next) {
+    long watermark = watermarks.merged();
+    boolean idle = idle();
+    boolean awaitedTables = awaitsTables();
+    unheard.clear(next.channel);
+    boolean woke = watermarks.arrived(next.channel, next.batch.watermark(), next.nanos);
+    if (next.epoch > epoch && (early.isEmpty() || !isEarly(next))) {
+      held.add(next);
+      // The batch belongs to the next epoch, but its channel holds the watermark back from now.
+      // This epoch's log must say so, or a trial would take the task for idle.
+      return woke ? new Arrival(next.channel, Batch.saying(WOKE), next.nanos) : null;
+    } else if (isEarly(next)) {
+      early.add(next);
+      if (Idleness.is(next.batch.watermark())) {
+        watermarks.endGrace(); // All are idle again, so the next to wake must start another.
+      }
+      return null;
+    }
+    take(next);
+    // News that changes nothing for the task goes with the next, so a wide start takes few steps.
+    Arrival last = next;
+    while (last.carriage == Carriage.NEWS
+        && watermarks.merged() == watermark
+        && idle() == idle
+        && awaitsTables() == awaitedTables
+        && newsIsNext()) {
+      earlier.add(last.channel, last.batch.watermark());
+      last = released.isEmpty() ? arrived.remove() : released.remove();
+      take(last);
+    }
+    Bytes others = earlier.take();
+    return others.length() == 0
+        ? last
+        : new Arrival(last.channel, last.batch, last.nanos, epoch, Carriage.NEWS, others);
+  }
+
+  private boolean newsIsNext() {
+    Arrival next = released.isEmpty() ? arrived.peek() : released.peek();
+    return next != null && next.carriage == Carriage.NEWS && next.epoch <= epoch && early.isEmpty();
+  }
+
+  /** Returns what was taken of it, as a batch of its last channel, or null if that is no news. */
+  private @Nullable Arrival admitSummary(Arrival summary) {
+    watermarks.passTime(summary.nanos);
+    if (!early.isEmpty() || summary.epoch > epoch) {
+      (early.isEmpty() ? held : early).add(summary);
+      return null;
+    }
+    Senders from = Objects.requireNonNull(senders);
+    Barrier barrier = summary.batch.barrier();
+    boolean rose = false;
+    boolean anyIdle = false;
+    int channel = -1;
+    long said = Long.MIN_VALUE;
+    for (var all = new ChannelWatermarks(summary.earlier, channels.size()); all.next(); ) {
+      boolean idle = Idleness.is(all.watermark());
+      anyIdle |= idle;
+      if (idle == watermarks.saidIdle(all.channel()) || watermarks.of(all.channel()) == Long.MAX_VALUE) {
+        if (channel >= 0) {
+          earlier.add(channel, said);
+        }
+        channel = all.channel();
+        said = all.watermark();
+        rose |= said > watermarks.of(channel) || tablesBehind.get(channel);
+        hear(channel, said, summary.nanos);
+      }
+    }
+    Bytes others = earlier.take();
+    if (barrier == null) {
+      from.tookFloorOf(summary.channel);
+    } else {
+      alignedShuffles++;
+    }
+    if (anyIdle) {
+      // A task with no partition needs to know what time a new one should have.
+      from.tell(watermarks.merged());
+    }
+    if (barrier == null && !rose && watermarks.merged() == given) {
+      return null;
+    }
+    var batch = new Batch(new byte[0], said, barrier);
+    return new Arrival(
+        Math.max(channel, summary.channel), batch, summary.nanos, epoch, Carriage.SUMMARY, others);
   }
 
   private boolean isEarly(Arrival next) {
@@ -232,10 +325,10 @@ public final class Inbox {
     watermarks.restartGrace(clock.nanos());
   }
 
-  /** The batches that are here, in about the order that they will be polled. */
+  /** The batches of records that are here, in about the order that they will be polled. */
   public Iterator<Arrival> waiting() {
     return Stream.concat(released.stream(), arrived.stream())
-        .filter(next -> !aligned[next.channel])
+        .filter(next -> next.epoch <= epoch && next.batch.length() > 0)
         .iterator();
   }
 
@@ -249,31 +342,29 @@ public final class Inbox {
     }
   }
 
-  private void take(int channel, Batch batch, long arrivedAt) {
-    long before = watermarks.of(channel);
-    if (!batch.stamps().isEmpty() && watermarks.hasSiblings(channel)) {
+  private void take(Arrival next) {
+    Batch batch = next.batch;
+    if (!batch.stamps().isEmpty() && watermarks.hasSiblings(next.channel)) {
       rows.load(batch.records());
       rows.moveTo(rows.count() - 1);
-      watermarks.takeStamp(channel, batch.stamps().of(rows.count() - 1, rows.time()));
+      watermarks.takeStamp(next.channel, batch.stamps().of(rows.count() - 1, rows.time()));
     }
-    watermarks.take(channel, batch.watermark(), arrivedAt);
-    if (batch.watermark() >= start || Idleness.is(batch.watermark())) {
-      tablesBehind.clear(channel);
-    }
-    if (batch.barrier() != null) {
-      aligned[channel] = true;
-      alignedCount++;
-    }
-    if (grants.taken(channel, Credit.cost(batch)) || Credit.asksForWatermark(batch, before)) {
-      grant(channel, grants.settle(channel, clock.nanos() - arrivedAt), watermarks.merged());
+    hear(next.channel, batch.watermark(), next.nanos);
+    if (next.carriage == Carriage.DIRECT && senders != null) {
+      senders.took(next.channel, batch, next.nanos, clock, watermarks.merged());
     }
   }
 
-  private void grant(int channel, int bytes, long watermark) {
-    Plan.Channel from = channels.get(channel);
-    int producer = from.producer().id();
-    if (peers != null) {
-      peers.apply(producer).grant(producer, from.route(), bytes, watermark);
+  /** Takes a watermark or an {@link Idleness}, which the task learns with the next batch. */
+  public void hear(int channel, long said) {
+    hear(channel, said, clock.nanos());
+  }
+
+  private void hear(int channel, long said, long nanos) {
+    unheard.clear(channel);
+    watermarks.take(channel, said, nanos);
+    if (said >= start || Idleness.is(said)) {
+      tablesBehind.clear(channel);
     }
   }
 
@@ -285,8 +376,8 @@ public final class Inbox {
   @Nullable Arrival moveOn(long time) {
     long before = watermarks.merged();
     watermarks.moveOn(time);
-    for (int channel = 0; watermarks.merged() > before && channel < aligned.length; channel++) {
-      if (!aligned[channel] && watermarks.countsAsIdle(channel)) {
+    for (int channel = 0; watermarks.merged() > before && channel < channels.size(); channel++) {
+      if (watermarks.countsAsIdle(channel)) {
         var again = new Batch(new byte[0], Idleness.upTo(watermarks.owedOn(channel)), null);
         return new Arrival(channel, again, clock.nanos());
       }
@@ -315,14 +406,14 @@ public final class Inbox {
 
   /** Whether every channel's barrier has been polled. */
   public boolean allAligned() {
-    return alignedCount == aligned.length;
+    return senders != null && alignedShuffles == senders.shuffles();
   }
 
   /** Opens every channel again. What was held arrived before anything not yet looked at. */
   void beginEpoch() {
     watermarks.beginEpoch();
-    Arrays.fill(aligned, false);
-    alignedCount = 0;
+    epoch++;
+    alignedShuffles = 0;
     held.reversed().forEach(released::addFirst);
     held.clear();
   }

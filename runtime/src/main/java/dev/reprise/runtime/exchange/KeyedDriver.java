@@ -1,6 +1,7 @@
 package dev.reprise.runtime.exchange;
 
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Stamps;
@@ -121,12 +122,12 @@ public final class KeyedDriver {
       arrival = inbox.moveOn(target);
     }
     if (arrival != null) {
-      take(arrival.channel(), arrival.batch());
+      take(arrival.channel(), arrival.batch(), arrival.earlier());
     }
     return arrival;
   }
 
-  private void take(int channel, Batch batch) {
+  private void take(int channel, Batch batch, Bytes earlier) {
     Stamps stamps = Stamps.NONE;
     if (batch.length() > 0 && !task.tables().isFedBy(channel)) {
       boolean ordered = !batch.stamps().isEmpty() && inbox.isAlone(channel);
@@ -139,7 +140,7 @@ public final class KeyedDriver {
       task.stampResults(stamping);
     }
     pacer.take(
-        new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records()),
+        new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records(), earlier),
         stamps,
         task);
   }

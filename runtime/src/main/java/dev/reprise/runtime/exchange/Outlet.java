@@ -1,83 +1,181 @@
 package dev.reprise.runtime.exchange;
 
-import dev.reprise.store.manifest.Plan;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
-/** The producer's end of one channel. */
+/** One producer's end of a shuffle. Its public methods belong to the producer's thread. */
 public final class Outlet {
-  private final Peer peer;
-  private final int consumer;
-  private final int channel;
-  private final AtomicInteger credit;
-  private final int window;
-  private final EarnedCredit earned;
-  private long sentBytes;
-  private long sentWatermark = Long.MIN_VALUE;
-  private long sentIdleness = Idleness.AWAKE;
-  private boolean spoken;
+  /**
+   * Any credit lets a batch go, so large records could otherwise wait at every consumer at once.
+   */
+  private static final int MOST_OVERDRAFT_BYTES = 2 << 20;
 
-  /** {@code channels} is how many the consumer has in all. It takes so many windows of credit. */
-  public Outlet(
-      Peer peer, Plan.Task consumer, int channel, int channels, int windows, EarnedCredit earned) {
-    this.peer = peer;
-    this.consumer = consumer.id();
-    this.channel = channel;
-    this.window = windows * Credit.window(channels);
-    this.credit = new AtomicInteger(window);
-    this.earned = earned;
+  private final SendingEnd end;
+  private final int producer;
+  private final Runnable wake;
+
+  /** The consumers that have had records, and so were woken, since it last said that it is idle. */
+  private final BitSet woken = new BitSet();
+
+  /** How many barriers it has sent. */
+  private long epoch;
+
+  private long saidWatermark = Long.MIN_VALUE;
+  private long saidIdleness = Idleness.AWAKE;
+  private boolean spoken;
+  private volatile boolean unsent;
+  private volatile boolean awaitsSending;
+  private volatile boolean awaitsGrant;
+  private volatile boolean awaitsWatermark;
+
+  Outlet(SendingEnd end, int producer, Runnable wake) {
+    this.end = end;
+    this.producer = producer;
+    this.wake = wake;
   }
 
-  public boolean hasCredit() {
-    int left = credit.get();
-    if (left > 0) {
-      return true;
+  public String target() {
+    return end.shuffle.target();
+  }
+
+  /** The producer's route to the first consumer. */
+  public int firstRoute() {
+    return end.shuffle.firstRoute();
+  }
+
+  /** Sends a batch once it has credit. Nothing else may be sent while this {@link #isBlocked}. */
+  public void send(int consumer, Batch batch) {
+    noteSent(consumer, batch);
+    unsent = true;
+    end.accounts.get(consumer).send(this, batch);
+  }
+
+  /** Sends without credit, as the last records before a barrier may. */
+  public void sendAtOnce(int consumer, Batch batch) {
+    noteSent(consumer, batch);
+    end.accounts.get(consumer).sendAtOnce(this, batch);
+  }
+
+  private void noteSent(int consumer, Batch batch) {
+    if (saidIdleness != Idleness.AWAKE) {
+      woken.set(consumer, !Idleness.is(batch.watermark()));
     }
-    earned.review(sentBytes - (window - left), window);
-    return credit.get() + earned.bytes() > 0; // Read again, as a grant may have missed the review.
+  }
+
+  /** Whether the last batch still waits for credit. If so, the producer is woken when it goes. */
+  public boolean isBlocked() {
+    if (unsent) {
+      awaitsSending = true;
+    }
+    return unsent;
+  }
+
+  /** Whether too much is in flight beyond the credit. If so, the next grant wakes the producer. */
+  public boolean isOverdrawn() {
+    awaitsGrant = true;
+    return end.accounts.stream().mapToLong(it -> it.overdraft(epoch)).sum() > MOST_OVERDRAFT_BYTES;
+  }
+
+  /** Says that the producer has input, unless the consumers know. */
+  public void sayAwake() {
+    if (!spoken || saidIdleness != Idleness.AWAKE) {
+      announce(saidWatermark, null);
+    }
+  }
+
+  /** Whether some consumer has yet to hear that the producer stands so. */
+  public boolean isNews(long watermark, long idleness) {
+    return isNewsToAll(watermark, idleness) || !woken.isEmpty();
+  }
+
+  private boolean isNewsToAll(long watermark, long idleness) {
+    return !spoken || saidWatermark < watermark || saidIdleness != idleness;
   }
 
   /**
-   * Sends at once. Only a barrier or a word of waking may go without credit, since they are few.
+   * Says how the producer stands, after all its records so far. It is idle only once its watermark
+   * has gone, so that may take two calls.
+   *
+   * @param last its last watermark short of the end, which consumers hear before the end
    */
-  public void send(Batch batch) {
-    int cost = Credit.cost(batch);
-    sentBytes += cost;
-    credit.addAndGet(-cost);
-    boolean idle = Idleness.is(batch.watermark());
-    sentIdleness = idle ? batch.watermark() : Idleness.AWAKE;
-    sentWatermark = idle ? sentWatermark : batch.watermark();
-    spoken = true;
-    peer.deliver(consumer, channel, batch);
-  }
-
-  /** What is in flight beyond the channel's credit. */
-  public int overdraft() {
-    return Math.max(0, -(credit.get() + earned.bytes()));
-  }
-
-  /** Says that the producer has input, unless the consumer knows. */
-  public void sayAwake() {
-    if (!spoken || sentIdleness != Idleness.AWAKE) {
-      send(new Batch(new byte[0], sentWatermark, null));
+  public void say(long watermark, long last, long idleness, @Nullable Barrier barrier) {
+    if (watermark == Long.MAX_VALUE && saidWatermark < last) {
+      announce(last, null);
+    }
+    if (barrier != null || isNewsToAll(watermark, idleness)) {
+      announce(
+          idleness != Idleness.AWAKE && saidWatermark >= watermark ? idleness : watermark, barrier);
+      return;
+    }
+    // Each of these follows a batch that had credit.
+    for (int next = woken.nextSetBit(0); next >= 0; next = woken.nextSetBit(next + 1)) {
+      sendAtOnce(next, Batch.saying(saidIdleness));
     }
   }
 
-  public boolean isBehind(long watermark) {
-    return sentWatermark < watermark;
+  private void announce(long said, @Nullable Barrier barrier) {
+    if (said != saidIdleness) {
+      woken.clear();
+    }
+    boolean idle = Idleness.is(said);
+    saidIdleness = idle ? said : Idleness.AWAKE;
+    saidWatermark = idle ? saidWatermark : said;
+    spoken = true;
+    if (barrier != null) {
+      end.endEpoch(epoch++);
+    }
+    end.announce(producer, said, barrier);
   }
 
-  /** Whether the consumer has yet to hear that the producer stands so. */
-  public boolean isNews(long watermark, long idleness) {
-    return !spoken || sentWatermark < watermark || sentIdleness != idleness;
+  /**
+   * Has one consumer send its watermark, which wakes the producer if it has risen. The producer
+   * must have said how it stands, and may now be {@link #isBlocked blocked}.
+   */
+  public void askForWatermark() {
+    awaitsWatermark = true;
+    long said = saidIdleness == Idleness.AWAKE ? saidWatermark : saidIdleness;
+    send(producer % end.accounts.size(), Batch.saying(said));
   }
 
-  /** What to send with no records. A producer is idle only once its watermark has gone. */
-  public long toSay(long watermark, long idleness) {
-    return idleness != Idleness.AWAKE && sentWatermark >= watermark ? idleness : watermark;
+  /** The highest watermark that any consumer is known to have. */
+  public long consumersWatermark() {
+    return end.consumersWatermark();
   }
 
-  /** Takes credit back, from any thread, and returns whether there was none before. */
-  public boolean grant(int bytes) {
-    return credit.getAndAdd(bytes) + earned.bytes() <= 0;
+  /** Whether a consumer, or a task behind it, has timers to catch up with before more input. */
+  public boolean paused() {
+    return end.paused();
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  int channel() {
+    return end.shuffle.firstChannel() + producer;
+  }
+
+  boolean isWaiting() {
+    return unsent;
+  }
+
+  void sent() {
+    unsent = false;
+    if (awaitsSending) {
+      awaitsSending = false;
+      wake();
+    }
+  }
+
+  void granted(boolean watermarkRose) {
+    if (awaitsGrant || (watermarkRose && awaitsWatermark)) {
+      awaitsGrant = false;
+      awaitsWatermark = false;
+      wake();
+    }
+  }
+
+  void wake() {
+    wake.run();
   }
 }

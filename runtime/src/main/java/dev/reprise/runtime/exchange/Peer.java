@@ -1,8 +1,12 @@
 package dev.reprise.runtime.exchange;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * The tasks of one attempt on one node. Calls never block, and those made by one thread arrive in
- * order. If one is lost, no later one may arrive, and the attempt must fail.
+ * The tasks of one attempt on one node. Calls never block, and arrive in the order that they were
+ * made. If one is lost, no later one may arrive, and the attempt must fail.
+ *
+ * <p>Shuffles are numbered by {@link Shuffle#of}, and their producers and consumers by index.
  */
 public interface Peer {
   /** In place of a grant's watermark: timers are behind, so the sources must read no more. */
@@ -11,9 +15,16 @@ public interface Peer {
   /** Likewise: they have caught up. */
   long RESUME = Long.MIN_VALUE + 2;
 
-  /** Queues a batch for a channel of a task. The producer's credit bounds what is queued. */
+  /** Queues a batch for a channel of a task. Credit bounds what is queued. */
   void deliver(int task, int channel, Batch batch);
 
-  /** Returns credit to a route of a task, with the watermark of its consumer's input. */
-  void grant(int task, int route, int bytes, long consumerWatermark);
+  /**
+   * Tells all the node's consumers a producer's watermark or {@link Idleness}.
+   *
+   * @param barrier ends the producer's epoch after that, or null
+   */
+  void announce(int shuffle, int producer, long watermark, @Nullable Barrier barrier);
+
+  /** Returns credit to all the node's producers, with the watermark of the consumer's input. */
+  void grant(int shuffle, int consumer, int bytes, long consumerWatermark);
 }

@@ -48,6 +48,13 @@ final class Watermarks {
   private long asked = Long.MIN_VALUE;
 
   private long lowestAwake = Long.MIN_VALUE;
+
+  /** The last of the lowest channels that were awake when all were last looked at. */
+  private int slowest;
+
+  /** Whether that was left out, so that all but the watermark and idleness may be out of date. */
+  private boolean stale;
+
   private boolean idle;
   private boolean inGrace;
   private long wokeAt;
@@ -112,6 +119,7 @@ final class Watermarks {
   }
 
   boolean isHeldByGrace() {
+    refresh();
     return inGrace && !idle && Math.min(lowestAwake, limit) > merged;
   }
 
@@ -157,7 +165,24 @@ final class Watermarks {
     merge();
   }
 
+  /** Looks at every channel only if the watermark could rise, since there may be thousands. */
   private void merge() {
+    stale = isAwake(slowest) && byChannel[slowest] <= merged;
+    if (stale) {
+      idle = false;
+    } else {
+      mergeAll();
+    }
+  }
+
+  private void refresh() {
+    if (stale) {
+      stale = false;
+      mergeAll();
+    }
+  }
+
+  private void mergeAll() {
     awakeGroups.clear();
     for (int channel = 0; !idleChannels.isEmpty() && channel < groups.length; channel++) {
       if (isAwake(channel)) {
@@ -183,6 +208,7 @@ final class Watermarks {
         leastOwed = Math.min(leastOwed, owed[channel]);
       } else {
         lowest = Math.min(lowest, byChannel[channel]);
+        slowest = byChannel[channel] == lowest && isAwake(channel) ? channel : slowest;
       }
     }
     lowestAwake = lowest;
@@ -200,7 +226,12 @@ final class Watermarks {
     }
   }
 
+  boolean saidIdle(int channel) {
+    return idleChannels.get(channel);
+  }
+
   boolean countsAsIdle(int channel) {
+    refresh();
     return idleChannels.get(channel) && !awakeGroups.get(groups[channel]);
   }
 
@@ -279,6 +310,7 @@ final class Watermarks {
 
   /** The time after which idle channels still owe results. */
   long limit() {
+    refresh();
     return leastOwed;
   }
 }

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 class GrantsTest {
   private static final long MILLI = 1_000_000;
 
-  private final Grants grants = new Grants(3);
-  private int credit = Credit.window(3);
+  private final Grants grants = new Grants(new int[] {1, Credit.window(1, 3)});
+  private int credit = Credit.window(1, 3);
 
   /** The producer spends all its credit, and the task then takes every batch. Returns the bytes. */
   private int burst(int batchBytes, long waitedNanos) {
@@ -26,11 +26,11 @@ class GrantsTest {
     for (int i = 0; i < 5; i++) {
       burst(1_000, 500 * MILLI);
     }
-    assertThat(burst(1_000, 500 * MILLI)).isLessThan(Credit.window(3) / 7);
+    assertThat(burst(1_000, 500 * MILLI)).isLessThan(Credit.window(1, 3) / 7);
     for (int i = 0; i < 5; i++) {
       burst(1_000, MILLI);
     }
-    assertThat(burst(1_000, MILLI)).isBetween(Credit.window(3) / 2, Credit.window(3) + 1_000);
+    assertThat(burst(1_000, MILLI)).isBetween(Credit.window(1, 3) / 2, Credit.window(1, 3) + 1_000);
   }
 
   @Test
@@ -38,7 +38,7 @@ class GrantsTest {
     var random = new Random(1);
     for (int i = 0; i < 10_000; i++) {
       burst(64 + random.nextInt(1 << random.nextInt(21)), random.nextLong(200 * MILLI));
-      assertThat(credit).isBetween(1, Credit.window(3));
+      assertThat(credit).isBetween(1, Credit.window(1, 3));
     }
   }
 }

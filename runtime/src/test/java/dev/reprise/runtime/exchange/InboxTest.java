@@ -6,45 +6,43 @@ import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-  private static final Plan.Operator SOURCE =
-      new Plan.Operator("in", Plan.Kind.SOURCE, 3, "", null, null, List.of(), List.of());
+  private static final Plan PLAN =
+      new Plan(
+          8,
+          List.of(
+              new Plan.Operator(
+                  "in",
+                  Plan.Kind.SOURCE,
+                  2,
+                  "",
+                  null,
+                  null,
+                  List.of(new Plan.Port(false, "step")),
+                  List.of()),
+              new Plan.Operator(
+                  "step", Plan.Kind.PROCESS, 1, "", null, null, List.of(), List.of())));
 
-  private final List<String> grants = new ArrayList<>();
-  private final Peer producers =
-      new Peer() {
-        @Override
-        public void deliver(int task, int channel, Batch batch) {
-          throw new AssertionError();
-        }
-
-        @Override
-        public void grant(int task, int route, int bytes, long watermark) {
-          grants.add(task + "@" + watermark);
-        }
-      };
   private long nanos;
-  private final Inbox inbox =
-      new Inbox(
-          IntStream.range(0, 2)
-              .mapToObj(i -> new Plan.Channel(new Plan.Task(i, SOURCE, i), 0))
-              .toList(),
-          _ -> producers,
-          10,
-          () -> nanos / 1_000_000);
+  private final NodeShuffles node =
+      new NodeShuffles(PLAN, _ -> true, null, () -> nanos / 1_000_000, (_, _) -> {});
+  private final Inbox inbox = node.inbox(PLAN.tasks().getLast(), 10, () -> {});
 
   private void add(int channel, int record, long watermark, boolean barrier) {
-    var end = barrier ? new Barrier(1, Set.of()) : null;
-    inbox.add(channel, new Batch(new byte[] {(byte) record}, watermark, end));
+    node.deliver(2, channel, new Batch(new byte[] {(byte) record}, watermark, null));
+    if (barrier) {
+      say(channel, watermark, true);
+    }
   }
 
   private List<Integer> drain() {
     List<Integer> records = new ArrayList<>();
     for (Inbox.Arrival next; !inbox.allAligned() && (next = inbox.poll()) != null; ) {
-      records.add((int) next.batch().array()[0]);
+      if (next.batch().length() > 0) {
+        records.add((int) next.batch().array()[0]);
+      }
     }
     return records;
   }
@@ -75,8 +73,7 @@ class InboxTest {
   }
 
   private void say(int channel, long watermark, boolean barrier) {
-    inbox.add(
-        channel, new Batch(new byte[0], watermark, barrier ? new Barrier(1, Set.of()) : null));
+    node.announce(0, channel, watermark, barrier ? new Barrier(1, Set.of()) : null);
   }
 
   private void bothFallIdle() {
@@ -155,13 +152,14 @@ class InboxTest {
   }
 
   @Test
-  void aBatchThatSaysNothingNewIsAnsweredWithTheWatermark() {
-    inbox.add(1, new Batch(new byte[0], 20, null));
-    inbox.add(1, new Batch(new byte[0], 20, null));
-    inbox.poll();
-    assertThat(grants).isEmpty();
+  void aProducerThatAsksIsAnsweredWithTheWatermark() {
+    Outlet outlet = node.outlets(PLAN.tasks().get(1), () -> {}).getFirst();
+    outlet.say(20, 20, Idleness.AWAKE, null);
+    drain();
+    outlet.askForWatermark();
+    assertThat(outlet.consumersWatermark()).isEqualTo(Long.MIN_VALUE);
 
-    inbox.poll();
-    assertThat(grants).containsExactly("1@10");
+    drain();
+    assertThat(outlet.consumersWatermark()).isEqualTo(10);
   }
 }

@@ -1,0 +1,53 @@
+package dev.reprise.runtime.exchange;
+
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The channels from every task of one operator, through one port, to every task of another.
+ *
+ * @param firstRoute each producer's route to the first consumer
+ * @param firstChannel each consumer's channel from the first producer
+ * @param channels how many each consumer has, of all its shuffles
+ */
+record Shuffle(
+    int number,
+    List<Plan.Task> producers,
+    List<Plan.Task> consumers,
+    int firstRoute,
+    int firstChannel,
+    int channels) {
+
+  /** Every shuffle of a plan, in order of number. */
+  static List<Shuffle> of(Plan plan) {
+    List<Shuffle> shuffles = new ArrayList<>();
+    for (Plan.Operator operator : plan.operators()) {
+      List<Plan.Task> producers = plan.tasks(operator.name());
+      List<Plan.Route> routes = plan.routes(producers.getFirst());
+      for (int number = 0; number < routes.size(); number++) {
+        Plan.Route route = routes.get(number);
+        Plan.Task consumer = route.consumer();
+        if (consumer != null && consumer.index() == 0) {
+          shuffles.add(
+              new Shuffle(
+                  shuffles.size(),
+                  producers,
+                  plan.tasks(route.target()),
+                  number,
+                  route.channel(),
+                  plan.channels(consumer).size()));
+        }
+      }
+    }
+    return shuffles;
+  }
+
+  String target() {
+    return consumers.getFirst().operator().name();
+  }
+
+  boolean hasChannel(int channel) {
+    return channel >= firstChannel && channel < firstChannel + producers.size();
+  }
+}
