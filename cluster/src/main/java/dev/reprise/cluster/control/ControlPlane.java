@@ -125,12 +125,19 @@ public final class ControlPlane {
     if (stopped) {
       return;
     }
-    leaders.forEach((name, leader) -> guard(name, () -> leader.disconnected(peer)));
-    workers.disconnected(peer);
+    batchesCut(peer);
     context.errands.disconnected(peer);
     election.disconnected(peer);
     if (controller != null) {
       controller.disconnected(peer);
+    }
+  }
+
+  /** The connection for batches closed or could not be made, which concerns only attempts. */
+  public void batchesCut(Member peer) {
+    if (!stopped) {
+      leaders.forEach((name, leader) -> guard(name, () -> leader.disconnected(peer)));
+      workers.disconnected(peer);
     }
   }
 

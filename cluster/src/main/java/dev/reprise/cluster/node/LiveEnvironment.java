@@ -144,6 +144,8 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   public void send(Member to, ControlMessage message) {
     if (to.equals(transport.self())) {
       tell(plane -> plane.receive(to, message));
+    } else if (message instanceof ControlMessage.Ping) {
+      transport.sendAmongBatches(to, Messages.encode(message));
     } else if (message
         instanceof ControlMessage.Deploy(var name, var attempt, var share, var seating)) {
       transmit(to, new ControlMessage.Deploy(name, attempt, share.lean(), seating));
@@ -196,6 +198,17 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   public void disconnected(Member peer, String reason) {
     LOG.debug("No connection to {}: {}", peer, reason);
     tell(plane -> plane.disconnected(peer));
+  }
+
+  /** A ping may be queued behind those batches, which show as much. */
+  @Override
+  public void batchesFlow(Member node) {
+    tell(plane -> plane.receive(node, new ControlMessage.Ping()));
+  }
+
+  @Override
+  public void batchesCut(Member node) {
+    tell(plane -> plane.batchesCut(node));
   }
 
   private void tell(Consumer<ControlPlane> news) {

@@ -26,6 +26,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int KEEP_ALIVE_SECONDS = 1;
   private static final int SILENCE_SECONDS = 6;
+  private static final long FLOW_NANOS = 1_000_000_000;
 
   private final Transport transport;
   private final Channel channel;
@@ -37,6 +38,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
 
   /** Counted one by one, so that a pause of this process, however long, adds only one. */
   private int silentSeconds;
+
+  private long flowedAt = System.nanoTime();
 
   private Connection(Transport transport, Channel channel, @Nullable Link link) {
     this.transport = transport;
@@ -84,23 +87,59 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
     if (link == null) {
       transport.strangers().left(channel);
     }
-    channel
-        .pipeline()
-        .addAfter("handshake", null, new PacketReader(this))
-        .addAfter("handshake", null, new IdleStateHandler(1, KEEP_ALIVE_SECONDS, 0));
+    channel.pipeline().addAfter("handshake", "packets", new PacketReader(this));
     if (link != null) {
-      write(channel, new PacketWriter().hello(transport.self()).finish(channel.alloc()));
+      var hello = new PacketWriter().hello(transport.self(), link.onlyMessages());
+      write(channel, hello.finish(channel.alloc()));
+    }
+    watch();
+    if (link != null) {
       link.attach(channel);
     }
   }
 
+  private void watch() {
+    channel.pipeline().addBefore("packets", "idle", new IdleStateHandler(1, KEEP_ALIVE_SECONDS, 0));
+  }
+
   @Override
-  public void hello(Member caller) {
+  public void hello(Member caller, boolean forMessages) {
     if (link != null) {
       throw new Malformed("a second greeting");
     }
-    link = transport.linkOfCaller(caller);
-    link.attach(channel);
+    link = transport.linkOfCaller(caller, forMessages);
+    if (forMessages) {
+      moveToMessageLoop(link);
+    } else {
+      link.attach(channel);
+    }
+  }
+
+  private void moveToMessageLoop(Link its) {
+    channel.pipeline().remove("idle"); // Its timers would stay behind.
+    ChannelFutureListener arrived =
+        registered -> {
+          if (registered.isSuccess() && channel.isActive()) {
+            watch();
+            its.attach(channel);
+          } else {
+            its.close(closeReason);
+          }
+        };
+    var _ =
+        channel
+            .deregister()
+            .addListener(_ -> {
+              var _ = transport.messageLoop().register(channel).addListener(arrived);
+            });
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (link != null && link.onlyBatches() && System.nanoTime() - flowedAt >= FLOW_NANOS) {
+      flowedAt = System.nanoTime();
+      transport.listener().batchesFlow(link.remote());
+    }
   }
 
   @Override

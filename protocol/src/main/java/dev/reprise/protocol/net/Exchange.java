@@ -31,6 +31,9 @@ public final class Exchange implements AutoCloseable {
       };
 
   private static final int CALLS_AT_ONCE = 8;
+  private static final long TICK_NANOS = 2_000_000;
+  private static final long LONGEST_TICK_NANOS = 16 * TICK_NANOS;
+  private static final int NODES_A_TICK = 4;
 
   private final Transport transport;
   private final String attempt;
@@ -39,6 +42,7 @@ public final class Exchange implements AutoCloseable {
   private final List<Link> toCall = new ArrayList<>();
   private final Semaphore calls = new Semaphore(CALLS_AT_ONCE);
   private volatile BooleanSupplier unhurried = () -> false;
+  private volatile int peers;
   private volatile boolean lost;
   private boolean closed;
 
@@ -55,12 +59,22 @@ public final class Exchange implements AutoCloseable {
 
   private Link.Stream open(Member node) {
     Link link = transport.link(node);
+    peers = streams.size() + 1;
     // One of each two nodes calls, and each calls about half of its peers.
     String self = transport.self().id();
     if ((self.compareTo(node.id()) < 0) == ((self.hashCode() ^ node.id().hashCode()) % 2 == 0)) {
       toCall.add(link);
     }
-    return link.open(attempt, this::lose, () -> unhurried.getAsBoolean());
+    return link.open(attempt, this::lose, this::tickNanos);
+  }
+
+  /**
+   * How long frames may wait for a fuller packet. With many peers that is longer, so that a node
+   * sends no more packets in all. Records that are working off a backlog have no latency to save.
+   */
+  private long tickNanos() {
+    long tick = TICK_NANOS * Integer.highestOneBit(Math.max(1, (peers + 1) / NODES_A_TICK));
+    return Math.min(unhurried.getAsBoolean() ? 4 * tick : tick, LONGEST_TICK_NANOS);
   }
 
   private void lose(String why) {

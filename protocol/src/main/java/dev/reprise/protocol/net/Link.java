@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +31,9 @@ import org.jspecify.annotations.Nullable;
  * system calls.
  */
 final class Link {
-  private static final long TICK_NANOS = 2_000_000;
-
-  /** Records that are working off a backlog have no latency to save. */
-  private static final long UNHURRIED_TICK_NANOS = 4 * TICK_NANOS;
-
   private final Transport transport;
   private final Member remote;
+  private final boolean onlyMessages;
 
   /** Only the socket's event loop uses it. */
   private final PacketWriter packet = new PacketWriter();
@@ -62,13 +58,23 @@ final class Link {
   private boolean timerRunning;
   private @Nullable String closeReason;
 
-  Link(Transport transport, Member remote) {
+  Link(Transport transport, Member remote, boolean onlyMessages) {
+    this.onlyMessages = onlyMessages;
     this.transport = transport;
     this.remote = remote;
   }
 
   Member remote() {
     return remote;
+  }
+
+  boolean onlyMessages() {
+    return onlyMessages;
+  }
+
+  /** Whether messages to the same process take another link. */
+  boolean onlyBatches() {
+    return !onlyMessages && transport.betweenNodes(remote);
   }
 
   /** Starts to connect, unless that is done or under way. */
@@ -111,8 +117,8 @@ final class Link {
   }
 
   /** Opens a stream, whose loss is reported to {@code onLoss} with the reason. */
-  Stream open(String attempt, Consumer<String> onLoss, BooleanSupplier unhurried) {
-    Stream stream = new Stream(attempt, onLoss, unhurried);
+  Stream open(String attempt, Consumer<String> onLoss, LongSupplier tickNanos) {
+    Stream stream = new Stream(attempt, onLoss, tickNanos);
     String reason;
     synchronized (this) {
       reason = closeReason;
@@ -141,7 +147,11 @@ final class Link {
     for (Channel socket : open) {
       var _ = socket.close();
     }
-    transport.listener().disconnected(remote, reason);
+    if (onlyBatches()) {
+      transport.listener().batchesCut(remote);
+    } else {
+      transport.listener().disconnected(remote, reason);
+    }
     lost.forEach(stream -> stream.lose(reason));
     settled.complete(null);
   }
@@ -182,7 +192,7 @@ final class Link {
       boolean hasData = socket.isWritable() && takeFromStreams();
       startTimer = hasData && !timerRunning;
       timerRunning |= startTimer;
-      tick = startTimer && isUnhurried() ? UNHURRIED_TICK_NANOS : TICK_NANOS;
+      tick = startTimer ? shortestTickNanos() : 0;
       if (packet.isFull()) {
         flushSoon();
       }
@@ -197,8 +207,8 @@ final class Link {
     }
   }
 
-  private boolean isUnhurried() {
-    return streams.stream().allMatch(stream -> stream.unhurried.getAsBoolean());
+  private long shortestTickNanos() {
+    return streams.stream().mapToLong(stream -> stream.tickNanos.getAsLong()).min().orElse(1);
   }
 
   private boolean takeFromStreams() {
@@ -286,12 +296,12 @@ final class Link {
   final class Stream implements Peer {
     private final String attempt;
     private final Consumer<String> onLoss;
-    private final BooleanSupplier unhurried;
+    private final LongSupplier tickNanos;
     private final Queue<Frame> frames = new ArrayDeque<>();
     private boolean closed;
 
-    private Stream(String attempt, Consumer<String> onLoss, BooleanSupplier unhurried) {
-      this.unhurried = unhurried;
+    private Stream(String attempt, Consumer<String> onLoss, LongSupplier tickNanos) {
+      this.tickNanos = tickNanos;
       this.attempt = attempt;
       this.onLoss = onLoss;
     }

@@ -7,7 +7,7 @@ package dev.reprise.protocol.net;
  * <pre>
  * packet:  | length of the headers: 4 bytes | headers | payloads, in their headers' order |
  *
- * HELLO    | 1 | id | host | port | cores |              the caller's first frame
+ * HELLO    | 1 | id | host | port | cores | 1 if only messages follow |   comes first
  * MESSAGE  | 2 | payload length |                        for the control plane
  * ATTEMPT  | 3 | name |                                  owns the frames after it in this packet
  * BATCH    | 4 | task | channel | watermark | payload length | count | that many stamps |

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class PacketReader extends ByteToMessageDecoder {
   /** Where frames go. */
   interface Frames {
-    void hello(Member caller);
+    void hello(Member caller, boolean forMessages);
 
     void message(byte[] message);
 
@@ -124,7 +124,7 @@ final class PacketReader extends ByteToMessageDecoder {
     int type = headers.readByte();
     switch (type) {
       case PacketFormat.HELLO ->
-          frames.hello(new Member(readText(), readText(), readInt(), readInt()));
+          frames.hello(new Member(readText(), readText(), readInt(), readInt()), readInt() != 0);
       case PacketFormat.MESSAGE ->
           unfinished = new Unfinished(readPayloadLength(), frames::message);
       case PacketFormat.ATTEMPT -> attempt = frames.attempt(readText());

@@ -26,12 +26,13 @@ final class PacketWriter implements Peer {
   private int payloadBytes;
   private long watermark;
 
-  PacketWriter hello(Member caller) {
+  PacketWriter hello(Member caller, boolean forMessages) {
     headers.writeByte(PacketFormat.HELLO);
     writeText(caller.id());
     writeText(caller.host());
     headers.writeVarint(caller.port());
     headers.writeVarint(caller.cores());
+    headers.writeVarint(forMessages ? 1 : 0);
     return this;
   }
 

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -33,6 +34,9 @@ import java.util.function.Consumer;
 /**
  * A process's authenticated connections to the others, made when first needed. They carry the
  * control plane's messages, which may be lost, and attempts' batches, whose loss is reported.
+ *
+ * <p>Two nodes have one connection for batches and another for messages, and the second kind has a
+ * thread of its own, so that no heartbeat waits behind data. A client has one for both.
  */
 public final class Transport implements AutoCloseable {
   /** Called on the network's threads, so it must not block. */
@@ -47,6 +51,12 @@ public final class Transport implements AutoCloseable {
 
     /** A connection ended or could not be made, so messages either way may have been lost. */
     void disconnected(Member peer, String reason);
+
+    /** Bytes are arriving on a node's connection for batches. It is said about once a second. */
+    default void batchesFlow(Member node) {}
+
+    /** That connection ended or could not be made. It is said before any attempt is told. */
+    default void batchesCut(Member node) {}
   }
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
@@ -55,9 +65,11 @@ public final class Transport implements AutoCloseable {
   private final Tls tls = new Tls();
   private final Listener listener;
   private final EventLoopGroup loops;
+  private final EventLoopGroup messageLoop;
   private final ExecutorService callers =
       Executors.newCachedThreadPool(Threads.shared("reprise-call"));
   private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<String, Link> messageLinks = new ConcurrentHashMap<>();
   private final Map<String, Peer> attempts = new ConcurrentHashMap<>();
 
   @SuppressWarnings("NullAway.Init") // A client has none, and nobody calls it.
@@ -70,14 +82,19 @@ public final class Transport implements AutoCloseable {
   public Transport(Secret secret, int threads, Listener listener) {
     this.secret = secret;
     this.listener = listener;
-    var netty = new DefaultThreadFactory("reprise-net", true);
+    this.loops = loops("reprise-net", threads);
+    this.messageLoop = loops("reprise-messages", 1);
+  }
+
+  private static EventLoopGroup loops(String name, int threads) {
+    var netty = new DefaultThreadFactory(name, true);
     ThreadFactory vital =
         work -> {
           Thread thread = netty.newThread(work);
           thread.setUncaughtExceptionHandler(Threads.VITAL);
           return thread;
         };
-    this.loops = new MultiThreadIoEventLoopGroup(threads, vital, NioIoHandler.newFactory());
+    return new MultiThreadIoEventLoopGroup(threads, vital, NioIoHandler.newFactory());
   }
 
   /** This process, which counts as a client until it listens. */
@@ -123,10 +140,16 @@ public final class Transport implements AutoCloseable {
   /** Sends a message without blocking. One for a client is dropped unless it is connected. */
   public void send(Member to, byte[] message) {
     checkLength(message);
-    Link link = to.port() == 0 ? links.get(to.id()) : link(to);
+    Link link = to.port() == 0 ? links.get(to.id()) : link(to, betweenNodes(to));
     if (link != null) {
       link.sendFirst(packet -> packet.message(message));
     }
+  }
+
+  /** Sends a node a message on the connection for batches, to show that this still works. */
+  public void sendAmongBatches(Member node, byte[] message) {
+    checkLength(message);
+    link(node).sendFirst(packet -> packet.message(message));
   }
 
   /** Asks a node a {@link Query}. Reading throws if the node fails or the connection is lost. */
@@ -150,8 +173,10 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     callers.close();
-    loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    for (EventLoopGroup group : List.of(messageLoop, loops)) {
+      group.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   Secret secret() {
@@ -170,21 +195,34 @@ public final class Transport implements AutoCloseable {
     return listener;
   }
 
-  Link link(Member remote) {
-    return links.computeIfAbsent(remote.id(), _ -> new Link(this, remote));
+  EventLoopGroup messageLoop() {
+    return messageLoop;
   }
 
-  Link linkOfCaller(Member remote) {
-    Link link = link(remote);
+  boolean betweenNodes(Member remote) {
+    return self.port() != 0 && remote.port() != 0;
+  }
+
+  Link link(Member remote) {
+    return link(remote, false);
+  }
+
+  private Link link(Member remote, boolean forMessages) {
+    return (forMessages ? messageLinks : links)
+        .computeIfAbsent(remote.id(), _ -> new Link(this, remote, forMessages));
+  }
+
+  Link linkOfCaller(Member remote, boolean forMessages) {
+    Link link = link(remote, forMessages);
     if (link.answerOnce()) {
       return link;
     }
     link.close("it gave the connection up, and called again");
-    return linkOfCaller(remote);
+    return linkOfCaller(remote, forMessages);
   }
 
   void forget(Link link) {
-    links.remove(link.remote().id(), link);
+    (link.onlyMessages() ? messageLinks : links).remove(link.remote().id(), link);
   }
 
   void register(String attempt, Peer tasks) {
@@ -219,7 +257,7 @@ public final class Transport implements AutoCloseable {
       return;
     }
     new Bootstrap()
-        .group(loops)
+        .group(link.onlyMessages() ? messageLoop : loops)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .disableResolver()

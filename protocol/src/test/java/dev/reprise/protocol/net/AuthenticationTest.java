@@ -72,7 +72,8 @@ class AuthenticationTest {
   @Test
   void framesWithoutAProofAreNeverRead() throws Exception {
     byte[] frames =
-        ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT).message(new byte[100]).finish(HEAP));
+        ByteBufUtil.getBytes(
+            new PacketWriter().hello(CLIENT, false).message(new byte[100]).finish(HEAP));
     try (Socket socket = connect()) {
       socket.getOutputStream().write(greeting(PacketFormat.VERSION));
       socket.getOutputStream().write(frames);
@@ -112,7 +113,7 @@ class AuthenticationTest {
       var out = socket.getOutputStream();
       out.write(greeting(PacketFormat.VERSION));
       out.write(secret.prove("CALLER " + node.member.id(), challenge, new byte[32]));
-      out.write(ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT).finish(HEAP)));
+      out.write(ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT, false).finish(HEAP)));
       out.write(new byte[] {0, 0, 0, 1, 99});
       readUntilClosed(socket);
     }

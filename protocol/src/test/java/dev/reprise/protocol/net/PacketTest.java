@@ -35,8 +35,8 @@ import org.junit.jupiter.api.Test;
 
 class PacketTest {
   private static final String SAMPLE =
-      "0000002f" // length of the headers
-          + "01016101680502" // HELLO from a, at h:5, with 2 cores
+      "00000030" // length of the headers
+          + "0101610168050200" // HELLO from a, at h:5, with 2 cores
           + "0202" // MESSAGE of 2 bytes
           + "0303702f31" // ATTEMPT p/1
           + "040102d00f03" // BATCH for task 1, channel 2, at 1000, of 3 bytes
@@ -56,7 +56,7 @@ class PacketTest {
   void theFormatIsAsDrawn() {
     PacketWriter packet =
         new PacketWriter()
-            .hello(new Member("a", "h", 5, 2))
+            .hello(new Member("a", "h", 5, 2), false)
             .message(new byte[] {8, 9})
             .attempt("p/1");
     var stamps = new Stamps.Writer();
@@ -210,7 +210,7 @@ class PacketTest {
 
   private final class Transcript implements PacketReader.Frames, Peer {
     @Override
-    public void hello(Member caller) {
+    public void hello(Member caller, boolean forMessages) {
       frames.add("hello " + caller.id() + " " + caller);
     }
 

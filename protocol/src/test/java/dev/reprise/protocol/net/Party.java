@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** A listening transport that keeps whatever it is told. */
@@ -24,9 +25,15 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   static final int MOST_STRANGERS = 32;
 
   /**
-   * A message that holds up all of its receiver's connections, for longer than one may be silent.
+   * A message that holds up the thread that receives it, for longer than a connection may be
+   * silent.
    */
   static final String PAUSE = "pause";
+
+  /** One that holds it up until {@link #held} is released. */
+  static final String HOLD = "hold";
+
+  final Semaphore held = new Semaphore(0);
 
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
@@ -60,6 +67,10 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
     return exchange;
   }
 
+  void ping(Member to, String message) {
+    transport.sendAmongBatches(to, message.getBytes(UTF_8));
+  }
+
   void say(Member to, String message) {
     transport.send(to, message.getBytes(UTF_8));
   }
@@ -69,6 +80,8 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
     received.add(new String(message, UTF_8));
     if (new String(message, UTF_8).equals(PAUSE)) {
       pause();
+    } else if (new String(message, UTF_8).equals(HOLD)) {
+      held.acquireUninterruptibly();
     }
   }
 

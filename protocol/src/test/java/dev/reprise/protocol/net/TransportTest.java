@@ -187,7 +187,7 @@ class TransportTest {
     try (Relay relay = new Relay(b.member)) {
       b.join("flood/1");
       b.join("trickle/1");
-      a.say(relay.member(), "connected");
+      a.ping(relay.member(), "connected");
       next(b.received);
       relay.stall();
       Peer flood = a.join("flood/1").peer(relay.member());
@@ -196,7 +196,7 @@ class TransportTest {
       for (int i = 0; i < backlog; i++) {
         flood.deliver(0, 0, batch);
       }
-      a.say(relay.member(), "heartbeat");
+      a.ping(relay.member(), "heartbeat");
       a.join("trickle/1").peer(relay.member()).grant(1, 0, 1, 0);
       relay.resume();
 
@@ -214,12 +214,30 @@ class TransportTest {
 
   @Test
   void aClientIsAnsweredOnItsOwnConnection() throws Exception {
-    a.say(b.member, "request");
+    try (var client = new Transport(secret, 1, a)) {
+      client.send(b.member, new byte[1]);
+      next(b.received);
+
+      b.say(client.self(), "reply");
+
+      assertThat(next(a.received)).isEqualTo("reply");
+    }
+  }
+
+  @Test
+  void messagesGoBothWaysWhileTheThreadsForBatchesAreHeldUp() throws Exception {
+    a.say(b.member, "connected");
     next(b.received);
-
-    b.say(new Member(a.member.id(), "", 0, 0), "reply");
-
-    assertThat(next(a.received)).isEqualTo("reply");
+    a.ping(b.member, Party.HOLD);
+    assertThat(next(b.received)).isEqualTo(Party.HOLD);
+    try {
+      a.say(b.member, "heartbeat");
+      assertThat(next(b.received)).isEqualTo("heartbeat");
+      b.say(a.member, "orders");
+      assertThat(next(a.received)).isEqualTo("orders");
+    } finally {
+      b.held.release();
+    }
   }
 
   @Test
@@ -234,7 +252,7 @@ class TransportTest {
       while (!relay.holdsBytes()) {
         Thread.sleep(1);
       }
-      a.say(relay.member(), "alive");
+      a.ping(relay.member(), "alive");
       relay.resume();
 
       assertThat(next(b.received)).isEqualTo("alive");
@@ -249,8 +267,8 @@ class TransportTest {
     peer.grant(0, 0, 1, 0);
     next(b.received);
     try (var third = new Party(secret)) {
-      third.say(a.member, Party.PAUSE);
-      third.say(b.member, Party.PAUSE);
+      third.ping(a.member, Party.PAUSE);
+      third.ping(b.member, Party.PAUSE);
       for (Party each : List.of(a, b)) {
         assertThat(List.of(next(each.received), next(each.received)))
             .containsExactly(Party.PAUSE, "awake");
