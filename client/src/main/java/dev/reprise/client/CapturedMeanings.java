@@ -40,7 +40,10 @@ public final class CapturedMeanings {
     Path own = jarOf(store, start);
     try (PipelineCode code = PipelineCode.load(jar == null ? own : jar)) {
       Dataflow dataflow = Dataflow.of(code.get(), parameters);
-      Plan plan = dataflow.plan(history.version().width(), Map.of());
+      Plan plan =
+          dataflow
+              .plan(history.version().width(), Map.of())
+              .withKeyGroupsOf(history.version().plan());
       List<String> all =
           start.version().plan().operators().stream().map(Plan.Operator::name).toList();
       String refusal =

@@ -141,13 +141,19 @@ final class Upgrader {
     Request.Origin origin;
     try {
       plan =
-          client.plan(
-              job,
-              job.parallelism(),
-              () -> code,
-              knownPartitions(job, start, code),
-              isNew,
-              removed);
+          client
+              .plan(
+                  job,
+                  job.parallelism(),
+                  () -> code,
+                  knownPartitions(job, start, code),
+                  isNew,
+                  removed)
+              .withKeyGroupsOf((repaired != null ? repaired : start).version().plan());
+      if (job.parallelism() > plan.mostParallelism()) {
+        throw new IllegalArgumentException(
+            "this state can be divided among at most %d tasks".formatted(plan.mostParallelism()));
+      }
       submission =
           ClusterClient.submission(
                   job,

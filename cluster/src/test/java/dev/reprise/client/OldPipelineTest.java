@@ -104,6 +104,7 @@ class OldPipelineTest {
       client.upgrade("p", Upgrade.of(null, Map.of("reprise.missing-schemas", "1"), Map.of()));
 
       assertThat(new Manifest(store, "p").read().version().submission().parameters()).hasSize(1);
+      assertThat(new Manifest(store, "p").read().version().plan().keyGroups()).isEqualTo(1024);
     }
   }
 
@@ -197,7 +198,10 @@ class OldPipelineTest {
     again.append(begun, history.fence(), now, entries);
   }
 
-  /** As in release 0.2.0, the code is not checked as new, and the plan names no lifetime. */
+  /**
+   * As in release 0.2.0, the code is not checked as new, and the plan names no lifetime and has
+   * 1,024 key groups.
+   */
   private static void submitAsAnEarlierRelease(ClusterClient client, Store store, Job job)
       throws Exception {
     while (Term.current(store).isEmpty()) {
@@ -206,7 +210,7 @@ class OldPipelineTest {
     StoredObject jar = client.storeJar(job, "");
     byte[] json = Json.bytes(client.plan(job, 1, () -> jar, Map.of(), false, Set.of()));
     String old = new String(json, UTF_8).replace("lifetime_ms", "unknown");
-    Plan plan = Json.parse(old.getBytes(UTF_8), Plan.class);
+    var plan = new Plan(1024, Json.parse(old.getBytes(UTF_8), Plan.class).operators());
     var submission =
         ClusterClient.submission(job, jar, ClusterClient.captured(job, plan), Map.of(), null, null);
     client.ask(new Request.Submit("old", submission, plan));

@@ -37,6 +37,11 @@ final class Upgrades {
     if (!history.version().request().equals(upgrade.seen().version())) {
       return upgrade.pipeline() + " was upgraded by someone else meanwhile; look, and try again";
     }
+    Plan written = upgrade.origin() == null ? history.committed().plan() : upgrade.origin().plan();
+    if (upgrade.plan().keyGroups() != written.keyGroups()) {
+      return "the state of %s has %d key groups, but the new plan has %d; look, and try again"
+          .formatted(upgrade.pipeline(), written.keyGroups(), upgrade.plan().keyGroups());
+    }
     Long after = upgrade.origin() == null ? null : upgrade.origin().afterEpoch();
     if (after != null && after != history.lastEpoch()) {
       return RepairedState.outdated(upgrade.pipeline(), after, history.lastEpoch());

@@ -152,8 +152,11 @@ final class WaitingRequests {
           case Request.Rescale _ when history.ended() || history.drained() -> name + " has ended";
           case Request.Rescale rescale
               when rescale.parallelism() < 1
-                  || rescale.parallelism() > version.plan().keyGroups() ->
-              "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
+                  || rescale.parallelism() > version.plan().mostParallelism() ->
+              "the parallelism of "
+                  + name
+                  + " must be from 1 to "
+                  + version.plan().mostParallelism();
           case Request.Rescale rescale when overtaken(rescale, history) ->
               name + " was rescaled by someone else meanwhile; look, and try again";
           case Request.AutoScale auto when auto.scaling().least() > version.plan().keyGroups() ->

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** What one call of a pipeline's {@code define} built: its stages, with their functions. */
 public final class Dataflow {
   /** The number of key groups, which is also the highest parallelism. */
-  public static final int KEY_GROUPS = 1024;
+  /** Those of a new pipeline. One that starts from stored state keeps that state's. */
+  public static final int KEY_GROUPS = 32_768;
 
   private final Class<?> definedBy;
   private final List<Stage> stages;
@@ -173,14 +174,16 @@ public final class Dataflow {
    * @param partitions each source's files
    */
   public Plan plan(int parallelism, Map<String, List<Plan.Partition>> partitions) {
-    if (parallelism < 1 || parallelism > KEY_GROUPS) {
+    var plan =
+        new Plan(
+            KEY_GROUPS,
+            stages.stream()
+                .map(s -> s.describe(parallelism, partitions.getOrDefault(s.name(), List.of())))
+                .toList());
+    if (parallelism < 1 || parallelism > plan.mostParallelism()) {
       throw new IllegalArgumentException(
-          "parallelism must be from 1 to " + KEY_GROUPS + ", not " + parallelism);
+          "parallelism must be from 1 to " + plan.mostParallelism() + ", not " + parallelism);
     }
-    return new Plan(
-        KEY_GROUPS,
-        stages.stream()
-            .map(s -> s.describe(parallelism, partitions.getOrDefault(s.name(), List.of())))
-            .toList());
+    return plan;
   }
 }

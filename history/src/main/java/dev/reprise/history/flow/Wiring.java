@@ -35,7 +35,8 @@ final class Wiring {
     this.was = production.plan();
     Map<String, List<Plan.Partition>> partitions = new HashMap<>();
     was.operators().forEach(it -> partitions.put(it.name(), it.partitions()));
-    this.is = dataflow == null ? was : dataflow.plan(production.width(), partitions);
+    this.is =
+        dataflow == null ? was : dataflow.plan(production.width(), partitions).withKeyGroupsOf(was);
     for (Plan.Operator operator : is.operators()) {
       Plan.Operator before = recorded(operator);
       List<String> feeders = is.feeding(operator.name()).stream().map(Plan.Operator::name).toList();

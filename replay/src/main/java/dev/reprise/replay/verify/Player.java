@@ -112,7 +112,7 @@ public final class Player {
     outside.enter(); // Constants that are made now get production's zone and locale.
     try (var _ = defaults.enter()) {
       this.dataflow = earlier != null ? earlier.dataflow : Code.define(code, opening);
-      Plan plan = dataflow.plan(recorded.parallelism(), Map.of());
+      Plan plan = dataflow.plan(recorded.parallelism(), Map.of()).withKeyGroupsOf(opening.plan());
       // What was approved of an earlier release's pipeline has signed numbers.
       var unsigned = UnsignedMarks.of(recorded.rules() > 0 ? plan.operators() : List.of());
       this.replay =

@@ -6,7 +6,6 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
-import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.store.manifest.Plan;
@@ -37,9 +36,9 @@ record Unspread(Plan.Route route, Bytes record) {
     var left = new ByteWriter();
     left.writeZigzag(0);
     left.write(Event.value(hot).toArray());
-    int group = Keys.group(Keys.hash(key.array(), from, key.length()), Dataflow.KEY_GROUPS);
+    int group = Keys.group(Keys.hash(key.array(), from, key.length()), sender.plan().keyGroups());
     return new Unspread(
-        routes.get(Keys.owner(group, Dataflow.KEY_GROUPS, routes.size())),
+        routes.get(Keys.owner(group, sender.plan().keyGroups(), routes.size())),
         Event.record(key, hot.time(), left.toArray()));
   }
 }

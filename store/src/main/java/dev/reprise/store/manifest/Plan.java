@@ -19,6 +19,11 @@ public record Plan(int keyGroups, List<Operator> operators) {
   /** A key group times a parallelism must fit an int. */
   private static final int MAX_KEY_GROUPS = 1 << 15;
 
+  private static final int MAX_PARALLELISM = 4096;
+
+  /** A log's trace has 15 bits for the number of a route. */
+  private static final int MAX_ROUTES = 1 << 15;
+
   public enum Kind {
     SOURCE,
     PROCESS,
@@ -180,6 +185,21 @@ public record Plan(int keyGroups, List<Operator> operators) {
       return "a pipeline needs an operator, and a parallelism from 1 to " + keyGroups;
     }
     return null;
+  }
+
+  /** The most tasks that each operator can have. */
+  public int mostParallelism() {
+    int most = Math.min(keyGroups, MAX_PARALLELISM);
+    for (Operator operator : operators) {
+      int sinks = (int) operator.ports.stream().filter(Port::sink).count();
+      most = Math.min(most, (MAX_ROUTES - sinks) / Math.max(1, operator.ports.size() - sinks));
+    }
+    return most;
+  }
+
+  /** The same graph, with its keys divided as those of another plan's state are. */
+  public Plan withKeyGroupsOf(Plan other) {
+    return new Plan(other.keyGroups, operators);
   }
 
   /** The same graph with this many tasks for each operator. */
