@@ -15,6 +15,12 @@ abstract class Host {
   /** Whether the path of the output's directory leads to a bare mount point. */
   boolean mountDropped;
 
+  /** The real time that its code has taken, on which nothing in a run depends. */
+  long busyNanos;
+
+  /** Those sent by it or to it. */
+  long messages;
+
   private final List<Runnable> overdue = new ArrayList<>();
   private boolean paused;
   private boolean dead;
@@ -40,7 +46,9 @@ abstract class Host {
     if (paused) {
       overdue.add(action);
     } else if (!dead) {
+      long start = System.nanoTime();
       action.run();
+      busyNanos += System.nanoTime() - start;
     }
   }
 

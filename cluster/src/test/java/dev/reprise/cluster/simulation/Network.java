@@ -54,6 +54,8 @@ final class Network {
     if (message instanceof ControlMessage.Steer steer && steer.barrier() != null) {
       barrierHolds = steer.barrier().holds();
     }
+    hosts.get(from).messages++;
+    hosts.get(to).messages++;
     var way = new Way(from, to);
     if (from.equals(to) || loss == 0 || !time.chance(loss)) {
       queues.computeIfAbsent(way, _ -> new ArrayDeque<>()).add(message);
