@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import dev.reprise.state.Runs;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -87,14 +86,14 @@ public record Assignment(
             1, plan.tasks(operator.name()).stream().filter(it -> tasks.contains(it.id())).count());
   }
 
-  /** The same, less the runs of other nodes' tasks. */
+  /** The same, less the snapshots and runs that only other nodes need. */
   public Assignment lean() {
     return new Assignment(
         submission,
         plan,
         attempt,
         firstEpoch,
-        Runs.neededBy(tasks, plan, restore),
+        NeededSnapshots.of(tasks, plan, restore),
         tasks,
         capture,
         restoredPlan,
