@@ -15,6 +15,10 @@ final class Feed {
   private Bytes records = Bytes.EMPTY;
   private long[] numbers = new long[256];
   private int count;
+
+  /** How many of the records have been played. */
+  int played;
+
   private long added;
 
   /** Starts the count of added records, on which their random values depend. */
@@ -27,6 +31,7 @@ final class Feed {
     joined.clear();
     var _ = stamps.take();
     count = 0;
+    played = 0;
   }
 
   /** Takes the stamps of the records that are appended next, from {@code first} on, if any. */

@@ -74,10 +74,8 @@ final class KeyedRun extends TaskRun {
 
   private @Nullable Capture capture;
 
-  /** The step whose readings the feed's records get, and how many of those have been played. */
+  /** The step whose readings the feed's records get. */
   private Step current = Step.watermarks(0, Long.MIN_VALUE, Long.MIN_VALUE);
-
-  private int fed;
 
   /** Whether that step is one of production's. */
   private boolean placed;
@@ -260,7 +258,6 @@ final class KeyedRun extends TaskRun {
 
   private void begin(Step step, boolean isProductions) throws IOException {
     current = step;
-    fed = 0;
     placed = isProductions;
     hurried = productionIsBehind() || (isProductions && hasProductionsDueTimers());
     departures().begin(step);
@@ -274,13 +271,13 @@ final class KeyedRun extends TaskRun {
 
   private void take(Step step, LogEntry.Input batch) throws IOException {
     if (driver == null) {
-      scheduler().take(step, batch, departures().clock);
-      feed(
-          new LogEntry.Input(
-              batch.channel(),
-              batch.channelWatermark(),
-              batch.watermark(),
-              scheduler().feed.records()));
+      for (LogEntry.Input earlier : scheduler().earlier(batch)) {
+        LogEntry.Input instead = inPlaceOf(step, earlier);
+        if (instead.records().length() > 0) {
+          feed(instead);
+        }
+      }
+      feed(inPlaceOf(step, batch));
     } else {
       boolean moves = isMove(step);
       scheduler().deliver(step, batch, departures().clock);
@@ -294,6 +291,12 @@ final class KeyedRun extends TaskRun {
         var _ = receive();
       }
     }
+  }
+
+  private LogEntry.Input inPlaceOf(Step step, LogEntry.Input batch) throws IOException {
+    var _ = scheduler().take(step, batch, departures().clock);
+    return new LogEntry.Input(
+        batch.channel(), batch.channelWatermark(), batch.watermark(), scheduler().feed.records());
   }
 
   private void checkDraws(Step timers) {
@@ -384,11 +387,13 @@ final class KeyedRun extends TaskRun {
   /** Plays a cause that has the next of the feed's records. */
   private void feed(LogEntry.Cause cause) throws IOException {
     Feed feed = scheduler().feed;
-    int first = fed;
+    int first = feed.played;
     Step played =
         handled(play(new Step(0, 0, feed.numbers(first), cause, current.result(), List.of())));
-    fed += played.events();
-    if (first == 0 && fed == feed.count() && feed.is(current.firstEvent(), current.events())) {
+    feed.played += played.events();
+    if (first == 0
+        && feed.played == feed.count()
+        && feed.is(current.firstEvent(), current.events())) {
       departures().addWhole(played);
     } else {
       departures().add(played, index -> feed.number(first + index));

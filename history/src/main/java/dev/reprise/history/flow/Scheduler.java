@@ -187,7 +187,7 @@ final class Scheduler {
   }
 
   /** The watermarks that came with a batch, as batches that left production's own as it was. */
-  private List<LogEntry.Input> earlier(LogEntry.Input batch) {
+  List<LogEntry.Input> earlier(LogEntry.Input batch) {
     List<LogEntry.Input> batches = new ArrayList<>();
     for (var all = new ChannelWatermarks(batch.earlier(), recordedChannels); all.next(); ) {
       batches.add(
@@ -199,8 +199,7 @@ final class Scheduler {
   private void deliver(
       Step step, LogEntry.Input batch, long clock, long reached, boolean inStep, boolean rises)
       throws IOException {
-    feed.clear();
-    ChannelCursor channel = takeOne(step, batch, clock);
+    ChannelCursor channel = take(step, batch, clock);
     if (channel == null) {
       return;
     }
@@ -242,16 +241,8 @@ final class Scheduler {
   }
 
   /** Puts the records that stand in place of a batch into the feed, and delivers nothing. */
-  void take(Step step, LogEntry.Input batch, long clock) throws Damaged {
+  @Nullable ChannelCursor take(Step step, LogEntry.Input batch, long clock) throws Damaged {
     feed.clear();
-    for (LogEntry.Input earlier : earlier(batch)) {
-      var _ = takeOne(step, earlier, clock);
-    }
-    var _ = takeOne(step, batch, clock);
-  }
-
-  private @Nullable ChannelCursor takeOne(Step step, LogEntry.Input batch, long clock)
-      throws Damaged {
     was = Math.max(was, batch.watermark());
     ChannelCursor channel = byRecordedChannel.get(batch.channel());
     if (channel != null && notRun.contains(channel)) {
