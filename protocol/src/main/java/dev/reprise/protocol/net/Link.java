@@ -12,8 +12,11 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +43,17 @@ final class Link {
 
   private final CompletableFuture<Void> settled = new CompletableFuture<>();
 
+  // Tasks take no lock here. One that waited for it would keep the network's thread waiting too,
+  // for as long as it then queued for a core.
+  private final Queue<Stream> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean flushQueued = new AtomicBoolean();
+  private volatile boolean timerRunning;
+  private volatile @Nullable Channel writtenTo;
+
   // The rest is guarded by this.
   private final Queue<Consumer<PacketWriter>> messages = new ArrayDeque<>();
   private final Set<Stream> streams = new HashSet<>();
-  private final Queue<Stream> waiting = new ArrayDeque<>();
 
   /** The first is written to. There is a second only if both ends called at the same moment. */
   private final List<Channel> sockets = new ArrayList<>();
@@ -51,11 +61,8 @@ final class Link {
   /** A large batch of which some has been sent. Only messages pass it. */
   private @Nullable Sending sending;
 
-  private long queuedBytes;
   private boolean called;
   private boolean answered;
-  private boolean flushQueued;
-  private boolean timerRunning;
   private @Nullable String closeReason;
 
   Link(Transport transport, Member remote, boolean onlyMessages) {
@@ -103,6 +110,7 @@ final class Link {
       return;
     }
     sockets.add(socket);
+    writtenTo = sockets.getFirst();
     settled.complete(null);
     flushSoon();
   }
@@ -156,12 +164,11 @@ final class Link {
     settled.complete(null);
   }
 
-  synchronized void flushSoon() {
-    if (flushQueued || sockets.isEmpty()) {
+  void flushSoon() {
+    Channel socket = writtenTo;
+    if (socket == null || flushQueued.getAndSet(true)) {
       return;
     }
-    flushQueued = true;
-    Channel socket = sockets.getFirst();
     try {
       socket.eventLoop().execute(() -> flush(socket, false));
     } catch (RejectedExecutionException e) {
@@ -184,14 +191,16 @@ final class Link {
       if (onTimer) {
         timerRunning = false;
       } else {
-        flushQueued = false;
+        flushQueued.set(false);
       }
       while (!messages.isEmpty() && !packet.isFull()) {
         messages.remove().accept(packet);
       }
       boolean hasData = socket.isWritable() && takeFromStreams();
       startTimer = hasData && !timerRunning;
-      timerRunning |= startTimer;
+      if (startTimer) {
+        timerRunning = true;
+      }
       tick = startTimer ? shortestTickNanos() : 0;
       if (packet.isFull()) {
         flushSoon();
@@ -219,17 +228,20 @@ final class Link {
     while (!waiting.isEmpty() && !packet.isFull()) {
       Stream stream = waiting.remove();
       packet.attempt(stream.attempt);
-      do {
-        Frame frame = stream.frames.remove();
-        queuedBytes -= frame.bytes();
+      for (Frame frame; !packet.isFull() && (frame = stream.frames.poll()) != null; ) {
+        queuedBytes.addAndGet(-frame.bytes());
+        if (stream.closed) {
+          continue;
+        }
         if (frame instanceof Delivery large && large.bytes() > 2 * PacketWriter.FULL_BYTES) {
           sendMore(new Sending(stream.attempt, large, 0));
         } else {
           frame.writeTo(packet);
         }
-      } while (!stream.frames.isEmpty() && !packet.isFull());
+      }
+      stream.inLine.set(false);
       if (!stream.frames.isEmpty()) {
-        waiting.add(stream);
+        stream.joinLine();
       }
     }
     return any;
@@ -297,8 +309,9 @@ final class Link {
     private final String attempt;
     private final Consumer<String> onLoss;
     private final LongSupplier tickNanos;
-    private final Queue<Frame> frames = new ArrayDeque<>();
-    private boolean closed;
+    private final Queue<Frame> frames = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean inLine = new AtomicBoolean();
+    private volatile boolean closed;
 
     private Stream(String attempt, Consumer<String> onLoss, LongSupplier tickNanos) {
       this.tickNanos = tickNanos;
@@ -328,21 +341,23 @@ final class Link {
     }
 
     private void add(Frame frame) {
-      synchronized (Link.this) {
-        if (closed) {
-          return;
-        }
-        if (frames.isEmpty()) {
-          waiting.add(this);
-        }
-        frames.add(frame);
-        queuedBytes += frame.bytes();
-        if (sockets.isEmpty()) {
-          call();
-        } else if ((!timerRunning || queuedBytes >= PacketWriter.FULL_BYTES)
-            && sockets.getFirst().isWritable()) {
-          flushSoon();
-        }
+      if (closed) {
+        return;
+      }
+      long queued = queuedBytes.addAndGet(frame.bytes());
+      frames.add(frame);
+      joinLine();
+      Channel socket = writtenTo;
+      if (socket == null) {
+        call();
+      } else if ((!timerRunning || queued >= PacketWriter.FULL_BYTES) && socket.isWritable()) {
+        flushSoon();
+      }
+    }
+
+    private void joinLine() {
+      if (!inLine.getAndSet(true)) {
+        waiting.add(this);
       }
     }
 
@@ -360,9 +375,9 @@ final class Link {
           return false;
         }
         closed = true;
-        frames.forEach(frame -> queuedBytes -= frame.bytes());
-        frames.clear();
-        waiting.remove(this);
+        for (Frame frame; (frame = frames.poll()) != null; ) {
+          queuedBytes.addAndGet(-frame.bytes());
+        }
         streams.remove(this);
         unneeded = streams.isEmpty() && sockets.isEmpty() && !called && !answered;
       }

@@ -96,6 +96,11 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   }
 
   @Override
+  public void batchesCut(Member node) {
+    disconnections.add("batches");
+  }
+
+  @Override
   public void deliver(int task, int channel, Batch batch) {
     received.add(
         new Delivered(

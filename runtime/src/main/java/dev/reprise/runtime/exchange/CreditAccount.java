@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The credit that one node's producers have with one consumer. Batches that find none wait here,
@@ -30,6 +31,7 @@ final class CreditAccount {
   private final int consumer;
   private final int window;
   private final EarnedCredit earned;
+  private final PollingLock lock = new PollingLock();
 
   /** The first is the slowest producer's, and counts all earlier ones too. */
   private final List<EpochSpending> epochs = new ArrayList<>(2);
@@ -45,17 +47,24 @@ final class CreditAccount {
   }
 
   /** Sends a batch as soon as there is any credit, and then tells its outlet. */
-  synchronized void send(Outlet from, Batch batch) {
-    spendingOf(from.epoch()).waiting.add(new Unsent(from, batch, Credit.cost(batch)));
-    sendWaiting();
-    if (from.isWaiting()) {
-      earned.review(granted, window);
-      sendWaiting();
+  void send(Outlet from, Batch batch) {
+    var unsent = new Unsent(from, batch, Credit.cost(batch));
+    Unsent first;
+    try (var _ = lock.hold()) {
+      spendingOf(from.epoch()).waiting.add(unsent);
+      first = admit();
+      if (first == null) {
+        earned.review(granted, window);
+        first = admit();
+      }
     }
+    sendWaiting(first);
   }
 
-  synchronized void sendAtOnce(Outlet from, Batch batch) {
-    spendingOf(from.epoch()).inFlight += Credit.cost(batch);
+  void sendAtOnce(Outlet from, Batch batch) {
+    try (var _ = lock.hold()) {
+      spendingOf(from.epoch()).inFlight += Credit.cost(batch);
+    }
     node.deliver(consumer, from.channel(), batch);
   }
 
@@ -66,38 +75,56 @@ final class CreditAccount {
     return epochs.get((int) (epoch - epochs.getFirst().epoch));
   }
 
-  private void sendWaiting() {
+  /** Takes the first batch that has credit, and spends that. */
+  private @Nullable Unsent admit() {
     long left = window + (long) earned.bytes();
     for (EpochSpending epoch : epochs) {
-      while (epoch.inFlight < left && !epoch.waiting.isEmpty()) {
-        Unsent next = epoch.waiting.remove();
-        epoch.inFlight += next.cost;
-        node.deliver(consumer, next.from.channel(), next.batch);
-        next.from.sent();
+      if (epoch.inFlight < left && !epoch.waiting.isEmpty()) {
+        epoch.inFlight += epoch.waiting.element().cost;
+        return epoch.waiting.remove();
       }
       left -= epoch.inFlight;
+    }
+    return null;
+  }
+
+  private void sendWaiting(@Nullable Unsent first) {
+    for (Unsent next = first; next != null; ) {
+      node.deliver(consumer, next.from.channel(), next.batch);
+      next.from.sent();
+      try (var _ = lock.hold()) {
+        next = admit();
+      }
     }
   }
 
   /** The consumer can have taken nothing of a later epoch than the slowest producer's. */
-  synchronized void grant(int bytes) {
-    granted += bytes;
-    epochs.getFirst().inFlight -= bytes;
-    sendWaiting();
+  void grant(int bytes) {
+    Unsent first;
+    try (var _ = lock.hold()) {
+      granted += bytes;
+      epochs.getFirst().inFlight -= bytes;
+      first = admit();
+    }
+    sendWaiting(first);
   }
 
   /** What is in flight beyond the credit, as a producer in this epoch counts it. */
-  synchronized long overdraft(long epoch) {
-    long inFlight = 0;
-    for (EpochSpending each : epochs) {
-      inFlight += each.epoch <= epoch ? each.inFlight : 0;
+  long overdraft(long epoch) {
+    try (var _ = lock.hold()) {
+      long inFlight = 0;
+      for (EpochSpending each : epochs) {
+        inFlight += each.epoch <= epoch ? each.inFlight : 0;
+      }
+      return Math.max(0, inFlight - window - earned.bytes());
     }
-    return Math.max(0, inFlight - window - earned.bytes());
   }
 
   /** Says that the slowest producer is about to send its barrier. */
-  synchronized void endEpoch() {
-    spendingOf(epochs.getFirst().epoch + 1).inFlight += epochs.getFirst().inFlight;
-    epochs.removeFirst();
+  void endEpoch() {
+    try (var _ = lock.hold()) {
+      spendingOf(epochs.getFirst().epoch + 1).inFlight += epochs.getFirst().inFlight;
+      epochs.removeFirst();
+    }
   }
 }

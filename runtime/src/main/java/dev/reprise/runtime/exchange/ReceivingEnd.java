@@ -77,7 +77,9 @@ final class ReceivingEnd {
   /** How many barriers each producer has sent. Its batches follow them, and so need no lock. */
   private final long[] epochOf;
 
-  // The rest is guarded by this.
+  /** Guards the rest. */
+  private final PollingLock lock = new PollingLock();
+
   private final BitSet heard = new BitSet();
   private final List<OpenEpoch> open = new ArrayList<>();
 
@@ -128,7 +130,24 @@ final class ReceivingEnd {
     consumer(consumer).add(new Arrival(channel, batch, clock.nanos(), itsEpoch, Carriage.DIRECT));
   }
 
-  synchronized void announce(int producer, long said, @Nullable Barrier barrier) {
+  void announce(int producer, long said, @Nullable Barrier barrier) {
+    long wait;
+    try (var _ = lock.hold()) {
+      if (!hear(producer, said, barrier) || floorIsDue) {
+        return;
+      }
+      wait = nextFloorAt - clock.nanos();
+      if (wait <= 0) {
+        raiseFloor();
+        return;
+      }
+      floorIsDue = true;
+    }
+    delays.after(wait, this::raiseDueFloor);
+  }
+
+  /** Returns whether the floor may have risen. */
+  private boolean hear(int producer, long said, @Nullable Barrier barrier) {
     OpenEpoch its = openEpoch(epochOf[producer]);
     long before = its.said[producer];
     its.said[producer] = said;
@@ -140,9 +159,6 @@ final class ReceivingEnd {
       tellAll(producer, said);
       // The floor may now rise from a lower start, or without the producer that held it down.
       floor = Long.MIN_VALUE;
-      raiseFloorSoon();
-    } else if (said > before && before <= floor) {
-      raiseFloorSoon();
     }
     if (barrier != null) {
       openEpoch(++epochOf[producer]).said[producer] = said;
@@ -150,6 +166,7 @@ final class ReceivingEnd {
         align(barrier);
       }
     }
+    return floor == Long.MIN_VALUE || (said > before && before <= floor);
   }
 
   private OpenEpoch openEpoch(long number) {
@@ -180,7 +197,6 @@ final class ReceivingEnd {
     consumers.forEach(it -> it.add(arrival));
     epoch++;
     floor = Long.MIN_VALUE;
-    raiseFloorSoon();
   }
 
   private Arrival summary(ChannelWatermarks.Writer watermarks, @Nullable Barrier barrier) {
@@ -189,20 +205,14 @@ final class ReceivingEnd {
         shuffle.firstChannel(), batch, clock.nanos(), epoch, Carriage.SUMMARY, watermarks.take());
   }
 
-  private void raiseFloorSoon() {
-    if (!floorIsDue) {
-      long wait = nextFloorAt - clock.nanos();
-      if (wait > 0) {
-        floorIsDue = true;
-        delays.after(wait, this::raiseFloor);
-      } else {
-        raiseFloor();
-      }
+  private void raiseDueFloor() {
+    try (var _ = lock.hold()) {
+      floorIsDue = false;
+      raiseFloor();
     }
   }
 
-  private synchronized void raiseFloor() {
-    floorIsDue = false;
+  private void raiseFloor() {
     nextFloorAt = clock.nanos() + periodNanos;
     long[] said = open.getFirst().said;
     long lowest = Long.MAX_VALUE;
@@ -231,11 +241,13 @@ final class ReceivingEnd {
 
   /** Gives a consumer that has taken its floor any that it has missed since. */
   @SuppressWarnings("ReferenceEquality")
-  synchronized void tookFloor(int index) {
-    LocalConsumer consumer = consumer(index);
-    consumer.floor = consumer.floor == lastFloor ? null : lastFloor;
-    if (consumer.floor != null) {
-      consumer.add(consumer.floor);
+  void tookFloor(int index) {
+    try (var _ = lock.hold()) {
+      LocalConsumer consumer = consumer(index);
+      consumer.floor = consumer.floor == lastFloor ? null : lastFloor;
+      if (consumer.floor != null) {
+        consumer.add(consumer.floor);
+      }
     }
   }
 }

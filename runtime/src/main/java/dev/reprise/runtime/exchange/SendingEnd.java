@@ -2,7 +2,6 @@ package dev.reprise.runtime.exchange;
 
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +23,7 @@ final class SendingEnd {
   private final int producers;
 
   /** How many of them have ended each epoch that some have yet to end. */
-  private final Map<Long, Integer> ended = new HashMap<>();
+  private final Map<Long, Integer> ended = new ConcurrentHashMap<>();
 
   private final List<Peer> nodes;
   private final List<Outlet> outlets = new CopyOnWriteArrayList<>();
@@ -62,7 +61,7 @@ final class SendingEnd {
   }
 
   /** Must come after a producer's last batch of an epoch, and before its barrier. */
-  synchronized void endEpoch(long epoch) {
+  void endEpoch(long epoch) {
     if (ended.merge(epoch, 1, Integer::sum) == producers) {
       ended.remove(epoch);
       accounts.forEach(CreditAccount::endEpoch);
@@ -81,12 +80,9 @@ final class SendingEnd {
     }
   }
 
-  private synchronized void pause(int consumer, boolean pause) {
-    boolean before = paused();
+  private void pause(int consumer, boolean pause) {
     var _ = pause ? pausing.add(consumer) : pausing.remove(consumer);
-    if (paused() != before) {
-      outlets.forEach(Outlet::wake);
-    }
+    outlets.forEach(Outlet::wake);
   }
 
   long consumersWatermark() {
