@@ -67,7 +67,7 @@ final class SourceRunner extends TaskRunner {
   private final String url;
   private final InputUrl input;
   private final SourceLeadLimit lead;
-  private final PollSchedule schedule = new PollSchedule(System.nanoTime());
+  private final PollSchedule schedule;
   private final RateLimit rate = new RateLimit();
 
   /** The idle partitions that have not had their turn. */
@@ -138,7 +138,9 @@ final class SourceRunner extends TaskRunner {
             Connectors.isFolder(url) ? FolderUrl.parse(url).folder() : "",
             owner.uploads,
             () -> objectName(Layout.Kind.SEEN));
-    this.lead = new SourceLeadLimit(owner.assignment.tasksOf(self.operator()));
+    int here = owner.assignment.tasksOf(self.operator());
+    this.lead = new SourceLeadLimit(here);
+    this.schedule = new PollSchedule(System.nanoTime(), here / Carriers.CORES);
     this.hasPartitions = self.index() < self.operator().partitions().size();
   }
 

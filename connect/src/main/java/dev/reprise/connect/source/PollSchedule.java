@@ -18,6 +18,7 @@ public final class PollSchedule {
   private static final long LONGEST_SWEEP_NANOS = 10_000_000;
 
   private final BitSet done = new BitSet();
+  private final long shortestPauseNanos;
   private long pauseNanos = SHORTEST_PAUSE_NANOS;
   private long startedAt;
   private long askedAt;
@@ -31,6 +32,12 @@ public final class PollSchedule {
   private boolean started;
 
   public PollSchedule(long now) {
+    this(now, 1);
+  }
+
+  /** With many sources for each core, each looks less often, so that together they cost no more. */
+  public PollSchedule(long now, int sourcesACore) {
+    this.shortestPauseNanos = SHORTEST_PAUSE_NANOS * Math.clamp(sourcesACore / 2, 1, 25);
     this.startedAt = now - pauseNanos;
   }
 
@@ -73,7 +80,7 @@ public final class PollSchedule {
   /** Ends the sweep, and returns the nanoseconds to wait, which are at least 1. */
   public long end(long now) {
     long next = lines == 0 ? pauseNanos * 5 / 4 : pauseNanos / (lines + 1);
-    pauseNanos = Math.clamp(next, SHORTEST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+    pauseNanos = Math.clamp(next, shortestPauseNanos, LONGEST_PAUSE_NANOS);
     lines = 0;
     ended = true;
     return Math.max(1, startedAt + pauseNanos - now);
