@@ -27,7 +27,8 @@ class FleetScaleTest {
   private final List<String> names = new ArrayList<>();
 
   /** For each simulated second. */
-  private record Load(double controllerMillis, long controllerMessages, long messages, long calls) {}
+  private record Load(
+      double controllerMillis, long controllerMessages, long messages, long calls) {}
 
   /** Most pipelines are narrow, and a few are wide. */
   private static int width(int pipeline) {

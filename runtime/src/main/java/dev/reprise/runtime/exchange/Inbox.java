@@ -267,7 +267,8 @@ public final class Inbox {
     for (var all = new ChannelWatermarks(summary.earlier, channels.size()); all.next(); ) {
       boolean idle = Idleness.is(all.watermark());
       anyIdle |= idle;
-      if (idle == watermarks.saidIdle(all.channel()) || watermarks.of(all.channel()) == Long.MAX_VALUE) {
+      if (idle == watermarks.saidIdle(all.channel())
+          || watermarks.of(all.channel()) == Long.MAX_VALUE) {
         if (channel >= 0) {
           earlier.add(channel, said);
         }
