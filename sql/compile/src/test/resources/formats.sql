@@ -92,3 +92,9 @@ SELECT * FROM t;
 -- in: 2,x,y
 --> [1, null]
 --> [null, b]
+
+CREATE TABLE t (a INT, b STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+CREATE TABLE o LIKE t;
+INSERT INTO o /*+ OPTIONS('format' = 'csv', 'csv.field-delimiter' = '|') */ SELECT x.* FROM t /*+ OPTIONS('format' = 'csv') */ AS x;
+-- in: 1,b
+--> 1|b

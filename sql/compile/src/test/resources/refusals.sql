@@ -40,8 +40,8 @@ SELECT id FROM orders ORDER BY id;
 SELECT /*+ STATE_TTL('orders' = '1d') */ id FROM orders;
 --> line 2, column 8: the hint STATE_TTL is not supported
 
-SELECT id FROM orders /*+ OPTIONS('path' = 'x') */;
---> line 2, column 23: the hint OPTIONS is not supported
+SELECT id FROM orders /*+ OPTIONS('pth' = 'x') */;
+--> line 1, column 1: the option 'pth' is not supported
 
 SELECT id FROM orders TABLESAMPLE BERNOULLI(10);
 --> line 2, column 1: SAMPLE is not supported
@@ -120,3 +120,6 @@ INSERT INTO o SELECT UUID() FROM rates;
 
 CREATE FUNCTION f AS 'com.example.Missing';
 --> line 2, column 1: can't find the class com.example.Missing; name its jar with USING JAR or ADD JAR
+
+SELECT DATE_FORMAT(ts, 'é bad') FROM orders;
+--> line 2, column 8: Unknown pattern letter: b

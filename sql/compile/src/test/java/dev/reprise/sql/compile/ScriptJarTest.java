@@ -10,6 +10,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,45 @@ public class ScriptJarTest {
               "+I[2, text, 2027-01-02 12:00:00.000000, a]",
               "+I[2, text, 2027-01-02 12:00:00.000000, b]",
               "+I[null, none, null, null]");
+    }
+  }
+
+  /** A user's aggregate: the distinct words, in order. */
+  public static final class Words {
+    /** How often each has been seen. */
+    public static final class Seen {
+      final Map<String, Integer> counts = new TreeMap<>();
+    }
+
+    public Seen createAccumulator() {
+      return new Seen();
+    }
+
+    public void accumulate(Seen seen, String word) {
+      seen.counts.merge(word, 1, Integer::sum);
+    }
+
+    public void retract(Seen seen, String word) {
+      seen.counts.compute(word, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    public String getValue(Seen seen) {
+      return String.join(" ", seen.counts.keySet());
+    }
+  }
+
+  @Test
+  void aUsersAggregateTakesRetractions() {
+    var script =
+        SqlScript.of(
+            """
+            CREATE FUNCTION words AS 'dev.reprise.sql.compile.ScriptJarTest$Words';
+            CREATE TABLE t (k INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+            SELECT words(s) FROM (SELECT MAX(w) AS s FROM t, LATERAL TABLE(SPLIT(s, ' ')) AS u (w) GROUP BY k);
+            """);
+    try (var test = TestPipeline.of(script).parallelism(1)) {
+      assertThat(test.sendLines("t", "1,b\n2,a c").lines("result"))
+          .containsExactly("+I[b]", "-D[b]", "+I[a b]", "-D[a b]", "+I[b]", "-D[b]", "+I[b c]");
     }
   }
 

@@ -127,7 +127,7 @@ class ScriptUpgradeTest {
                 .get();
     assertThat(script.parts())
         .extracting(Scripted.Part::meaning)
-        .containsExactly("b7b4fe40d54bd11de9e28ce498c44db8");
+        .containsExactly("9d566775cd5890787c3d32f6731c9dcb");
   }
 
   private static TestPipeline running(String query) {

@@ -17,6 +17,7 @@ import java.lang.reflect.Method;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -98,8 +99,18 @@ record CallCode(JavaSource source, CastCode casts) {
                     casts.cast(arguments.get(i), fit.arguments().get(i)),
                     JavaTimes.typeFor(fit.arguments().get(i))))
             .toList();
+    String call =
+        fit.method().getReturnType() != void.class
+            ? "return %s.eval(%s);"
+            : source.type(fit.result())
+                + " all = new ArrayList<>(); %s.setCollector(new"
+                + " org.apache.flink.api.common.functions.util.ListCollector<>(all));"
+                + " %1$s.eval(%s); return all;";
     String statements =
-        "try { return %s.eval(%s); } catch (RuntimeException e) { throw e; } catch (Exception e) { throw new IllegalStateException(e); }"
+        ("try { "
+                + call
+                + " } catch (RuntimeException e) { throw e; } catch (Exception e) { throw new"
+                + " IllegalStateException(e); }")
             .formatted(
                 source.instanceOf(function.type()),
                 JavaSource.list(
@@ -139,13 +150,26 @@ record CallCode(JavaSource source, CastCode casts) {
       return null;
     } else if (!isSymbol(argument)) {
       return argument.code().matches("\"[^\"]*\"")
-          ? source.constant(type.getCanonicalName(), parsed(argument, parameter))
+          ? source.constant(type.getCanonicalName(), parsed(checked(argument, type), parameter))
           : null;
     } else if (Stream.of(type.getEnumConstants())
         .noneMatch(it -> it.toString().equals(argument.code()))) {
       throw SqlRefused.unsupported(Place.UNKNOWN, argument.code());
     }
     return type.getCanonicalName() + "." + argument;
+  }
+
+  /** Refuses a literal that is no valid pattern of this class. */
+  private static JavaValue checked(JavaValue literal, Class<?> type) {
+    try {
+      type.getMethod("of", String.class).invoke(null, JavaSource.unquote(literal.code()));
+      return literal;
+    } catch (ReflectiveOperationException e) {
+      throw new SqlRefused(
+          Place.UNKNOWN,
+          String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+          e);
+    }
   }
 
   private static String parsed(JavaValue argument, AnnotatedType parameter) {

@@ -51,6 +51,8 @@ public final class ExpressionCode {
       case RexLiteral literal -> LiteralCode.of(literal, source);
       case RexFieldAccess access ->
           NestedCode.field(source, value(access.getReferenceExpr()), access.getField().getIndex());
+      case RexCall call when InList.of(call) instanceof InList list ->
+          list.contains(value(list.sought()), source);
       case RexCall call -> Place.of(call).blame(() -> call(call));
       default -> throw SqlRefused.unsupported(Place.UNKNOWN, "the expression " + node);
     };
@@ -62,7 +64,9 @@ public final class ExpressionCode {
   }
 
   private String is(RexNode condition, boolean truth) {
-    if (condition instanceof RexCall call && (call.isA(SqlKind.AND) || call.isA(SqlKind.OR))) {
+    if (condition instanceof RexCall call
+        && (call.isA(SqlKind.AND) || call.isA(SqlKind.OR))
+        && InList.of(call) == null) {
       return balanced(
           call.getOperands().stream().map(it -> is(it, truth)).toList(),
           call.isA(SqlKind.AND) == truth ? "(%s && %s)" : "(%s || %s)");
@@ -176,6 +180,7 @@ public final class ExpressionCode {
     }
     return switch (name) {
       case "SIMILAR TO" -> calls.builtIn("SIMILAR_TO", values, type);
+      case "COALESCE" -> firstPresent(values, type);
       case "||" -> calls.builtIn("CONCAT", values, type);
       case "CARDINALITY" ->
           source.strict(values.getFirst(), it -> JavaValue.notNull(it + ".size()", type));
@@ -201,6 +206,19 @@ public final class ExpressionCode {
       throw SqlRefused.unsupported(Place.UNKNOWN, "CAST with FORMAT");
     }
     return casts.cast(value, call.getType());
+  }
+
+  /** Each value is computed once, and only if all before it are NULL. */
+  private JavaValue firstPresent(List<JavaValue> values, RelDataType type) {
+    JavaValue first = casts.cast(values.getFirst(), type);
+    if (values.size() == 1 || !first.isNullable()) {
+      return first;
+    }
+    JavaValue rest = firstPresent(values.subList(1, values.size()), type);
+    return new JavaValue(
+        "((%s) Truths.<%s>orElse(%s, () -> %s))"
+            .formatted(source.type(rest.type()), source.boxedType(type), first, rest),
+        rest.type());
   }
 
   private JavaValue same(List<JavaValue> values) {

@@ -7,6 +7,7 @@ import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactoryImpl;
@@ -50,6 +52,14 @@ public final class JavaSource {
     return literal.append('"').toString();
   }
 
+  /** The text of one literal that {@link #quote} gave. */
+  static String unquote(String literal) {
+    return Pattern.compile("\\\\u(....)")
+        .matcher(literal.substring(1, literal.length() - 1))
+        .replaceAll(it -> Character.toString(HexFormat.fromHexDigits(it.group(1))))
+        .translateEscapes();
+  }
+
   /** The items with commas between them, as for a call. */
   public static String list(List<?> items) {
     return items.stream().map(Object::toString).collect(joining(", "));
@@ -69,7 +79,7 @@ public final class JavaSource {
   }
 
   /** The instance of a user's class that each task has to itself. */
-  String instanceOf(Class<?> type) {
+  public String instanceOf(Class<?> type) {
     userClasses.add(type);
     return member("user", "private final %s # = new %1$s();".formatted(type.getCanonicalName()));
   }

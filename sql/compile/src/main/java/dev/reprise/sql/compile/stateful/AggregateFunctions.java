@@ -5,6 +5,7 @@ import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.compile.stateful.TotalsCode.Slot;
+import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -32,6 +33,12 @@ record AggregateFunctions(
     boolean retracts) {
   /** Adds the call to the totals. Returns what makes its result, once their record is known. */
   Function<RowClass, JavaValue> add() {
+    if (call.user() instanceof UserAggregate own) {
+      return call.place()
+          .blame(() ->
+              new UserAggregateCode(t, own, arguments)
+                  .addTo(totals, "own_" + number, counts, retracts));
+    }
     return switch (call.function()) {
       case "COUNT", "ROW_NUMBER" -> {
         Slot count = count();

@@ -3,7 +3,9 @@ package dev.reprise.sql.plan.catalog;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.calcite.rex.RexNode;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,28 @@ public record Table(
   /** A new copy, of which nothing has been asked yet. */
   public TableOptions options() {
     return new TableOptions(place(), definition.options());
+  }
+
+  /** The table as an OPTIONS hint has it. */
+  public Table withOptions(Map<String, String> hinted) {
+    List<Statement.Setting> options = new ArrayList<>(definition.options());
+    hinted.forEach((key, value) -> options.add(new Statement.Setting(Place.UNKNOWN, key, value)));
+    return new Table(
+        new Statement.CreateTable(
+            place(),
+            name(),
+            false,
+            definition.columns(),
+            definition.watermark(),
+            definition.primaryKey(),
+            definition.partitionedBy(),
+            options,
+            null,
+            null),
+        stored,
+        columns,
+        primaryKey,
+        watermark);
   }
 
   public Changes changes() {

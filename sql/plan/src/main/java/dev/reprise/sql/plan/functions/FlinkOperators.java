@@ -28,6 +28,7 @@ import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlOperandTypeChecker;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeTransforms;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.SqlNameMatcher;
 import org.apache.calcite.sql2rel.SqlRexConvertletTable;
@@ -70,6 +71,10 @@ public final class FlinkOperators implements SqlOperatorTable {
               ReturnTypes.explicit(SqlTypes.nullable(STRING)),
               OperandTypes.STRING.or(OperandTypes.STRING_STRING)),
           SqlLibraryOperators.ARRAY_AGG,
+          SqlBasicFunction.create(
+              "COALESCE",
+              ReturnTypes.LEAST_RESTRICTIVE.andThen(SqlTypeTransforms.LEAST_NULLABLE),
+              OperandTypes.SAME_VARIADIC),
           SqlLibraryOperators.GREATEST,
           SqlLibraryOperators.IF,
           SqlLibraryOperators.IFNULL,

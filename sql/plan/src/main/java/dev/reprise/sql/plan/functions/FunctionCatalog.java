@@ -45,7 +45,7 @@ public final class FunctionCatalog implements Closeable {
           .sorted(Comparator.comparing(Overload::toString))
           .collect(Collectors.groupingBy(Overload::name));
 
-  private final Map<String, UserFunction> created = new HashMap<>();
+  private final Map<String, SqlOperator> created = new HashMap<>();
   private final List<Path> jars = new ArrayList<>();
   private final JarLoader loader = new JarLoader();
 
@@ -95,7 +95,7 @@ public final class FunctionCatalog implements Closeable {
         : SqlBasicFunction.create(name, resultOf(overloads), OperandTypes.VARIADIC);
   }
 
-  @Nullable UserFunction created(String name) {
+  @Nullable SqlOperator created(String name) {
     return created.get(name.toUpperCase(Locale.ROOT));
   }
 
@@ -131,7 +131,7 @@ public final class FunctionCatalog implements Closeable {
     statement.jars().forEach(this::addJar);
     try {
       Class<?> type = Class.forName(statement.className(), false, loader);
-      created.put(name, new UserFunction(name, type, UserFunctions.overloads(name, type)));
+      created.put(name, new UserFunctions(name, type).operator());
     } catch (ClassNotFoundException | NoClassDefFoundError e) {
       throw new SqlRefused(
           statement.place(),

@@ -9,13 +9,13 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlOperator;
 
-/** Finds the SQL types of a user's class by its {@code eval} methods. */
+/** Makes a function of a user's class, whose methods have the names that Flink gives them. */
 final class UserFunctions {
   private static final Map<String, String> TYPES =
       Map.ofEntries(
@@ -37,74 +37,108 @@ final class UserFunctions {
   private static final Map<String, String> RESULT_PRECISIONS =
       Map.of("DECIMAL", "(38, 18)", "TIMESTAMP", "(6)", "TIMESTAMP_LTZ", "(6)");
 
-  private UserFunctions() {}
+  private final String name;
+  private final Class<?> type;
+  private final List<Method> methods;
 
-  static List<Overload> overloads(String name, Class<?> type) {
+  UserFunctions(String name, Class<?> type) {
+    this.name = name;
+    this.type = type;
+    methods =
+        Stream.of(type.getMethods())
+            .filter(it -> !it.isBridge() && !isFlinks(it.getDeclaringClass()))
+            .sorted(Comparator.comparing(Method::toString))
+            .toList();
+  }
+
+  SqlOperator operator() {
     if (!Modifier.isPublic(type.getModifiers())
         || Modifier.isAbstract(type.getModifiers())
-        || Stream.of(type.getConstructors()).noneMatch(it -> it.getParameterCount() == 0)) {
-      throw refusal(type, "must be public, with a public constructor that has no parameters");
+        || Stream.of(type.getConstructors())
+            .noneMatch(it -> it.getParameterCount() == 0 && it.getExceptionTypes().length == 0)) {
+      throw refusal("must be public, with a public constructor that takes and throws nothing");
     }
-    List<Overload> overloads = new ArrayList<>();
-    for (Method method :
-        Stream.of(type.getMethods()).sorted(Comparator.comparing(Method::toString)).toList()) {
-      boolean own = !isFlinks(method.getDeclaringClass());
-      if (own && Stream.of(method.getParameterTypes()).anyMatch(UserFunctions::isFlinks)) {
-        throw refusal(type, "has the method " + method.getName() + ", which only Flink can call");
-      } else if (method.getName().equals("eval") && !method.isBridge()) {
-        String result = sqlType(method.getGenericReturnType(), type);
-        if (RESULT_PRECISIONS.containsKey(result)
-            && Stream.concat(Stream.of(method.getAnnotations()), Stream.of(type.getAnnotations()))
-                .anyMatch(it -> isFlinks(it.annotationType()))) {
-          throw refusal(
-              type,
-              "has a hint of Flink's for its result, which would be ignored; remove it, and CAST"
-                  + " the result");
-        }
-        List<String> parameters =
-            Stream.of(method.getParameters())
-                .map(it ->
-                    sqlType(
-                        it.isVarArgs() ? it.getType().componentType() : it.getParameterizedType(),
-                        type))
-                .toList();
-        overloads.add(
-            new Overload(
-                name, parameters, result + RESULT_PRECISIONS.getOrDefault(result, ""), method));
+    for (Method method : methods) {
+      if (Stream.of(method.getParameterTypes()).anyMatch(UserFunctions::isFlinks)) {
+        throw refusal("has the method " + method.getName() + ", which only Flink can call");
       }
     }
-    if (overloads.isEmpty()) {
-      throw refusal(type, "has no public method called eval; only scalar functions are supported");
+    if (!named("eval").isEmpty()) {
+      return new UserFunction(
+          name, type, named("eval").stream().map(it -> overload(it, 0, resultOf(it))).toList());
+    } else if (Stream.of("createAccumulator", "accumulate", "getValue")
+        .anyMatch(it -> named(it).isEmpty())) {
+      throw refusal(
+          "needs the public method eval, or else createAccumulator, accumulate and getValue");
     }
-    return overloads;
+    String result = resultOf(named("getValue").getFirst());
+    return new UserAggregate(
+        name,
+        type,
+        named("createAccumulator").getFirst().getReturnType(),
+        !named("retract").isEmpty(),
+        named("accumulate").stream().map(it -> overload(it, 1, result)).toList());
+  }
+
+  private List<Method> named(String method) {
+    return methods.stream().filter(it -> it.getName().equals(method)).toList();
+  }
+
+  private Overload overload(Method method, int skipped, String result) {
+    return new Overload(
+        name,
+        Stream.of(method.getParameters())
+            .skip(skipped)
+            .map(it ->
+                sqlType(it.isVarArgs() ? it.getType().componentType() : it.getParameterizedType()))
+            .toList(),
+        result,
+        method);
+  }
+
+  /** A subclass of Flink's TableFunction gives an array of what it collects. */
+  private String resultOf(Method method) {
+    if (method.getReturnType() == void.class
+        && type.getGenericSuperclass() instanceof ParameterizedType parent
+        && parent
+            .getTypeName()
+            .startsWith("org.apache.flink.table.functions.TableFunction<java.lang.")) {
+      return "ARRAY<" + sqlType(parent.getActualTypeArguments()[0]) + ">";
+    }
+    String result = sqlType(method.getGenericReturnType());
+    if (RESULT_PRECISIONS.containsKey(result)
+        && Stream.concat(Stream.of(method.getAnnotations()), Stream.of(type.getAnnotations()))
+            .anyMatch(it -> isFlinks(it.annotationType()))) {
+      throw refusal(
+          "has a hint of Flink's for its result, which would be ignored; remove it, and CAST the"
+              + " result");
+    }
+    return result + RESULT_PRECISIONS.getOrDefault(result, "");
   }
 
   private static boolean isFlinks(Class<?> type) {
     return type.getName().startsWith("org.apache.flink.");
   }
 
-  private static String sqlType(Type javaType, Class<?> owner) {
-    String name = null;
+  private String sqlType(Type javaType) {
+    String found = null;
     if (javaType instanceof Class<?> plain) {
-      name = TYPES.get(MethodType.methodType(plain).wrap().returnType().getName());
+      found = TYPES.get(MethodType.methodType(plain).wrap().returnType().getName());
     } else if (javaType instanceof ParameterizedType generic
-        && List.of(List.class, Map.class).contains(generic.getRawType())
-        && Stream.of(generic.getActualTypeArguments())
-            .allMatch(it -> it.getTypeName().startsWith("java.lang."))) {
-      name =
-          Stream.of(generic.getActualTypeArguments())
-              .map(it -> sqlType(it, owner))
-              .collect(
-                  joining(", ", generic.getRawType().equals(List.class) ? "ARRAY<" : "MAP<", ">"));
+        && generic.getTypeName().matches("java\\.util\\.(List|Map)<(java\\.lang\\.\\w+,? ?)+>")) {
+      Type[] parts = generic.getActualTypeArguments();
+      found =
+          Stream.of(parts)
+              .map(this::sqlType)
+              .collect(joining(", ", parts.length == 1 ? "ARRAY<" : "MAP<", ">"));
     }
-    if (name == null) {
-      throw refusal(
-          owner, "has an eval that uses " + javaType.getTypeName() + ", which has no SQL type");
+    if (found == null) {
+      throw refusal("takes or returns " + javaType.getTypeName() + ", which has no SQL type");
     }
-    return name;
+    return found;
   }
 
-  private static SqlRefused refusal(Class<?> type, String predicate) {
+  private SqlRefused refusal(String predicate) {
     return new SqlRefused(Place.UNKNOWN, "the class " + type.getName() + " " + predicate);
   }
 }

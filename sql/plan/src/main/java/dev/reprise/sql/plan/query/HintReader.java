@@ -15,7 +15,8 @@ import org.apache.calcite.sql.util.SqlShuttle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the hints out of a query. It notes NAME, passes over advice on speed, and refuses the rest.
+ * Takes the hints out of a query. It notes NAME, passes over advice on speed, and refuses all else
+ * but a table's OPTIONS.
  */
 final class HintReader extends SqlShuttle {
   private static final Set<String> ADVICE =
@@ -39,7 +40,9 @@ final class HintReader extends SqlShuttle {
         }
       }
       select.setHints(null);
-    } else if (call instanceof SqlHint hint) {
+    } else if (call instanceof SqlHint hint
+        && !(hint.getName().equalsIgnoreCase("OPTIONS")
+            && hint.getOptionFormat() == SqlHint.HintOptionFormat.KV_LIST)) {
       throw refusal(hint);
     }
     return super.visit(call);

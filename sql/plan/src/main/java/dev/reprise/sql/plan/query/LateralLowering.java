@@ -41,7 +41,7 @@ record LateralLowering(LogicalCorrelate join, PlanStep left, StepOrigin origin) 
     RexNode condition = Rex.and(conditions);
     if (right instanceof LogicalSnapshot snapshot) {
       int time = Rex.column(ofLeft(snapshot.getPeriod()));
-      if (time < 0) {
+      if (time < 0 || time >= split) {
         throw new SqlRefused(
             origin.place(), "FOR SYSTEM_TIME AS OF needs the time column of the left table");
       }

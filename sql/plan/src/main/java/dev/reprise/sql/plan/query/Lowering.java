@@ -42,7 +42,7 @@ final class Lowering {
   static PlanStep of(RelNode node, StepOrigin outer) {
     StepOrigin origin = Objects.requireNonNullElse(OriginHints.read(node), outer);
     return switch (node) {
-      case StepRel it -> it.rows.get();
+      case StepRel it -> it.rows();
       case WindowRel it ->
           new PlanStep.Window(it.origin, of(it.getInput(), origin), it.spec, it.time, it.partition);
       case LogicalValues it ->
@@ -158,7 +158,7 @@ final class Lowering {
       calls.add(
           new PlanStep.Call(
               place,
-              name,
+              call.getAggregation(),
               arguments,
               call.isDistinct(),
               call.ignoreNulls(),

@@ -4,6 +4,7 @@ import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.syntax.Place;
 import java.util.List;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.hint.HintPredicates;
 import org.apache.calcite.rel.hint.HintStrategyTable;
 import org.apache.calcite.rel.hint.Hintable;
 import org.apache.calcite.rel.hint.RelHint;
@@ -13,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class OriginHints {
   private static final String NAME = "ORIGIN";
 
-  /** Keeps Calcite from passing the hint on to other nodes. */
+  /** Keeps Calcite from passing the hint on to other nodes, and lets a table have OPTIONS. */
   static final HintStrategyTable STRATEGIES =
-      HintStrategyTable.builder().hintStrategy(NAME, (_, _) -> false).build();
+      HintStrategyTable.builder()
+          .hintStrategy(NAME, (_, _) -> false)
+          .hintStrategy("OPTIONS", HintPredicates.TABLE_SCAN)
+          .build();
 
   private OriginHints() {}
 

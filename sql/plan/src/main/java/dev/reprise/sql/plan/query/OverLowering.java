@@ -101,7 +101,7 @@ final class OverLowering {
       calls.add(
           new PlanStep.Call(
               Place.of(over).orElse(place),
-              over.getOperator().getName(),
+              over.getOperator(),
               arguments,
               over.isDistinct(),
               over.ignoreNulls(),

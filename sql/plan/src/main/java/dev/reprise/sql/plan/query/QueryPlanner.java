@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.config.CalciteConnectionConfig;
@@ -135,9 +137,12 @@ public final class QueryPlanner {
             joined, RelBuilder.proto(QueryConverter.AS_WRITTEN).create(cluster, null));
   }
 
-  /** Makes rows known by a name. They are asked for anew whenever a query reads them. */
-  public void addTable(String name, Supplier<PlanStep> rows) {
-    add(name, new StepRel(cluster, rows));
+  /**
+   * Makes rows known by a name. They are asked for anew whenever a query reads them, with the
+   * options of its hint.
+   */
+  public void addTable(String name, Function<Map<String, String>, PlanStep> rows) {
+    add(name, new StepRel(cluster, rows, Map.of()));
   }
 
   /** {@code columns} is empty, or gives each column another name. */
@@ -189,7 +194,7 @@ public final class QueryPlanner {
     var origin = new StepOrigin(Place.of(at), "");
     var rows = new PlanStep.Values(origin, columns, List.of());
     String name = "the table's stored columns";
-    addTable(name, () -> rows);
+    addTable(name, _ -> rows);
     try {
       var select =
           new SqlSelect(
@@ -272,6 +277,14 @@ public final class QueryPlanner {
 
     @Override
     public RelNode toRel(RelOptTable.ToRelContext context, RelOptTable table) {
+      Map<String, String> options = new TreeMap<>();
+      context.getTableHints().forEach(it -> options.putAll(it.kvOptions));
+      if (plan instanceof StepRel rows) {
+        return rows.withOptions(options);
+      } else if (!options.isEmpty()) {
+        throw SqlRefused.unsupported(
+            Place.UNKNOWN, "the hint OPTIONS on the view " + table.getQualifiedName().getLast());
+      }
       return copyOf(plan);
     }
 

@@ -88,6 +88,9 @@ final class WindowRewriter extends SqlShuttle {
     if (call.getKind() == SqlKind.COLLECTION_TABLE
         && WindowCall.kindOf(call.operand(0)) instanceof WindowSpec.Kind kind) {
       return tableFunction(kind, call.operand(0));
+    } else if (call.getKind() == SqlKind.COLLECTION_TABLE) {
+      // Any other table function gives an array.
+      return SqlStdOperatorTable.UNNEST.createCall(call.getParserPosition(), call.getOperandList());
     } else if (call.getKind() == SqlKind.LATERAL
         && original.<SqlNode>operand(0).getKind() != call.<SqlNode>operand(0).getKind()) {
       return call.operand(0);

@@ -1,6 +1,7 @@
 package dev.reprise.sql.plan.steps;
 
 import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
 
@@ -37,18 +39,26 @@ public sealed interface PlanStep {
   /**
    * One aggregate.
    *
-   * @param function its name in upper case, such as COUNT
    * @param arguments each is a column of the input, or a literal
    * @param filter a BOOLEAN column, or -1
    */
   record Call(
       Place place,
-      String function,
+      SqlOperator operator,
       List<RexNode> arguments,
       boolean distinct,
       boolean ignoreNulls,
       int filter,
-      Field result) {}
+      Field result) {
+    /** Its name in upper case, such as COUNT. */
+    public String function() {
+      return operator.getName();
+    }
+
+    public @Nullable UserAggregate user() {
+      return operator instanceof UserAggregate own ? own : null;
+    }
+  }
 
   /**
    * Reads some of a table's stored columns.

@@ -62,7 +62,7 @@ public final class Pruner {
           .map(it ->
               new PlanStep.Call(
                   it.place(),
-                  it.function(),
+                  it.operator(),
                   it.arguments().stream().map(this::in).toList(),
                   it.distinct(),
                   it.ignoreNulls(),

@@ -114,6 +114,8 @@ public final class QueryParser {
 
   /** Moves one token, or one whole cast. */
   private static void adapt(TokenCursor in, List<Token> out) {
+    in.accept("default_catalog", ".");
+    in.accept("default_database", ".");
     if (in.sees("CAST", "(") || in.sees("TRY_CAST", "(")) {
       out.add(in.take());
       out.add(in.take());

@@ -2,6 +2,8 @@ package dev.reprise.sql.plan.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Cuts a script into statements, and parses each. */
@@ -107,13 +109,18 @@ public final class ScriptParser {
     }
     in.expect("INTO");
     Statement.Name table = objectName(in);
-    if (in.sees("PARTITION") || in.sees("/*+")) {
-      throw SqlRefused.unsupported(
-          in.place(),
-          in.sees("PARTITION") ? "INSERT with PARTITION" : "a hint on the table of an INSERT");
+    Map<String, String> options = new TreeMap<>();
+    if (in.accept("/*+")) {
+      in.expect("OPTIONS");
+      in.list(() -> setting(in)).forEach(it -> options.put(it.key(), it.value()));
+      in.expect("*/");
+    }
+    if (in.sees("PARTITION")) {
+      throw SqlRefused.unsupported(in.place(), "INSERT with PARTITION");
     }
     List<Statement.Name> columns = in.sees("(") && !seesQuery() ? names(in) : List.of();
-    return new Statement.InsertClause(place, table, columns, QueryParser.query(in.until()));
+    return new Statement.InsertClause(
+        place, table, options, columns, QueryParser.query(in.until()));
   }
 
   private Statement create(Place place) {

@@ -62,7 +62,8 @@ public sealed interface Statement {
   record Name(Place place, String text) {}
 
   /** {@code columns} is empty unless the statement lists them. */
-  record InsertClause(Place place, Name table, List<Name> columns, SqlNode query) {}
+  record InsertClause(
+      Place place, Name table, Map<String, String> options, List<Name> columns, SqlNode query) {}
 
   record WatermarkClause(Name column, SqlNode expression) {}
 

@@ -3,7 +3,7 @@ package dev.reprise.sql.runtime.values;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** AND and OR, where NULL is unknown. The second operand is computed only if it matters. */
+/** AND, OR and COALESCE, where NULL is unknown. The second operand is computed only if it matters. */
 public final class Truths {
   private Truths() {}
 
@@ -13,6 +13,10 @@ public final class Truths {
 
   public static @Nullable Boolean or(@Nullable Boolean first, Supplier<@Nullable Boolean> second) {
     return combine(true, first, second);
+  }
+
+  public static <T> @Nullable T orElse(@Nullable T first, Supplier<@Nullable T> second) {
+    return first != null ? first : second.get();
   }
 
   private static @Nullable Boolean combine(
