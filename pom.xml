@@ -48,6 +48,7 @@
     <module>examples/order-ledger</module>
     <module>examples/checkouts</module>
     <module>examples/screening</module>
+    <module>examples/sql-revenue</module>
     <module>bench/referee</module>
     <module>cli</module>
     <module>bench/profiles</module>

@@ -10,6 +10,10 @@
   <description>The reprise command.</description>
 
   <properties>
+    <!-- With "release", javac's warning about sun.misc.Signal can't be turned off. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
     <!-- picocli fills these fields in before a command runs. -->
     <errorprone>-Xplugin:ErrorProne -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</errorprone>
   </properties>

@@ -285,3 +285,31 @@ SELECT id, total, COUNT(*) OVER (PARTITION BY s ORDER BY ts) FROM (SELECT *, SUM
 
 -- limit
 SELECT id FROM t LIMIT 3
+
+-- plain-untidy-json
+SELECT * FROM untidy_json
+
+-- plain-untidy-csv
+SELECT * FROM untidy_csv
+
+-- plain-unnest
+SELECT id, x, place FROM c CROSS JOIN UNNEST(ARRAY[k, n]) WITH ORDINALITY AS a (x, place) WHERE x IS DISTINCT FROM 1
+
+-- plain-unnest-of-maps-and-rows
+SELECT id, name, x, y FROM t CROSS JOIN UNNEST(MAP['k', k, 'id', id]) AS a (name, x)
+  LEFT JOIN UNNEST(CASE WHEN k > 1 THEN ARRAY[ROW(s, k)] END) AS b (y, z) ON TRUE
+
+-- plain-values
+SELECT n, s FROM (VALUES (1, 'a'), (2 + 1, 'bcd'), (3.5, CAST(NULL AS STRING))) AS v (n, s) UNION ALL SELECT k, s FROM t
+
+-- plain-long-lists
+SELECT id, id IN (1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, 233, 377, 610, 987, 1597, -1), COALESCE(p, n, k),
+  s NOT IN ('a', 'bb', 'c1', 'c2', 'c3', 'c4', 'c5', 'c6', 'c7', 'c8', 'c9', 'd1', 'd2', 'd3', 'd4', '') FROM t
+
+-- plain-table-function
+CREATE FUNCTION up_to AS 'dev.reprise.sql.oracle.FlinkFunctions$UpTo';
+SELECT id, i FROM c LEFT JOIN LATERAL TABLE(up_to(k)) AS a (i) ON TRUE
+
+-- plain-aggregate-function
+CREATE FUNCTION squares AS 'dev.reprise.sql.oracle.FlinkFunctions$Squares';
+SELECT k, squares(n), squares(id) FILTER (WHERE n > 3) FROM c GROUP BY k

@@ -87,6 +87,7 @@ final class SqlShell implements AutoCloseable {
   }
 
   /** At a terminal, a statement that fails does not end the session. */
+  @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again if there is no terminal.
   void readStandardInput() throws IOException, InterruptedException {
     Console console = System.console();
     if (console == null || !console.isTerminal()) {

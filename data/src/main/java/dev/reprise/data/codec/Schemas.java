@@ -98,7 +98,8 @@ public final class Schemas {
       schema = ofGeneric(generic, where);
     } else if (annotated.getType() instanceof Class<?> type) {
       schema = ofClass(type, where);
-      if (annotated.getAnnotation(ShownAs.class) instanceof ShownAs shown) {
+      ShownAs shown = annotated.getAnnotation(ShownAs.class);
+if (shown != null) {
         schema = Schema.create(schema.getType());
         schema.addProp(SHOWN_AS, shown.value().name());
       }

@@ -206,10 +206,8 @@ public final class Shape {
       }
       case BYTE, SHORT, INT, LONG -> {
         shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
-        shape.shownAs =
-            schema.getProp(Schemas.SHOWN_AS) instanceof String time
-                ? ShownAs.Time.valueOf(time)
-                : null;
+        String time = schema.getProp(Schemas.SHOWN_AS);
+shape.shownAs = time == null ? null : ShownAs.Time.valueOf(time);
       }
       default -> {}
     }

@@ -47,8 +47,7 @@ final class AvroToJson {
                 default -> Long.toUnsignedString((Long) value);
               },
               out);
-        } else if (shape.shownAs() instanceof ShownAs.Time time) {
-          writeAscii(ShownTimes.print(time, ((Number) value).longValue()), out);
+        } else if (shape.shownAs() != null) { writeAscii(ShownTimes.print(shape.shownAs(), ((Number) value).longValue()), out);
         } else {
           printScalar(value, out);
         }

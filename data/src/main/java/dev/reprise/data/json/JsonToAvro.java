@@ -64,7 +64,7 @@ final class JsonToAvro {
       }
       default -> {
         Step plain = (in, out, _) -> Scalars.write(shape.kind(), readScalar(shape.kind(), in), out);
-        yield shape.shownAs() instanceof ShownAs.Time time ? timeOr(plain, time) : plain;
+        yield shape.shownAs() == null ? plain : timeOr(plain, shape.shownAs());
       }
     };
   }

@@ -62,7 +62,7 @@ final class ScriptJar {
   static void write(Translator translator, List<Path> userJars, Path jar) throws IOException {
     var contents = new ScriptJar();
     Set<Path> classPath = new LinkedHashSet<>(userJars);
-    translator.source().userClasses().forEach(it -> classPath.add(locationOf(it)));
+    translator.source().userClasses().forEach(it -> classPath.addAll(librariesOf(it)));
     for (Path library : classPath) {
       contents.copy(library, "");
     }
@@ -81,6 +81,14 @@ final class ScriptJar {
         (PrintConnector.class.getName() + "\n" + SequenceConnector.class.getName())
             .getBytes(UTF_8));
     contents.pack(jar);
+  }
+
+  /** Where a user's class is, and those that its public methods come from or mention. */
+  private static List<Path> librariesOf(Class<?> type) {
+    return Stream.concat(Stream.of(type), Stream.of(type.getMethods())
+            .flatMap(it -> Stream.concat(Stream.of(it.getDeclaringClass(), it.getReturnType()), Stream.of(it.getParameterTypes()))))
+        .filter(it -> !it.getModule().isNamed() && !it.isArray())
+        .map(ScriptJar::locationOf).sorted().toList();
   }
 
   private static Path locationOf(Class<?> type) {

@@ -73,7 +73,8 @@ record StatelessSteps(Translation translation) {
       String name = calc.names().get(i);
       fields.add(new Field(name, SqlTypes.nullable(value.getType(), values.get(i).isNullable())));
 
-      if (role(value, calc.input(), in) instanceof TimeRole role) {
+      TimeRole role = role(value, calc.input(), in);
+if (role != null) {
         roles.put(i, role);
       }
     }
@@ -121,9 +122,9 @@ record StatelessSteps(Translation translation) {
    */
   static boolean isEventTime(RexNode value, PlanStep step) {
     return step instanceof PlanStep.Scan scan
-        && scan.table().watermark() instanceof Table.Watermark watermark
+        && scan.table().watermark() != null
         && Rex.text(value, it -> "$" + scan.columns().get(it))
-            .equals(Rex.text(scan.table().columns().get(watermark.column()), it -> "$" + it));
+            .equals(Rex.text(scan.table().columns().get(scan.table().watermark().column()), it -> "$" + it));
   }
 
   private static void refuseVarying(RowFlow in, List<RexNode> expressions) {

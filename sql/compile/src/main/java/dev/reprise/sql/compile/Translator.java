@@ -165,7 +165,8 @@ final class Translator implements Translation {
       note(underWay.pop(), flow);
       translated.put(identity, flow);
     }
-    if (underWay.peek() instanceof Frame consumer) {
+    Frame consumer = underWay.peek();
+if (consumer != null) {
       consumer.inputs.add(step);
       consumer.flows.add(flow);
     }

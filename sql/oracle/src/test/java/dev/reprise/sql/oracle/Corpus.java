@@ -23,6 +23,12 @@ final class Corpus {
         m MAP<STRING, INT>, r ROW<x INT, y STRING>, url STRING, j STRING)
       """;
 
+  private static final String UNTIDY =
+      """
+      CREATE TABLE untidy_%s (id INT, n INT, s STRING, p DECIMAL(4, 1), b BOOLEAN, ts TIMESTAMP(3), d DATE)
+        WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = '%1$s', '%1$s.ignore-parse-errors' = 'true')
+      """;
+
   private Corpus() {}
 
   /** Writes the tables into a folder, and returns the questions about them. */
@@ -38,7 +44,11 @@ final class Corpus {
                 new Question(
                     name, setup, text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v")))));
 
-    List<String> tables = SampleTables.write(dir, 1);
+    List<String> tables = new ArrayList<>(SampleTables.write(dir, 1));
+    for (String format : List.of("json", "csv")) {
+      Path folder = SampleTables.folderOf(dir.resolve(format), read("untidy." + format).lines().toList());
+      tables.add(UNTIDY.formatted(format, folder));
+    }
     blocks("queries.sql")
         .forEach((name, text) -> {
           List<String> versions = List.of(text.split("\n-- Flink is asked:\n"));

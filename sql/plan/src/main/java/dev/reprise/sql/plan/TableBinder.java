@@ -131,9 +131,8 @@ final class TableBinder {
         && Rex.column(call.getOperands().getFirst()) == column
         && call.getOperands().get(1) instanceof RexLiteral lag
         && lag.getType().getFamily() == SqlTypeFamily.INTERVAL_DAY_TIME
-        && lag.getValueAs(Long.class) instanceof Long millis
-        && millis >= 0) {
-      return new Table.Watermark(column, Duration.ofMillis(millis));
+        && RexLiteral.longValue(lag) >= 0) {
+      return new Table.Watermark(column, Duration.ofMillis(RexLiteral.longValue(lag)));
     }
     throw SqlRefused.unsupported(
         place, "a WATERMARK other than " + name.text() + " less a constant INTERVAL");

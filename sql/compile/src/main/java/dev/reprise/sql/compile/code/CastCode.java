@@ -95,7 +95,9 @@ public final class CastCode {
               ? ""
               : SqlTypeUtil.isApproximateNumeric(to) ? ".doubleValue()" : ".longValue()";
       return JavaValue.notNull("((" + primitive + ") " + value + number + ")", to);
-    } else if (SqlTypeUtil.isCharacter(to) && spelled(value) instanceof String text) {
+    }
+String text = SqlTypeUtil.isCharacter(to) ? spelled(value) : null;
+if (text != null) {
       return JavaValue.notNull(text, to);
     }
     Overload.Fit fit =

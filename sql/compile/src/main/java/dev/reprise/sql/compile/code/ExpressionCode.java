@@ -51,8 +51,7 @@ public final class ExpressionCode {
       case RexLiteral literal -> LiteralCode.of(literal, source);
       case RexFieldAccess access ->
           NestedCode.field(source, value(access.getReferenceExpr()), access.getField().getIndex());
-      case RexCall call when InList.of(call) instanceof InList list ->
-          list.contains(value(list.sought()), source);
+      
       case RexCall call -> Place.of(call).blame(() -> call(call));
       default -> throw SqlRefused.unsupported(Place.UNKNOWN, "the expression " + node);
     };
@@ -98,6 +97,10 @@ public final class ExpressionCode {
 
   /** The calls that may leave some of their operands uncomputed, and then the rest. */
   private JavaValue call(RexCall call) {
+    InList list = InList.of(call);
+    if (list != null) {
+      return list.contains(value(list.sought()), source);
+    }
     List<RexNode> operands = call.getOperands();
     RelDataType type = call.getType();
     return switch (call.getKind()) {

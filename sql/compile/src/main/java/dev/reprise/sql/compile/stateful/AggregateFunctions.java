@@ -33,7 +33,7 @@ record AggregateFunctions(
     boolean retracts) {
   /** Adds the call to the totals. Returns what makes its result, once their record is known. */
   Function<RowClass, JavaValue> add() {
-    if (call.user() instanceof UserAggregate own) {
+    if (call.operator() instanceof UserAggregate own) {
       return call.place()
           .blame(() ->
               new UserAggregateCode(t, own, arguments)

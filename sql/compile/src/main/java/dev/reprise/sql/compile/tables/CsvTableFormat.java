@@ -54,18 +54,22 @@ final class CsvTableFormat implements TableFormat {
     return TextValues.STRING;
   }
 
-  /** Reprise reads an empty cell as null. To Flink it is an empty string, if the column is text. */
+  /** Reprise reads an empty cell as null. To Flink it is an empty string, or FALSE. */
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
     JavaValue cell =
-        SqlTypeUtil.isCharacter(scalar)
-            ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
+        SqlTypeUtil.isCharacter(scalar) || SqlTypeUtil.isBoolean(scalar) ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
             : wire;
     if (texts.ignoresErrors()) {
       cell = nullIf(cell, "CsvMender.MISSING");
     }
-    return texts.read(
-        nullLiteral == null ? cell : nullIf(cell, JavaSource.quote(nullLiteral)), scalar);
+    if (nullLiteral != null) {
+      cell = nullIf(cell, JavaSource.quote(nullLiteral));
+    }
+    if (SqlTypeUtil.isDate(scalar)) {
+      cell = source.strict(cell, it -> new JavaValue("WireTimes.padded(" + it + ")", it.type()));
+    }
+    return texts.read(cell, scalar);
   }
 
   private JavaValue nullIf(JavaValue cell, String text) {

@@ -152,7 +152,8 @@ final class FormattedSource implements RecordSource {
     List<JavaValue> values = new ArrayList<>();
     for (Field column : scan.fields()) {
       Statement.Stored stored = table.stored().get(scan.columns().get(values.size()));
-      if (stored.metadataKey() instanceof String key) {
+      String key = stored.metadataKey();
+if (key != null) {
         values.add(
             stored
                 .name()

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import static java.util.Objects.requireNonNull;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
@@ -102,7 +103,7 @@ final class GeneratedSource implements RecordSource {
     return switch (type.getSqlTypeName()) {
       case BOOLEAN -> JavaValue.ofBoolean("(" + seed + " < 0)");
       case TINYINT, SMALLINT, INTEGER, BIGINT -> {
-        long most = SqlTypeUtil.getMaxValue(type);
+        long most = requireNonNull(SqlTypeUtil.integerBound(type, true)).longValue();
         long least = within(prefix + "min", -most - 1, -most - 1, most);
         yield JavaValue.notNull(
             whole(seed, least, within(prefix + "max", most, least, most)), BIGINT);

@@ -144,18 +144,20 @@ public final class TableWriter {
   /** The statements that put a row's key and metadata on its envelope, {@code e}. */
   private List<String> addressing(RowFlow rows, MessageLayout layout, boolean kafka) {
     List<String> statements = new ArrayList<>();
-    if (layout.keyRecord(options, translation) instanceof WireRecord key) {
+    WireRecord keys = layout.keyRecord(options, translation);
+if (keys != null) {
       String codec =
           translation.local(
-              "pipeline.codec(%s, %s)".formatted(key.row.token(), key.format.writer(key.row)));
+              "pipeline.codec(%s, %s)".formatted(keys.row.token(), keys.format.writer(keys.row)));
       statements.add(
           "KafkaMessages.setKey(e, %s, %s);"
-              .formatted(key.write(values(rows, layout.key())), codec));
+              .formatted(keys.write(values(rows, layout.key())), codec));
     }
     for (int i = 0; i < table.written().size(); i++) {
       Statement.Stored column = table.written().get(i);
       JavaValue value = rows.row().get("r", i);
-      if (column.metadataKey() instanceof String key) {
+      String key = column.metadataKey();
+if (key != null) {
         statements.add(
             switch (kafka ? key : "") {
               case "timestamp" ->

@@ -23,7 +23,7 @@ public record Table(
     List<Integer> primaryKey,
     @Nullable Watermark watermark) {
 
-  /** {@code column} is an index in the table's {@code columns}. */
+  /** {@code column} is an index among all the table's columns. */
   public record Watermark(int column, Duration lag) {}
 
   /** What a table's records say. */

@@ -30,8 +30,8 @@ final class HintReader extends SqlShuttle {
 
   @Override
   public @Nullable SqlNode visit(SqlCall call) {
-    if (call instanceof SqlSelect select && select.getHints() instanceof SqlNodeList hints) {
-      for (SqlNode node : hints) {
+    if (call instanceof SqlSelect select && select.getHints() != null) {
+      for (SqlNode node : select.getHints()) {
         var hint = (SqlHint) node;
         if (hint.getName().equalsIgnoreCase("NAME") && hint.getOptionList().size() == 1) {
           names.put(Place.of(select), hint.getOptionList().getFirst());

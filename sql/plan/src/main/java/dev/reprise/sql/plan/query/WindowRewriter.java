@@ -86,11 +86,10 @@ final class WindowRewriter extends SqlShuttle {
     var call = (SqlCall) requireNonNull(super.visit(original));
     Matcher bound = BOUND.matcher(call.getOperator().getName());
     if (call.getKind() == SqlKind.COLLECTION_TABLE
-        && WindowCall.kindOf(call.operand(0)) instanceof WindowSpec.Kind kind) {
-      return tableFunction(kind, call.operand(0));
-    } else if (call.getKind() == SqlKind.COLLECTION_TABLE) {
-      // Any other table function gives an array.
-      return SqlStdOperatorTable.UNNEST.createCall(call.getParserPosition(), call.getOperandList());
+        ) {
+      // A table function that is no window gives an array.
+      WindowSpec.Kind kind = WindowCall.kindOf(call.operand(0));
+      return kind != null ? tableFunction(kind, call.operand(0)) : SqlStdOperatorTable.UNNEST.createCall(call.getParserPosition(), call.getOperandList());
     } else if (call.getKind() == SqlKind.LATERAL
         && original.<SqlNode>operand(0).getKind() != call.<SqlNode>operand(0).getKind()) {
       return call.operand(0);
@@ -98,12 +97,12 @@ final class WindowRewriter extends SqlShuttle {
       int column = List.of("START", "END").indexOf(bound.group(2).toUpperCase(Locale.ROOT));
       return groupMarkers(WindowSpec.Kind.valueOf(bound.group(1).toUpperCase(Locale.ROOT)), call)
           .get(column < 0 ? 2 : column);
-    } else if (call instanceof SqlSelect select && select.getGroup() instanceof SqlNodeList group) {
+    } else if (call instanceof SqlSelect select && select.getGroup() != null) {
+ SqlNodeList group = select.getGroup();
       var keys = new SqlNodeList(group.getParserPosition());
       for (SqlNode key : group) {
-        keys.addAll(
-            WindowCall.kindOf(key) instanceof WindowSpec.Kind kind
-                ? groupMarkers(kind, (SqlCall) key)
+        WindowSpec.Kind kind = WindowCall.kindOf(key);
+keys.addAll(kind != null ? groupMarkers(kind, (SqlCall) key)
                 : List.of(key));
       }
       select.setGroupBy(keys);

@@ -66,8 +66,8 @@ public final class Calcs {
           values.stream().map(inlined).toList(),
           names);
     }
-    if (input instanceof PlanStep.Over over
-        && RankBounds.of(over, condition) instanceof RankBounds bounds) {
+    RankBounds bounds = input instanceof PlanStep.Over over ? RankBounds.of(over, condition) : null;
+if (bounds != null && input instanceof PlanStep.Over over) {
       var rank =
           new PlanStep.Rank(
               over.origin(),

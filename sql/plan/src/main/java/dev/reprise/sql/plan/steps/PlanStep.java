@@ -55,9 +55,7 @@ public sealed interface PlanStep {
       return operator.getName();
     }
 
-    public @Nullable UserAggregate user() {
-      return operator instanceof UserAggregate own ? own : null;
-    }
+    
   }
 
   /**

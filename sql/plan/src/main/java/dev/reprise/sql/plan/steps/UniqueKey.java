@@ -20,9 +20,7 @@ public final class UniqueKey {
           it.table().primaryKey().isEmpty() ? null : within(it.table().primaryKey(), it.columns());
       case PlanStep.Normalize it -> new TreeSet<>(it.key());
       case PlanStep.Calc it ->
-          of(it.input()) instanceof Set<Integer> key
-              ? within(key, it.values().stream().map(UniqueKey::source).toList())
-              : null;
+          within(of(it.input()), it.values().stream().map(UniqueKey::source).toList());
       case PlanStep.Aggregate it -> new TreeSet<>(Rex.range(0, it.keys().size()));
       case PlanStep.Rank it when it.first() == it.last() -> new TreeSet<>(it.partition());
       case PlanStep.Rank it when it.rankName() != null ->
@@ -40,8 +38,8 @@ public final class UniqueKey {
         : Rex.column(value);
   }
 
-  private static @Nullable Set<Integer> within(Collection<Integer> key, List<Integer> columns) {
-    return columns.containsAll(key)
+  private static @Nullable Set<Integer> within(@Nullable Collection<Integer> key, List<Integer> columns) {
+    return key != null && columns.containsAll(key)
         ? new TreeSet<>(key.stream().map(columns::indexOf).toList())
         : null;
   }

@@ -44,6 +44,6 @@ public final class ImplicitCasts {
 
   /** Text and bytes are neither cut nor padded to fit a column. */
   public static boolean changeNothing(RelDataType from, RelDataType to) {
-    return SqlTypeUtil.isString(from) && from.getFamily() == to.getFamily();
+    return SqlTypeUtil.isString(from) && from.getFamily().equals(to.getFamily());
   }
 }

@@ -16,7 +16,8 @@ public final class TableChecks {
   /** Whether Debezium's record of this operation retracts its row {@code before}. */
   public static boolean retracts(
       @Nullable String operation, @Nullable Object before, @Nullable Object after) {
-    if (fault(operation, before, after) instanceof String fault) {
+    String fault = fault(operation, before, after);
+if (fault != null) {
       throw new IllegalArgumentException("Debezium's record " + fault);
     }
     return "u".equals(operation) || "d".equals(operation);

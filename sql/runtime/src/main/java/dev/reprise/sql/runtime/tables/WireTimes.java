@@ -75,6 +75,11 @@ public final class WireTimes {
     return text.substring(0, text.charAt(end - 1) == '.' ? end - 1 : end).replace(' ', beforeTime);
   }
 
+  /** Gives a date's month and day two digits each, which in CSV they need not have. */
+  public static String padded(String date) {
+    return date.length() >= SHAPE.indexOf(' ') ? date : date.replaceAll("-(?=\\d\\b)", "-0");
+  }
+
   public static String writeTime(int millis) {
     return writeTimestamp(millis * Micros.MILLI, ' ').substring(SHAPE.indexOf(' ') + 1);
   }

@@ -25,6 +25,6 @@ public final class Truths {
       return first;
     }
     Boolean other = second.get();
-    return first != null || decisive.equals(other) ? other : null;
+    return (first != null || decisive.equals(other)) ? other : null;
   }
 }
