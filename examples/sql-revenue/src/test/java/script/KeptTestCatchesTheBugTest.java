@@ -10,7 +10,7 @@ import dev.reprise.junit.Replayed;
 class KeptTestCatchesTheBugTest {
   @Test
   void theOldScriptDoesNotGiveTheApprovedOutput() {
-    Replayed replayed = Incident.resource("incidents/null-discount.bundle").withStateAfter("EVENT").replay(SqlScript.read("src/main/sql/revenue-bug.sql").type());
+    Replayed replayed = Incident.resource("incidents/null-discount.bundle").withStateAfter("revenue-window.0.a1.e1.n10").replay(SqlScript.read("src/main/sql/revenue-bug.sql").type());
     replayed.assertMatchesProduction();
     assertThatThrownBy(() -> replayed.assertMatchesApproved("incidents/null-discount.approved.jsonl"))
         .isInstanceOf(AssertionError.class).hasMessageContaining("amount_input: approved 50.00, actual null");
