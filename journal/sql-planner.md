@@ -51,7 +51,15 @@ On three cores of a loaded machine, a small query took 2.6 s from the command to
 
 ## The Flink SQL cookbook
 
-COOKBOOK
+The SQL of each of the 35 pages of `ververica/flink-sql-cookbook` was run as one script in the test kit, with 50 rows of `datagen` in place of its `faker` connector. Answers were not compared with Flink's. Of the pages, 23 run.
+
+| Pages | Why the other 12 don't |
+|---|---|
+| 5 | They need `MATCH_RECOGNIZE`, `PARTITIONED BY`, `CURRENT_WATERMARK`, a lateral subquery with `LIMIT`, or Python. |
+| 2 | They need the connector `postgres-cdc` or `jdbc`. |
+| 1 | It joins as of the right table's processing time. |
+| 1 | It reads Kafka from a group's offsets, and names no group. |
+| 3 | They are not valid as one script: a table is created twice, a query has a stray semicolon, and one names a table that is never created. |
 
 ## Left to try
 

@@ -5,7 +5,9 @@ import dev.reprise.sql.compile.SqlScript;
 import org.junit.jupiter.api.DisplayName;
 import org.junit.jupiter.api.Test;
 
-/** Replays a production incident. Run with -Dreprise.approve=true to approve a change in its output. */
+/**
+ * Replays a production incident. Run with -Dreprise.approve=true to approve a change in its output.
+ */
 class NullDiscountTest {
   @Test
   @DisplayName("7 events of orders, revenue-window in revenue, epoch 1 (thinned)")

@@ -1,14 +1,15 @@
 package dev.reprise.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Scripts, through the real command. */
 class SqlIT {
@@ -20,7 +21,9 @@ class SqlIT {
   @BeforeEach
   void copyTheExample() throws IOException {
     shell = new Shell(dir);
-    Files.copy(EXAMPLE.resolve("orders/orders.jsonl"), Files.createDirectory(dir.resolve("orders")).resolve("orders.jsonl"));
+    Files.copy(
+        EXAMPLE.resolve("orders/orders.jsonl"),
+        Files.createDirectory(dir.resolve("orders")).resolve("orders.jsonl"));
     for (String script : List.of("revenue.sql", "revenue-bug.sql")) {
       Files.copy(EXAMPLE.resolve("src/main/sql", script), dir.resolve(script));
     }
@@ -35,27 +38,66 @@ class SqlIT {
 
   @Test
   void aScriptRunsWithNoCluster() throws Exception {
-    assertThat(shell.ok("sql", "revenue.sql", "--final", "-e", "SELECT shop, SUM(amount) FROM revenue GROUP BY shop").out())
+    assertThat(
+            shell
+                .ok(
+                    "sql",
+                    "revenue.sql",
+                    "--final",
+                    "-e",
+                    "SELECT shop, SUM(amount) FROM revenue GROUP BY shop")
+                .out())
         .isEqualTo("[leeds, 635.00]\n[york, 475.00]\n");
-    assertThat(shell.ok("sql", "-e", "SELECT 'a' || CHR(27); EXPLAIN SELECT MAX(n) FROM (VALUES 1, 2) AS v (n)").out())
-        .startsWith("+I[a\\u001b]\n").contains("operator result-group", "keeps");
-    assertThat(shell.run("sql", "-e", "SELECT 1 / n FROM (VALUES 0) AS v (n)").exitedWith(4).err()).contains("/ by zero");
-    assertThat(shell.run("sql", "-e", "SELECT\n nope").exitedWith(2).err()).contains("line 2, column 2", "\n   nope\n   ^");
+    assertThat(
+            shell
+                .ok(
+                    "sql",
+                    "-e",
+                    "SELECT 'a' || CHR(27); EXPLAIN SELECT MAX(n) FROM (VALUES 1, 2) AS v (n)")
+                .out())
+        .startsWith("+I[a\\u001b]\n")
+        .contains("operator result-group", "keeps");
+    assertThat(shell.run("sql", "-e", "SELECT 1 / n FROM (VALUES 0) AS v (n)").exitedWith(4).err())
+        .contains("/ by zero");
+    assertThat(shell.run("sql", "-e", "SELECT\n nope").exitedWith(2).err())
+        .contains("line 2, column 2", "\n   nope\n   ^");
   }
 
   @Test
   void aWrongRowBecomesATest() throws Exception {
     shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
     shell.ok("submit", "revenue-bug.sql", "--name", "revenue", "--wait");
-    String id = shell.ok("find", "revenue", "--field", "orders=5", "--json").json().getFirst().get("id").asText();
+    String id =
+        shell
+            .ok("find", "revenue", "--field", "orders=5", "--json")
+            .json()
+            .getFirst()
+            .get("id")
+            .asText();
     assertThat(shell.ok("trace", "revenue", id).out())
-        .contains("\"placed\":\"2027-01-04 10:59:00\"", "revenue-window: aggregate COUNT(*), SUM((price - discount))", "at line 20");
-    assertThat(shell.ok("trace", "revenue", "--key", "york").out()).contains("\"amount_input\":null");
+        .contains(
+            "\"placed\":\"2027-01-04 10:59:00\"",
+            "revenue-window: aggregate COUNT(*), SUM((price - discount))",
+            "at line 20");
+    assertThat(shell.ok("trace", "revenue", "--key", "york").out())
+        .contains("\"amount_input\":null");
     shell.ok("fetch", "revenue", "--chain", id, "-o", "wrong.bundle");
-    assertThat(shell.run("replay", "wrong.bundle", "--code=revenue.sql").exitedWith(1).out()).contains("amount 70.00 -> 120.00");
-    assertThat(shell.run("try", "revenue", "--code", "revenue.sql").exitedWith(1).out()).contains("changes 1 published line");
-    shell.ok("keep", "wrong.bundle", "--code", "revenue.sql", "--project", ".", "--name", "null-discount");
-    assertThat(dir.resolve("src/test/java/script/NullDiscountTest.java")).content().contains("SqlScript.read(\"revenue.sql\").type()");
+    assertThat(shell.run("replay", "wrong.bundle", "--code=revenue.sql").exitedWith(1).out())
+        .contains("amount 70.00 -> 120.00");
+    assertThat(shell.run("try", "revenue", "--code", "revenue.sql").exitedWith(1).out())
+        .contains("changes 1 published line");
+    shell.ok(
+        "keep",
+        "wrong.bundle",
+        "--code",
+        "revenue.sql",
+        "--project",
+        ".",
+        "--name",
+        "null-discount");
+    assertThat(dir.resolve("src/test/java/script/NullDiscountTest.java"))
+        .content()
+        .contains("SqlScript.read(\"revenue.sql\").type()");
     shell.ok("audit", "revenue");
   }
 
@@ -67,7 +109,8 @@ class SqlIT {
     while (shell.run("find", "revenue", "--field", "orders=5").code() != 0) {
       Thread.sleep(200);
     }
-    assertThat(shell.run("upgrade", "revenue", "revenue.sql", followed).exitedWith(2).err()).contains("another meaning", "COALESCE(discount, 0)");
+    assertThat(shell.run("upgrade", "revenue", "revenue.sql", followed).exitedWith(2).err())
+        .contains("another meaning", "COALESCE(discount, 0)");
     shell.ok("upgrade", "revenue", "revenue.sql", followed, "--keep-state", "revenue-window");
   }
 }

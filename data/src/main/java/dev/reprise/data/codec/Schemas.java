@@ -99,7 +99,7 @@ public final class Schemas {
     } else if (annotated.getType() instanceof Class<?> type) {
       schema = ofClass(type, where);
       ShownAs shown = annotated.getAnnotation(ShownAs.class);
-if (shown != null) {
+      if (shown != null) {
         schema = Schema.create(schema.getType());
         schema.addProp(SHOWN_AS, shown.value().name());
       }

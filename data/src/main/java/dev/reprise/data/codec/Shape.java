@@ -207,7 +207,7 @@ public final class Shape {
       case BYTE, SHORT, INT, LONG -> {
         shape.unsigned = schema.getObjectProp(UNSIGNED) != null;
         String time = schema.getProp(Schemas.SHOWN_AS);
-shape.shownAs = time == null ? null : ShownAs.Time.valueOf(time);
+        shape.shownAs = time == null ? null : ShownAs.Time.valueOf(time);
       }
       default -> {}
     }

@@ -4,7 +4,6 @@ import static dev.reprise.data.codec.WriterGenerator.NUMBER_BYTES;
 import static dev.reprise.data.json.JsonOutput.writeAscii;
 import static dev.reprise.data.json.JsonOutput.writeString;
 
-import dev.reprise.api.internal.ShownAs;
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -47,7 +46,8 @@ final class AvroToJson {
                 default -> Long.toUnsignedString((Long) value);
               },
               out);
-        } else if (shape.shownAs() != null) { writeAscii(ShownTimes.print(shape.shownAs(), ((Number) value).longValue()), out);
+        } else if (shape.shownAs() != null) {
+          writeAscii(ShownTimes.print(shape.shownAs(), ((Number) value).longValue()), out);
         } else {
           printScalar(value, out);
         }

@@ -85,10 +85,17 @@ final class ScriptJar {
 
   /** Where a user's class is, and those that its public methods come from or mention. */
   private static List<Path> librariesOf(Class<?> type) {
-    return Stream.concat(Stream.of(type), Stream.of(type.getMethods())
-            .flatMap(it -> Stream.concat(Stream.of(it.getDeclaringClass(), it.getReturnType()), Stream.of(it.getParameterTypes()))))
+    return Stream.concat(
+            Stream.of(type),
+            Stream.of(type.getMethods())
+                .flatMap(it ->
+                    Stream.concat(
+                        Stream.of(it.getDeclaringClass(), it.getReturnType()),
+                        Stream.of(it.getParameterTypes()))))
         .filter(it -> !it.getModule().isNamed() && !it.isArray())
-        .map(ScriptJar::locationOf).sorted().toList();
+        .map(ScriptJar::locationOf)
+        .sorted()
+        .toList();
   }
 
   private static Path locationOf(Class<?> type) {

@@ -11,7 +11,6 @@ import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
-import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
@@ -74,7 +73,7 @@ record StatelessSteps(Translation translation) {
       fields.add(new Field(name, SqlTypes.nullable(value.getType(), values.get(i).isNullable())));
 
       TimeRole role = role(value, calc.input(), in);
-if (role != null) {
+      if (role != null) {
         roles.put(i, role);
       }
     }
@@ -124,7 +123,9 @@ if (role != null) {
     return step instanceof PlanStep.Scan scan
         && scan.table().watermark() != null
         && Rex.text(value, it -> "$" + scan.columns().get(it))
-            .equals(Rex.text(scan.table().columns().get(scan.table().watermark().column()), it -> "$" + it));
+            .equals(
+                Rex.text(
+                    scan.table().columns().get(scan.table().watermark().column()), it -> "$" + it));
   }
 
   private static void refuseVarying(RowFlow in, List<RexNode> expressions) {

@@ -166,7 +166,7 @@ final class Translator implements Translation {
       translated.put(identity, flow);
     }
     Frame consumer = underWay.peek();
-if (consumer != null) {
+    if (consumer != null) {
       consumer.inputs.add(step);
       consumer.flows.add(flow);
     }

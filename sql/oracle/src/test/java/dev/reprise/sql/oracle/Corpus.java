@@ -46,7 +46,8 @@ final class Corpus {
 
     List<String> tables = new ArrayList<>(SampleTables.write(dir, 1));
     for (String format : List.of("json", "csv")) {
-      Path folder = SampleTables.folderOf(dir.resolve(format), read("untidy." + format).lines().toList());
+      Path folder =
+          SampleTables.folderOf(dir.resolve(format), read("untidy." + format).lines().toList());
       tables.add(UNTIDY.formatted(format, folder));
     }
     blocks("queries.sql")

@@ -145,7 +145,9 @@ public final class SqlSession {
     if (table.changes() == Table.Changes.UPSERTS) {
       var _ = TableBinder.rows(table, ScriptSettings.of(settings)); // Refuses it if it has no key.
     }
-    planner.addTable(table.name(), hinted -> TableBinder.rows(table.withOptions(hinted), ScriptSettings.of(settings)));
+    planner.addTable(
+        table.name(),
+        hinted -> TableBinder.rows(table.withOptions(hinted), ScriptSettings.of(settings)));
     tables.put(table.name(), table);
     return filling == null ? List.of() : List.of(filling);
   }

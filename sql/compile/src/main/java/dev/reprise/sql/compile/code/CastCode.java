@@ -96,8 +96,8 @@ public final class CastCode {
               : SqlTypeUtil.isApproximateNumeric(to) ? ".doubleValue()" : ".longValue()";
       return JavaValue.notNull("((" + primitive + ") " + value + number + ")", to);
     }
-String text = SqlTypeUtil.isCharacter(to) ? spelled(value) : null;
-if (text != null) {
+    String text = SqlTypeUtil.isCharacter(to) ? spelled(value) : null;
+    if (text != null) {
       return JavaValue.notNull(text, to);
     }
     Overload.Fit fit =

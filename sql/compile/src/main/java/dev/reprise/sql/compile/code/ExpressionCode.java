@@ -51,7 +51,7 @@ public final class ExpressionCode {
       case RexLiteral literal -> LiteralCode.of(literal, source);
       case RexFieldAccess access ->
           NestedCode.field(source, value(access.getReferenceExpr()), access.getField().getIndex());
-      
+
       case RexCall call -> Place.of(call).blame(() -> call(call));
       default -> throw SqlRefused.unsupported(Place.UNKNOWN, "the expression " + node);
     };

@@ -58,7 +58,8 @@ final class CsvTableFormat implements TableFormat {
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
     JavaValue cell =
-        SqlTypeUtil.isCharacter(scalar) || SqlTypeUtil.isBoolean(scalar) ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
+        SqlTypeUtil.isCharacter(scalar) || SqlTypeUtil.isBoolean(scalar)
+            ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
             : wire;
     if (texts.ignoresErrors()) {
       cell = nullIf(cell, "CsvMender.MISSING");

@@ -153,7 +153,7 @@ final class FormattedSource implements RecordSource {
     for (Field column : scan.fields()) {
       Statement.Stored stored = table.stored().get(scan.columns().get(values.size()));
       String key = stored.metadataKey();
-if (key != null) {
+      if (key != null) {
         values.add(
             stored
                 .name()

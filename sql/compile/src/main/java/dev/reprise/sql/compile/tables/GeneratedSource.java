@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile.tables;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;

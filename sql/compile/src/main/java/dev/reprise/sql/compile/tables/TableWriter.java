@@ -145,7 +145,7 @@ public final class TableWriter {
   private List<String> addressing(RowFlow rows, MessageLayout layout, boolean kafka) {
     List<String> statements = new ArrayList<>();
     WireRecord keys = layout.keyRecord(options, translation);
-if (keys != null) {
+    if (keys != null) {
       String codec =
           translation.local(
               "pipeline.codec(%s, %s)".formatted(keys.row.token(), keys.format.writer(keys.row)));
@@ -157,7 +157,7 @@ if (keys != null) {
       Statement.Stored column = table.written().get(i);
       JavaValue value = rows.row().get("r", i);
       String key = column.metadataKey();
-if (key != null) {
+      if (key != null) {
         statements.add(
             switch (kafka ? key : "") {
               case "timestamp" ->

@@ -85,11 +85,12 @@ final class WindowRewriter extends SqlShuttle {
   public @Nullable SqlNode visit(SqlCall original) {
     var call = (SqlCall) requireNonNull(super.visit(original));
     Matcher bound = BOUND.matcher(call.getOperator().getName());
-    if (call.getKind() == SqlKind.COLLECTION_TABLE
-        ) {
+    if (call.getKind() == SqlKind.COLLECTION_TABLE) {
       // A table function that is no window gives an array.
       WindowSpec.Kind kind = WindowCall.kindOf(call.operand(0));
-      return kind != null ? tableFunction(kind, call.operand(0)) : SqlStdOperatorTable.UNNEST.createCall(call.getParserPosition(), call.getOperandList());
+      return kind != null
+          ? tableFunction(kind, call.operand(0))
+          : SqlStdOperatorTable.UNNEST.createCall(call.getParserPosition(), call.getOperandList());
     } else if (call.getKind() == SqlKind.LATERAL
         && original.<SqlNode>operand(0).getKind() != call.<SqlNode>operand(0).getKind()) {
       return call.operand(0);
@@ -98,12 +99,11 @@ final class WindowRewriter extends SqlShuttle {
       return groupMarkers(WindowSpec.Kind.valueOf(bound.group(1).toUpperCase(Locale.ROOT)), call)
           .get(column < 0 ? 2 : column);
     } else if (call instanceof SqlSelect select && select.getGroup() != null) {
- SqlNodeList group = select.getGroup();
+      SqlNodeList group = select.getGroup();
       var keys = new SqlNodeList(group.getParserPosition());
       for (SqlNode key : group) {
         WindowSpec.Kind kind = WindowCall.kindOf(key);
-keys.addAll(kind != null ? groupMarkers(kind, (SqlCall) key)
-                : List.of(key));
+        keys.addAll(kind != null ? groupMarkers(kind, (SqlCall) key) : List.of(key));
       }
       select.setGroupBy(keys);
     }

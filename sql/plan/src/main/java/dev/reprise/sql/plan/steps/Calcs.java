@@ -67,7 +67,7 @@ public final class Calcs {
           names);
     }
     RankBounds bounds = input instanceof PlanStep.Over over ? RankBounds.of(over, condition) : null;
-if (bounds != null && input instanceof PlanStep.Over over) {
+    if (bounds != null && input instanceof PlanStep.Over over) {
       var rank =
           new PlanStep.Rank(
               over.origin(),

@@ -1,7 +1,6 @@
 package dev.reprise.sql.plan.steps;
 
 import dev.reprise.sql.plan.catalog.Table;
-import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
@@ -54,8 +53,6 @@ public sealed interface PlanStep {
     public String function() {
       return operator.getName();
     }
-
-    
   }
 
   /**

@@ -38,7 +38,8 @@ public final class UniqueKey {
         : Rex.column(value);
   }
 
-  private static @Nullable Set<Integer> within(@Nullable Collection<Integer> key, List<Integer> columns) {
+  private static @Nullable Set<Integer> within(
+      @Nullable Collection<Integer> key, List<Integer> columns) {
     return key != null && columns.containsAll(key)
         ? new TreeSet<>(key.stream().map(columns::indexOf).toList())
         : null;

@@ -17,7 +17,7 @@ public final class TableChecks {
   public static boolean retracts(
       @Nullable String operation, @Nullable Object before, @Nullable Object after) {
     String fault = fault(operation, before, after);
-if (fault != null) {
+    if (fault != null) {
       throw new IllegalArgumentException("Debezium's record " + fault);
     }
     return "u".equals(operation) || "d".equals(operation);

@@ -3,7 +3,9 @@ package dev.reprise.sql.runtime.values;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** AND, OR and COALESCE, where NULL is unknown. The second operand is computed only if it matters. */
+/**
+ * AND, OR and COALESCE, where NULL is unknown. The second operand is computed only if it matters.
+ */
 public final class Truths {
   private Truths() {}
 
