@@ -112,7 +112,7 @@ public final class EventSlot {
 
   SlotParts parts() {
     if (parts == null) {
-      parts = new SlotParts(state, this::select);
+      parts = new SlotParts(state, this::select, follows(Rule.PACKED_TREES));
     }
     return parts;
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SlotParts implements Parts {
   private final KeyedState state;
   private final Runnable selectKey;
+  private final boolean packsNewTrees;
   private final OpenParts open = new OpenParts();
   private @Nullable RuntimeException failure;
 
@@ -20,7 +21,8 @@ final class SlotParts implements Parts {
   long nextId;
 
   /** {@code selectKey} makes the key current in the state. Only an event with parts needs that. */
-  SlotParts(KeyedState state, Runnable selectKey) {
+  SlotParts(KeyedState state, Runnable selectKey, boolean packsNewTrees) {
+    this.packsNewTrees = packsNewTrees;
     this.selectKey = selectKey;
     this.state = state;
   }
@@ -72,6 +74,11 @@ final class SlotParts implements Parts {
     part.buffer.release();
     part.removed = true;
     open.noteChange(part);
+  }
+
+  @Override
+  public boolean packsNewTrees() {
+    return packsNewTrees;
   }
 
   /** Parts are read inside the pipeline's code, which may have caught the failure to read one. */

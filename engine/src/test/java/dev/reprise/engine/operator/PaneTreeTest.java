@@ -40,7 +40,7 @@ class PaneTreeTest {
     try (var engine = new StateEngine(new MemoryStore(), null, 64 << 20, 0);
         KeyedState state = engine.open(new StateSpec(1, 0, 0, List.of(), null, null))) {
       state.select(new byte[1], 0, 1, 0);
-      var parts = new SlotParts(state, () -> {});
+      var parts = new SlotParts(state, () -> {}, true);
       var tree =
           new PaneTree<Long>(List.of(aggregate), new WindowEdges.Even(SIZE, PANE, 0, PANE), parts);
       int windows = 5000;

@@ -27,6 +27,9 @@ public final class PartTree {
   private static final int ROOT_BYTES = 512;
   private static final int NODE_BYTES = 1536;
 
+  /** A node is searched from its start, so a packed one holds about this many small entries. */
+  private static final int NODE_ENTRIES = Integer.getInteger("ents", 24);
+
   /** However long the keys are, so that the tree stays shallow. */
   private static final int MIN_FAN_OUT = 8;
 
@@ -39,8 +42,7 @@ public final class PartTree {
   private final Parts parts;
   private final PartBuffer root = PartBuffer.of(0, TreeNode.EMPTY);
 
-  /** What is about to go into a node. */
-  private final ByteWriter edit = new ByteWriter();
+  private final NodeEditor editor = new NodeEditor();
 
   private int nodeBytes = NODE_BYTES;
   private boolean byTime;
@@ -89,9 +91,8 @@ public final class PartTree {
   /** Becomes the tree that {@link #write} wrote, or with null an empty one. */
   public void load(@Nullable ByteReader in) {
     changes++;
-    edit.clear();
     if (in == null) {
-      root.open(0, TreeNode.FIRST)[0] = 0;
+      root.open(0, 1)[0] = 0;
       size = 0;
       appended = 0;
       return;
@@ -101,7 +102,7 @@ public final class PartTree {
     in.position(start);
     size = in.readVarint();
     appended = in.readVarint();
-    if (in.position() >= end || in.array()[in.position()] < 0) {
+    if (in.position() >= end) {
       throw new Malformed("a collection in the key's state has no root");
     }
     root.open(0, in.array(), in.position(), end - in.position());
@@ -123,7 +124,7 @@ public final class PartTree {
 
   /** Writes it as Avro bytes. */
   public void write(ByteWriter out) {
-    out.writeZigzag(TreeNode.width(size) + TreeNode.width(appended) + root.length());
+    out.writeZigzag(NodeEditor.width(size) + NodeEditor.width(appended) + root.length());
     out.writeVarint(size);
     out.writeVarint(appended);
     out.write(root.array(), 0, root.length());
@@ -131,6 +132,10 @@ public final class PartTree {
 
   public long size() {
     return size;
+  }
+
+  boolean isPacked() {
+    return (root.array()[0] & TreeNode.PACKED) != 0;
   }
 
   /** Rises with every change. */
@@ -157,7 +162,7 @@ public final class PartTree {
 
   private PartBuffer childOf(TreeNode link) {
     PartBuffer child = parts.read(link.child());
-    if (child.length() == 0 || child.array()[0] != link.height() - 1) {
+    if (child.length() == 0 || child.array()[0] != link.node.array()[0] - 1) {
       throw new Malformed("part " + child.id() + " of the key's state is out of place");
     }
     return child;
@@ -184,7 +189,7 @@ public final class PartTree {
 
   /** Also makes the path long enough. */
   private int rootHeight() {
-    int height = root.array()[0];
+    int height = root.array()[0] & (TreeNode.PACKED - 1);
     while (path.length <= height) {
       path = Arrays.copyOf(path, path.length + 1);
       path[path.length - 1] = new TreeNode(root);
@@ -296,20 +301,20 @@ public final class PartTree {
           "an entry in state has a key of %,d bytes and a value of %,d; the most are %,d and %,d"
               .formatted(key.size(), length, Keys.MAX_BYTES, mostValueBytes));
     }
+    if (size == 0) {
+      editor.begin(root, parts.packsNewTrees(), 0, time);
+      changes++;
+    }
     boolean exists = seek(key);
     TreeNode at = path[0];
     boolean atEnd = !at.hasEntry();
     if (exists) {
-      TreeNode.writeRest(Math.max(time, at.time()), value, offset, length, edit);
-      at.replaceRest(edit);
+      editor.replace(at, Math.max(time, at.time()), value, offset, length);
     } else {
-      TreeNode.writeKey(key.array(), key.size(), edit);
-      TreeNode.writeRest(time, value, offset, length, edit);
-      at.insert(edit);
+      editor.insert(at, key, time, value, offset, length);
       size++;
     }
-    edit.release();
-    updateLinks(time, atEnd);
+    updateLinks(time, atEnd, key.size() - at.matchBefore + length);
     settleRoot();
   }
 
@@ -317,14 +322,17 @@ public final class PartTree {
    * Goes up the path from a leaf that has been given an entry with this time.
    *
    * @param atEnd whether the entry went at the end of the leaf
+   * @param entryBytes about how long the entry is
    */
-  private void updateLinks(long time, boolean atEnd) {
+  private void updateLinks(long time, boolean atEnd, long entryBytes) {
     boolean edited = true;
-    for (int height = 1; height <= root.array()[0]; height++) {
+    for (int height = 1, top = rootHeight(); height <= top; height++) {
       TreeNode link = path[height];
-      PartBuffer child = path[height - 1].node();
+      PartBuffer child = path[height - 1].node;
+      long wanted = height == 1 ? NODE_ENTRIES * entryBytes : 0;
+      int mostBytes = link.packed ? Math.clamp(wanted, MINB, nodeBytes) : nodeBytes;
       atEnd &= link.isLast();
-      if (edited && child.length() > nodeBytes) {
+      if (edited && child.length() > mostBytes) {
         split(child, link, atEnd);
         continue;
       }
@@ -333,52 +341,42 @@ public final class PartTree {
       }
       edited = time < link.time();
       if (edited) {
-        retime(link, time);
+        editor.retime(link, time);
       }
     }
   }
 
-  private void retime(TreeNode entry, long time) {
-    ByteReader value = entry.value();
-    TreeNode.writeRest(time, value.array(), value.position(), value.remaining(), edit);
-    entry.replaceRest(edit);
-    edit.release();
-  }
+  static final int MINB = Integer.getInteger("minb", 512);
 
   /** Stores a node that is too large, as two if it has enough entries. */
   private void split(PartBuffer node, TreeNode link, boolean atEnd) {
     var at = new TreeNode(node);
     if (TreeNode.count(node) < (at.height() == 0 ? 2 : MIN_FAN_OUT)) {
       parts.write(node);
-      retime(link, TreeNode.earliestTime(node));
+      editor.retime(link, TreeNode.earliestTime(node));
       return;
     }
     at.next();
     // A list only grows at its end, so the nodes that it leaves behind may as well be full.
     do {
       at.next();
-    } while (!at.isLast() && (atEnd || at.start() < node.length() / 2));
-    byte[] secondKey = at.key();
+    } while (!at.isLast() && (atEnd || at.start < node.length() / 2));
     PartBuffer second = parts.create();
-    at.splitInto(second);
+    byte[] secondKey = editor.split(at, second);
     parts.write(node);
     parts.write(second);
-    TreeNode.writeLink(TreeNode.earliestTime(node), node.id(), edit);
-    TreeNode.writeKey(secondKey, secondKey.length, edit);
-    TreeNode.writeLink(TreeNode.earliestTime(second), second.id(), edit);
-    link.replaceRest(edit);
-    edit.clear();
+    editor.retime(link, TreeNode.earliestTime(node));
+    editor.linkAfter(link, secondKey, TreeNode.earliestTime(second), second.id());
   }
 
   /** Ends each change. */
   private void settleRoot() {
     changes++;
-    // Asking isEmpty first has JDK 25's compiler take a large root for an empty one (JDK-8376400).
-    if (root.length() > ROOT_BYTES) {
-      raiseRoot();
-    } else if (root.length() == TreeNode.FIRST) {
-      root.replace(0, TreeNode.FIRST, TreeNode.EMPTY, 0, TreeNode.FIRST);
+    if (size == 0) {
+      root.replace(0, root.length(), TreeNode.EMPTY, 0, 1);
       appended = keepsCount ? appended : 0;
+    } else if (root.length() > ROOT_BYTES) {
+      raiseRoot();
     }
   }
 
@@ -387,11 +385,9 @@ public final class PartTree {
     PartBuffer child = parts.create();
     child.replace(0, 0, root.array(), 0, root.length());
     parts.write(child);
-    edit.writeByte(root.array()[0] + 1);
-    TreeNode.writeKey(NOTHING, 0, edit);
-    TreeNode.writeLink(TreeNode.earliestTime(child), child.id(), edit);
-    root.replace(0, root.length(), edit.array(), 0, edit.size());
-    edit.clear();
+    long earliest = TreeNode.earliestTime(child);
+    editor.begin(root, isPacked(), rootHeight() + 1, earliest);
+    editor.linkAfter(new TreeNode(root), NOTHING, earliest, child.id());
   }
 
   /** Moves an only child that has become small back into the key's value. */
@@ -415,9 +411,9 @@ public final class PartTree {
     if (!seek(key)) {
       return false;
     }
-    path[0].remove();
-    for (int height = 1; height <= root.array()[0]; height++) {
-      if (storeUnlessEmpty(path[height - 1].node(), path[height])) {
+    editor.remove(path[0]);
+    for (int height = 1, top = rootHeight(); height <= top; height++) {
+      if (storeUnlessEmpty(path[height - 1].node, path[height])) {
         break;
       }
     }
@@ -429,9 +425,9 @@ public final class PartTree {
 
   /** Writes a child that has been edited, or else removes it with its link, and says which. */
   private boolean storeUnlessEmpty(PartBuffer child, TreeNode link) {
-    if (TreeNode.isEmpty(child)) {
+    if (new TreeNode(child).isEmpty()) {
       parts.remove(child.id());
-      link.remove();
+      editor.unlink(link);
       return false;
     }
     parts.write(child);
@@ -454,16 +450,13 @@ public final class PartTree {
           return;
         }
       } else if (at.height() == 0) {
-        int first = at.start();
-        do {
-          size--;
-        } while (at.next() && at.time() <= upTo);
-        at.removeFrom(first);
+        editor.remove(at);
+        size--;
       } else {
         PartBuffer child = childOf(at);
         expire(child, upTo);
         if (storeUnlessEmpty(child, at)) {
-          retime(at, earliestTime(child));
+          editor.retime(at, earliestTime(child));
         }
       }
     }
@@ -485,7 +478,7 @@ public final class PartTree {
           renew(child, time);
           parts.write(child);
         }
-        retime(at, time);
+        editor.retime(at, time);
       }
     }
   }
@@ -495,7 +488,6 @@ public final class PartTree {
     if (size > 0) {
       removeUnder(root);
       size = 0;
-      root.delete(TreeNode.FIRST, root.length());
       settleRoot();
     }
   }

@@ -17,4 +17,9 @@ public interface Parts {
   void write(PartBuffer part);
 
   void remove(long id);
+
+  /** Whether a new tree has packed nodes. It is false in a replay of release 0.4.0 or earlier. */
+  default boolean packsNewTrees() {
+    return true;
+  }
 }

@@ -76,10 +76,14 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
   }
 
   private Map.Entry<K, V> entry(TreeNode found) {
+    return entry(found.keyReader(), found.value());
+  }
+
+  private Map.Entry<K, V> entry(ByteReader sortKey, ByteReader value) {
     bytes.clear();
-    sortKeys.decode(found.keyReader(), bytes);
+    sortKeys.decode(sortKey, bytes);
     K key = keys.decode(new ByteReader().reset(bytes.array(), 0, bytes.size()));
-    return Map.entry(key, values.decode(found.value()));
+    return Map.entry(key, values.decode(value));
   }
 
   private Map.@Nullable Entry<K, V> entryOrNull(@Nullable TreeNode found) {
@@ -213,7 +217,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
     @Override
     public void clear() {
-      new TreeCursor<>(tree, from, to, false, TreeNode::key).forEachRemaining(tree::remove);
+      TreeCursor.ofKeys(tree, from, to).forEachRemaining(tree::remove);
     }
   }
 }

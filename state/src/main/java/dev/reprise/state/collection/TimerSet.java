@@ -45,7 +45,7 @@ public final class TimerSet<I> implements TimerState<I> {
   private final ByteWriter value = new ByteWriter();
   private @Nullable I firing;
   private long everSet;
-  private LongSupplier eventTime = () -> 0;
+  private @Nullable LongSupplier eventTime;
 
   // The earliest timer's time, as of so many changes to the tree.
   private long first;
@@ -156,13 +156,17 @@ public final class TimerSet<I> implements TimerState<I> {
     everSet++;
     ByteReader old = tree.get(byId);
     long oldTime = old == null ? NONE : old.readZigzag();
+    if (time == oldTime && eventTime == null && tree.isPacked()) {
+      return; // A plain tree is changed all the same, since the logs of old releases say so.
+    }
     value.clear();
     value.writeZigzag(time);
     tree.put(byId, 0, value.array(), 0, value.size());
     if (old != null) {
       tree.remove(byTime(oldTime, byId));
     }
-    tree.put(byTime(time, byId), eventTime.getAsLong(), value.array(), 0, 0);
+    tree.put(
+        byTime(time, byId), eventTime == null ? 0 : eventTime.getAsLong(), value.array(), 0, 0);
   }
 
   @Override

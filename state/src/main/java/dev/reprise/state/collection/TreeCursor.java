@@ -5,34 +5,29 @@ import dev.reprise.data.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Goes through a range of a tree's entries, and carries on from its place after a change. */
 final class TreeCursor<T> implements Iterator<T> {
   private final PartTree tree;
-  private final Function<TreeNode, T> decoder;
+  private final BiFunction<ByteReader, ByteReader, T> decoder;
   private final boolean backwards;
+  private final byte[] from;
+  private final byte @Nullable [] to;
 
-  // What is left of the range, once narrow has been called.
-  private final ByteWriter from = new ByteWriter();
-  private @Nullable ByteWriter to;
+  // A copy of the entry that was last found, since the tree may change before it is taken.
+  private final ByteWriter key = new ByteWriter();
+  private final ByteWriter value = new ByteWriter();
 
-  /** A copy of the entry that was last found, since the tree may change before it is taken. */
-  private final TreeNode found = new TreeNode(TreeNode.EMPTY);
-
+  private boolean started;
   private boolean waiting;
   private @Nullable TreeNode leaf;
   private long changesSeen;
 
-  /** When going backwards, where the entries of the leaf start that have yet to be visited. */
-  private int[] earlier = {};
-
-  private int earlierCount;
-
-  /** Goes forwards through all entries. */
-  TreeCursor(PartTree tree, Function<TreeNode, T> decoder) {
-    this(tree, new byte[0], null, false, decoder);
+  /** Goes forwards through all entries. The decoder is given each key and value. */
+  TreeCursor(PartTree tree, BiFunction<ByteReader, ByteReader, T> decoder) {
+    this(tree, PartTree.NOTHING, null, false, decoder);
   }
 
   /** The range stops before {@code to}, if there is one. */
@@ -41,26 +36,26 @@ final class TreeCursor<T> implements Iterator<T> {
       byte[] from,
       byte @Nullable [] to,
       boolean backwards,
-      Function<TreeNode, T> decoder) {
+      BiFunction<ByteReader, ByteReader, T> decoder) {
     this.tree = tree;
     this.decoder = decoder;
     this.backwards = backwards;
-    this.from.write(from);
-    this.to = to == null ? null : PartTree.key(to);
+    this.from = from;
+    this.to = to;
+  }
+
+  /** Gives the keys of a range. */
+  static TreeCursor<byte[]> ofKeys(PartTree tree, byte[] from, byte @Nullable [] to) {
+    return new TreeCursor<>(
+        tree, from, to, false, (key, _) -> Arrays.copyOf(key.array(), key.limit()));
   }
 
   @Override
   public boolean hasNext() {
     if (!waiting) {
       TreeNode at = advance();
-      waiting =
-          at != null
-              && (backwards ? at.compareKey(from) >= 0 : to == null || at.compareKey(to) < 0);
+      waiting = at != null && take(at);
       leaf = waiting ? at : null;
-      if (leaf != null) {
-        leaf.copyEntryTo(found.node());
-        found.moveTo(TreeNode.FIRST);
-      }
     }
     return waiting;
   }
@@ -71,45 +66,48 @@ final class TreeCursor<T> implements Iterator<T> {
       throw new NoSuchElementException();
     }
     waiting = false;
-    return decoder.apply(found);
+    return decoder.apply(reader(key), reader(value));
+  }
+
+  private static ByteReader reader(ByteWriter bytes) {
+    return new ByteReader(bytes.array()).reset(bytes.array(), 0, bytes.size());
   }
 
   private @Nullable TreeNode advance() {
     if (leaf != null
         && changesSeen == tree.changes()
-        && (backwards ? stepBack(leaf) : leaf.next())) {
+        && (backwards ? leaf.previous() : leaf.next())) {
       return leaf;
     }
     changesSeen = tree.changes();
-    earlierCount = -1;
-    narrow();
-    return backwards ? tree.lower(to) : tree.ceiling(from);
+    if (backwards) {
+      return tree.lower(started ? key : to == null ? null : PartTree.key(to));
+    }
+    ByteWriter lowest = PartTree.key(started ? key.toArray() : from);
+    if (started) {
+      lowest.writeByte(0);
+    }
+    return tree.ceiling(lowest);
   }
 
-  /** Takes the entries up to the one last found out of the range. */
-  private void narrow() {
-    if (found.hasEntry()) {
-      ByteReader key = found.keyReader();
-      if (backwards) {
-        to = PartTree.key(found.key());
-      } else {
-        from.clear();
-        from.write(key.array(), key.position(), key.remaining());
-        from.writeByte(0);
-      }
+  /** Copies an entry, and says so, unless it is beyond the range. */
+  private boolean take(TreeNode at) {
+    ByteReader found = at.keyReader();
+    if (backwards ? compare(found, from) < 0 : to != null && compare(found, to) >= 0) {
+      return false;
     }
+    copy(found, key);
+    copy(at.value(), value);
+    started = true;
+    return true;
   }
 
-  /** A node can only be read forwards, so the first step back notes where its entries are. */
-  private boolean stepBack(TreeNode at) {
-    if (earlierCount < 0) {
-      earlierCount = 0;
-      for (var other = new TreeNode(at.node()); other.next() && other.start() < at.start(); ) {
-        earlier =
-            earlierCount < earlier.length ? earlier : Arrays.copyOf(earlier, 2 * earlierCount + 32);
-        earlier[earlierCount++] = other.start();
-      }
-    }
-    return earlierCount > 0 && at.moveTo(earlier[--earlierCount]);
+  private static int compare(ByteReader key, byte[] bound) {
+    return Arrays.compareUnsigned(key.array(), key.position(), key.limit(), bound, 0, bound.length);
+  }
+
+  private static void copy(ByteReader bytes, ByteWriter out) {
+    out.clear();
+    out.writeFew(bytes.array(), bytes.position(), bytes.remaining());
   }
 }

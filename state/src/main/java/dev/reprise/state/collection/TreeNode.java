@@ -2,6 +2,7 @@ package dev.reprise.state.collection;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.bytes.Varints;
 import dev.reprise.state.PartBuffer;
@@ -9,34 +10,59 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over one node of a {@link PartTree}, which edits the node in place. An edit makes any
- * other cursor over that node invalid.
+ * A cursor over one node of a {@link PartTree}. A {@link NodeEditor} changes the node through it,
+ * which makes any other cursor over that node invalid.
  *
  * <pre>
- * node  = height: u8 | entry*, by unsigned key
- * entry = key length: varint | key | rest length: varint | event time: zigzag | value
+ * packed node  = 0x40 + height: u8 | base time: zigzag | packed entry*, by unsigned key
+ * packed entry = length of the rest: varint | shared: u8 | suffix length: varint | suffix
+ *                | event time - base time: zigzag | value
+ *
+ * plain node   = height: u8 | plain entry*, by unsigned key
+ * plain entry  = key length: varint | key | length of the rest: varint | event time: zigzag | value
  * </pre>
  *
- * Above height 0, an entry's value is a child's part id as a varint. No entry under that child has
- * an earlier time, nor, unless it is the first child, a lower key.
+ * A packed entry's key is the first {@code shared} bytes of the key before it, and then its suffix.
+ * Trees that release 0.4.0 or an earlier one began are plain.
+ *
+ * <p>Above height 0, an entry's value is a child's part id as a varint. No entry under that child
+ * has an earlier time, nor, unless it is the first child, a lower key. In a packed node, the first
+ * child's key is empty.
  */
 final class TreeNode {
   static final byte[] EMPTY = {0};
+  static final int PACKED = 0x40;
+  static final int MOST_SHARED = 0xFF;
+
+  PartBuffer node;
+  boolean packed;
 
   /** Where the first entry starts. */
-  static final int FIRST = 1;
+  int first;
 
-  private PartBuffer node;
-  private int start = FIRST;
+  // The entry at the cursor. In a plain node, the suffix is the whole key.
+  int start;
+  int shared;
+  int suffixStart;
+  int suffixEnd;
+  int timeStart;
+  int end;
+
+  // After a search: where the entry before the cursor starts, and how many bytes the sought key has
+  // in common with that entry's key and with the cursor's.
   private int passed;
-  private int keyOffset;
-  private int keyEnd;
-  private int restOffset;
-  private int end = FIRST;
+  int matchBefore;
+  int match;
+
+  /** The key of the entry that ends at {@link #keyUpTo}. */
+  private @Nullable ByteWriter key;
+
+  private int keyUpTo;
 
   /** Stands before the first entry. */
   TreeNode(PartBuffer node) {
     this.node = node;
+    reset(node);
   }
 
   /** The same, over a copy of these bytes. */
@@ -47,41 +73,32 @@ final class TreeNode {
   /** Moves to before the first entry of another node. */
   TreeNode reset(PartBuffer other) {
     node = other;
-    start = end = FIRST;
+    packed = (other.array()[0] & PACKED) != 0;
+    first = packed ? afterVarint(1) : 1;
+    edited(first);
     return this;
   }
 
-  PartBuffer node() {
-    return node;
+  /** Stands before the entry at an offset, after a change to the node's keys. */
+  void edited(int offset) {
+    start = end = offset;
+    keyUpTo = first;
   }
 
-  static boolean isEmpty(PartBuffer node) {
-    return node.length() <= FIRST;
+  int height() {
+    return node.array()[0] & (PACKED - 1);
   }
 
-  /** Writes the first half of an entry. */
-  static void writeKey(byte[] key, int length, ByteWriter out) {
-    out.writeVarint(length);
-    out.writeFew(key, 0, length);
+  boolean isEmpty() {
+    return node.length() <= first;
   }
 
-  /** Writes the second half. */
-  static void writeRest(long time, byte[] value, int offset, int length, ByteWriter out) {
-    out.writeVarint(width(Varints.zigzag(time)) + length);
-    out.writeZigzag(time);
-    out.writeFew(value, offset, length);
+  boolean hasEntry() {
+    return start < end;
   }
 
-  /** Writes the second half of an entry that points to a child. */
-  static void writeLink(long time, long child, ByteWriter out) {
-    out.writeVarint(width(Varints.zigzag(time)) + width(child));
-    out.writeZigzag(time);
-    out.writeVarint(child);
-  }
-
-  /** The bytes of an unsigned number. */
-  static int width(long number) {
-    return (70 - Long.numberOfLeadingZeros(number | 1)) / 7;
+  boolean isLast() {
+    return end == node.length();
   }
 
   static int count(PartBuffer node) {
@@ -93,40 +110,51 @@ final class TreeNode {
   }
 
   static long earliestTime(PartBuffer node) {
+    var at = new TreeNode(node);
+    long base = at.baseTime();
     long earliest = Long.MAX_VALUE;
-    for (var at = new TreeNode(node); at.next(); ) {
-      earliest = Math.min(earliest, at.time());
+    while (at.next()) {
+      earliest = Math.min(earliest, base + at.zigzagAt(at.timeStart));
     }
     return earliest;
-  }
-
-  int height() {
-    return node.array()[0];
   }
 
   /** Moves on. Past the last entry, it stands on an empty place at the node's end. */
   boolean next() {
     start = end;
-    int length = node.length();
-    if (start >= length) {
+    if (start >= node.length()) {
       return false;
     }
-    byte[] bytes = node.array();
-    keyOffset = start + 1;
-    keyEnd = keyOffset + bytes[start];
-    restOffset = keyEnd + 1;
     // Nearly every length takes one byte, which this reads with no cursor.
-    if (keyEnd < keyOffset
-        || keyEnd >= length
-        || (end = restOffset + bytes[keyEnd]) < restOffset
-        || end > length) {
-      var in = new ByteReader(bytes).reset(bytes, start, length);
-      keyOffset = in.skip(in.readVarint());
-      keyEnd = in.position();
-      restOffset = in.skip(in.readVarint());
-      end = in.position();
+    int head = Unchecked.getInt(node.array(), start);
+    if (packed) {
+      shared = head >>> 8 & 0xFF;
+      suffixStart = start + 3;
+      timeStart = suffixEnd = suffixStart + (head >>> 16 & 0xFF);
+      end = start + 1 + (byte) head;
+    } else {
+      shared = 0;
+      suffixStart = start + 1;
+      suffixEnd = Math.min(suffixStart + (head & 0xFF), node.length());
+      timeStart = suffixEnd + 1;
+      end = (byte) head < 0 ? 0 : timeStart + node.array()[suffixEnd];
+    }
+    if (((end - timeStart - 1) | (node.length() - end)) < 0) {
+      readLongEntry();
     }
     return true;
+  }
+
+  private void readLongEntry() {
+    ByteReader in = reader(start, node.length());
+    if (packed) {
+      in.reset(in.array(), in.skip(in.readVarint()), in.position());
+      shared = in.readByte();
+    }
+    suffixStart = in.skip(in.readVarint());
+    suffixEnd = in.position();
+    timeStart = in.skip(packed ? in.remaining() : in.readVarint());
+    end = in.position();
   }
 
   /** Moves to the entry that starts at an offset, and says whether there is one. */
@@ -137,38 +165,22 @@ final class TreeNode {
 
   /** Moves back, unless it is at the first entry. */
   boolean previous() {
-    int after = start;
-    if (after == FIRST) {
+    if (start == first) {
       return false;
     }
-    end = FIRST;
-    do {
-      next();
-    } while (end < after);
+    readKeysUpTo(start);
     return true;
   }
 
-  boolean hasEntry() {
-    return start < end;
-  }
-
-  boolean isLast() {
-    return end == node.length();
-  }
-
-  int start() {
-    return start;
-  }
-
   /** Moves to the first entry at or after a key, and says whether it has that key. */
-  boolean seek(ByteWriter key) {
-    return passOver(key, 0) == 0;
+  boolean seek(ByteWriter sought) {
+    return passOver(sought, 0) == 0;
   }
 
   /** Moves to the child that a key belongs under. */
-  void seekChild(ByteWriter key) {
+  void seekChild(ByteWriter sought) {
     next();
-    passOver(key, 1);
+    passOver(sought, 1);
     moveTo(passed);
   }
 
@@ -176,140 +188,149 @@ final class TreeNode {
    * Moves to the last entry before a key, or the child that it would be under, and says whether
    * there is one. Null is after every key.
    */
-  boolean seekBefore(@Nullable ByteWriter key) {
-    if (key == null) {
-      start = node.length();
+  boolean seekBefore(@Nullable ByteWriter sought) {
+    if (sought == null) {
+      start = Math.max(first, node.length());
       return previous();
     }
     if (height() > 0) {
       next();
     }
-    passOver(key, 0);
-    return start > FIRST && moveTo(passed);
+    passOver(sought, 0);
+    return start > first && moveTo(passed);
   }
 
   /**
    * Moves on past the entries that compare with a key as less than {@code bound}, and returns how
    * the next compares. The node's end is after every key.
    */
-  private int passOver(ByteWriter key, int bound) {
-    byte[] wanted = key.reserve(Long.BYTES);
-    int wantedLength = key.size();
+  private int passOver(ByteWriter sought, int bound) {
+    byte[] wanted = sought.reserve(Long.BYTES);
+    passed = start;
+    matchBefore = 0;
+    while (true) {
+      if (packed) {
+        passOverLower(matchBefore < sought.size() ? wanted[matchBefore] & 0xFF : 0);
+      }
+      if (!next()) {
+        return 1;
+      }
+      if (shared <= matchBefore) { // Otherwise it is lower for the same reason as the last.
+        int order = compare(wanted, sought.size());
+        if (order >= bound) {
+          return order;
+        }
+        matchBefore = match;
+      }
+      passed = start;
+    }
+  }
+
+  /**
+   * Passes over short entries by their first four bytes. An entry is lower than the sought key if
+   * it shares more with the entry before it than that key does, or as much and then has a lower
+   * byte.
+   */
+  private void passOverLower(int wantedByte) {
     byte[] bytes = node.array();
     int length = node.length();
-    int before = start;
-    int order = 1;
+    int limit = (MOST_SHARED - matchBefore) << 8 | wantedByte;
+    int before = passed;
     int at = end;
     while (at < length) {
-      int from = at + 1;
-      int to = from + Unchecked.getByte(bytes, at);
-      int rest;
-      int after;
-      if (to >= from && to < length && (rest = Unchecked.getByte(bytes, to)) >= 0) {
-        after = to + 1 + rest;
-      } else {
-        moveTo(at);
-        from = keyOffset;
-        to = keyEnd;
-        after = end;
-      }
-      order = compare(bytes, from, to - from, wanted, wantedLength);
-      if (order >= bound) {
+      int head = Unchecked.getInt(bytes, at);
+      if (((head & 0x80) << 16 | (~head & 0xFF00) | head >>> 24) >= limit) {
         break;
       }
       before = at;
-      at = after;
+      at += 1 + (head & 0x7F);
     }
     passed = before;
-    return moveTo(Math.min(at, length)) ? order : 1;
+    end = Math.min(at, length);
   }
 
-  /** Compares unsigned bytes, a word at a time. Both arrays go on for a word after them. */
-  private static int compare(byte[] bytes, int from, int length, byte[] other, int otherLength) {
-    long common = Math.min(length, otherLength);
-    for (long at = 0; at < common; at = (at | 7) + 1) { // Not a counted loop, which is unrolled.
-      long own = Unchecked.getLong(bytes, from + at);
-      long its = Unchecked.getLong(other, at);
-      if (own != its) {
-        int shift = Long.numberOfTrailingZeros(own ^ its) & -Byte.SIZE;
-        if (at + (shift >>> 3) >= common) {
+  /** Compares the entry's key with one that starts with its shared bytes, and sets the match. */
+  private int compare(byte[] wanted, int wantedLength) {
+    byte[] bytes = node.array();
+    int keyStart = suffixStart - shared;
+    int length = suffixEnd - keyStart;
+    int common = Math.min(length, wantedLength);
+    for (long at = shared; common - at > 0; at += Long.BYTES) {
+      long difference = Unchecked.getLong(bytes, keyStart + at) ^ Unchecked.getLong(wanted, at);
+      if (difference != 0) {
+        match = (int) at + (Long.numberOfTrailingZeros(difference) >>> 3);
+        if (match >= common) {
           break;
         }
-        return ((int) (own >>> shift) & 0xFF) - ((int) (its >>> shift) & 0xFF);
+        return Byte.compareUnsigned(bytes[keyStart + match], wanted[match]);
       }
     }
-    return length - otherLength;
+    match = common;
+    return length - wantedLength;
   }
 
-  /** How the entry's key compares with another. */
-  int compareKey(ByteWriter key) {
-    return compare(
-        node.array(), keyOffset, keyEnd - keyOffset, key.reserve(Long.BYTES), key.size());
+  /** Moves to the entry that ends at an offset, and puts its key together. */
+  private ByteWriter readKeysUpTo(int offset) {
+    ByteWriter whole = key = key == null ? new ByteWriter() : key;
+    end = keyUpTo < offset ? keyUpTo : first;
+    if (end == first) {
+      whole.clear();
+    }
+    while (end < offset && next()) {
+      if (shared > whole.size()) {
+        throw new Malformed("a key in a collection shares more than the key before it has");
+      }
+      whole.size(shared);
+      whole.writeFew(node.array(), suffixStart, suffixEnd - suffixStart);
+    }
+    keyUpTo = end;
+    return whole;
+  }
+
+  /** The entry's key, until the cursor moves. */
+  ByteReader keyReader() {
+    if (shared == 0) {
+      return reader(suffixStart, suffixEnd);
+    }
+    ByteWriter whole = key != null && keyUpTo == end ? key : readKeysUpTo(end);
+    return new ByteReader(whole.array()).reset(whole.array(), 0, whole.size());
   }
 
   byte[] key() {
-    return Arrays.copyOfRange(node.array(), keyOffset, keyEnd);
+    ByteReader whole = keyReader();
+    return Arrays.copyOfRange(whole.array(), whole.position(), whole.limit());
   }
 
-  /** The entry's key where it lies, until the node is edited. */
-  ByteReader keyReader() {
-    return new ByteReader(node.array()).reset(node.array(), keyOffset, keyEnd);
-  }
-
-  private ByteReader rest() {
-    return new ByteReader(node.array()).reset(node.array(), restOffset, end);
+  long baseTime() {
+    return packed ? zigzagAt(1) : 0;
   }
 
   long time() {
-    long word = Unchecked.getLong(node.array(), restOffset);
-    return Varints.endsIn(word) ? Varints.unzigzag(Varints.take(word)) : rest().readZigzag();
+    return baseTime() + zigzagAt(timeStart);
   }
 
   /** The entry's value where it lies, until the node is edited. */
   ByteReader value() {
-    ByteReader value = rest();
-    value.readZigzag();
-    return value;
+    return reader(Math.min(afterVarint(timeStart), end), end);
   }
 
   long child() {
     return value().readVarint();
   }
 
-  /** Makes a node of one leaf's entry alone. */
-  void copyEntryTo(PartBuffer copy) {
-    System.arraycopy(node.array(), start, copy.open(0, FIRST + end - start), FIRST, end - start);
+  private ByteReader reader(int from, int to) {
+    return new ByteReader(node.array()).reset(node.array(), from, to);
   }
 
-  /** Puts an entry before the current one, and stands on it. */
-  void insert(ByteWriter entry) {
-    node.replace(start, start, entry.array(), 0, entry.size());
-    moveTo(start);
+  private long zigzagAt(int offset) {
+    long word = Unchecked.getLong(node.array(), offset);
+    return Varints.endsIn(word)
+        ? Varints.unzigzag(Varints.take(word))
+        : reader(offset, node.length()).readZigzag();
   }
 
-  /** Replaces the second half of the entry. Whole entries may follow the new half. */
-  void replaceRest(ByteWriter rest) {
-    node.replace(keyEnd, end, rest.array(), 0, rest.size());
-    moveTo(start);
-  }
-
-  /** Removes the entry, and stands before the next. */
-  void remove() {
-    node.delete(start, end);
-    end = start;
-  }
-
-  /** Removes the entries from an offset up to the current one, and stands before that. */
-  void removeFrom(int offset) {
-    node.delete(offset, start);
-    start = end = offset;
-  }
-
-  /** Moves the current entry and those after it to an empty node. */
-  void splitInto(PartBuffer second) {
-    second.replace(0, 0, node.array(), 0, FIRST);
-    second.replace(FIRST, FIRST, node.array(), start, node.length() - start);
-    node.delete(start, node.length());
-    end = start;
+  private int afterVarint(int offset) {
+    int after = offset + Varints.width(Unchecked.getLong(node.array(), offset));
+    return after + (node.array()[after - 1] >>> 31); // Only a ninth byte can have a tenth after it.
   }
 }

@@ -163,6 +163,7 @@ public final class TreeUpgrade {
 
   private final class Pass {
     private final CellRewrite.PartMap parts;
+    private final NodeEditor editor = new NodeEditor();
     private final LongStream.Builder used = LongStream.builder();
 
     Pass(CellRewrite.PartMap parts) {
@@ -212,17 +213,13 @@ public final class TreeUpgrade {
       if (at.height() > 0 || columns.isEmpty()) {
         return bytes;
       }
-      var leaf = new ByteWriter();
-      leaf.write(TreeNode.EMPTY);
       while (at.next()) {
         var value = new ByteWriter();
         ByteReader in = at.value();
         columns.forEach(column -> value.write(column.upgrade.apply(take(column.was, in))));
-        byte[] key = at.key();
-        TreeNode.writeKey(key, key.length, leaf);
-        TreeNode.writeRest(at.time(), value.array(), 0, value.size(), leaf);
+        editor.replace(at, at.time(), value.array(), 0, value.size());
       }
-      return leaf.toArray();
+      return at.node.toArray();
     }
 
     private static byte[] take(Schema schema, ByteReader in) {

@@ -82,7 +82,7 @@ public final class Views {
 
     @Override
     public Iterator<E> iterator() {
-      return new TreeCursor<>(tree, entry -> codec.decode(entry.value()));
+      return new TreeCursor<>(tree, (_, value) -> codec.decode(value));
     }
   }
 
@@ -128,7 +128,7 @@ public final class Views {
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
       return new TreeCursor<>(
-          tree, entry -> Map.entry(keys.decode(entry.keyReader()), values.decode(entry.value())));
+          tree, (key, value) -> Map.entry(keys.decode(key), values.decode(value)));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 final class CountedParts implements Parts {
   final Map<Long, byte[]> parts = new HashMap<>();
   final HashStream64 digest = Hashing.wyhashFinal4().hashStream();
+  boolean packs = true;
   long nextId;
   long bytesMoved;
 
@@ -28,6 +29,11 @@ final class CountedParts implements Parts {
     bytesMoved += bytes.length;
     parts.put(id, bytes);
     digest.putLong(id).putByteArray(bytes);
+  }
+
+  @Override
+  public boolean packsNewTrees() {
+    return packs;
   }
 
   @Override

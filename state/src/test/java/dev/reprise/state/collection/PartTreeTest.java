@@ -27,18 +27,36 @@ class PartTreeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,30,3,8", "2,20000,4,20", "3,3000,1200,10", "4,3000,6,3000", "5,50000,3,1"})
+  @CsvSource({
+    "1,30,3,8",
+    "2,20000,4,20",
+    "3,3000,1200,10",
+    "4,3000,6,3000",
+    "5,50000,3,1",
+    "6,20000,14,4",
+    "8,3000,400,150",
+    "9,5000,12,9"
+  })
   void matchesASortedMap(long seed, int keys, int keyBytes, int valueBytes) {
     var random = new Random(seed);
+    parts.packs = seed != 9;
     var model = new TreeMap<byte[], Written>(Arrays::compareUnsigned);
-    var cursor = new TreeCursor<>(tree, TreeNode::key);
+    var cursor = TreeCursor.ofKeys(tree, new byte[0], null);
     byte[] last = null;
     for (int step = 0; step < 40_000; step++) {
       var source = new Random(random.nextInt(keys) * 0x9E3779B97F4A7C15L);
       var key = new byte[source.nextInt(keyBytes + 1)];
       source.nextBytes(key);
+      if (seed > 5) { // Keys have much in common, and one may be the start of another.
+        for (int i = 0; i < key.length; i++) {
+          key[i] = (byte) (i < key.length - 12 ? 0 : key[i] >> 7);
+        }
+      }
       Written before = model.get(key);
       assertArrayEquals(before == null ? null : before.value, rest(tree.get(key)));
+      assertArrayEquals(
+          model.lowerKey(key),
+          tree.lower(PartTree.key(key)) instanceof TreeNode at ? at.key() : null);
       int choice = random.nextInt(20_000);
       if (choice < (step / 10_000 % 2 == 0 ? 14_000 : 4_000)) {
         var value = new byte[random.nextInt(valueBytes + 1)];
@@ -54,7 +72,7 @@ class PartTreeTest {
         var expected = last == null ? model.firstEntry() : model.higherEntry(last);
         assertArrayEquals(expected == null ? null : expected.getKey(), found);
         last = found;
-        cursor = found == null ? new TreeCursor<>(tree, TreeNode::key) : cursor;
+        cursor = found == null ? TreeCursor.ofKeys(tree, new byte[0], null) : cursor;
       } else if (choice < 19_960) {
         var stored = new ByteWriter();
         tree.write(stored);
@@ -85,7 +103,22 @@ class PartTreeTest {
       assertThat(parts.bytesMoved).isLessThan(12_000);
     }
     assertThat(parts.parts.values().stream().mapToInt(part -> part.length).average().orElseThrow())
-        .isGreaterThan(1400);
+        .isGreaterThan(480);
+  }
+
+  @Test
+  void timesMayBeAnyDistanceApart() {
+    long[] times = {Long.MAX_VALUE - 1, Long.MIN_VALUE + 1, 0, 1L << 55, -1L << 62};
+    for (int i = 0; i < 1000; i++) {
+      tree.put(new byte[] {(byte) i, (byte) (i >> 8)}, times[i % times.length], new byte[] {7});
+    }
+    for (long time : Arrays.stream(times).sorted().toArray()) {
+      assertEquals(time, tree.earliestTime());
+      assertArrayEquals(new byte[] {7}, rest(tree.get(new byte[2])));
+      long before = tree.size();
+      tree.expire(time);
+      assertEquals(before - 200, tree.size());
+    }
   }
 
   @Test

@@ -18,6 +18,10 @@ class StoredTreesTest {
   private final CountedParts parts = new CountedParts();
   private final Random random = new Random(1);
 
+  StoredTreesTest() {
+    parts.packs = false;
+  }
+
   private static byte[] bytes(Random source, int most) {
     var bytes = new byte[source.nextInt(most + 1)];
     source.nextBytes(bytes);
