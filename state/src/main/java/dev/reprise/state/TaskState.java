@@ -200,8 +200,14 @@ final class TaskState implements KeyedState {
   }
 
   private int findPart(long id) {
-    long partHash = namePart(id);
-    return find(partKey.array(), 0, partKey.size(), partHash);
+    int part = recallPart(id);
+    if (part == CellTable.NONE) {
+      part = find(partKey.array(), 0, partKey.size(), PartKeys.hash(hash, partKey));
+      if (part != CellTable.NONE) {
+        table.notePart(hash, id, part);
+      }
+    }
+    return part;
   }
 
   @Override
@@ -209,7 +215,7 @@ final class TaskState implements KeyedState {
     int part = entryForPart(buffer.id(), buffer.length());
     if (!table.patch(
         part, buffer.array(), buffer.length(), buffer.changedFrom(), buffer.changedTo())) {
-      table.write(part, buffer.array(), 0, buffer.length());
+      table.notePart(hash, buffer.id(), table.write(part, buffer.array(), 0, buffer.length()));
     }
   }
 
@@ -228,8 +234,12 @@ final class TaskState implements KeyedState {
       KeyedState.checkSize(length);
     }
     mayHaveParts = true;
-    long partHash = namePart(id);
-    int part = table.find(partKey.array(), 0, partKey.size(), partHash);
+    int part = recallPart(id);
+    if (part != CellTable.NONE) {
+      return part;
+    }
+    long partHash = PartKeys.hash(hash, partKey);
+    part = table.find(partKey.array(), 0, partKey.size(), partHash);
     return part != CellTable.NONE
         ? part
         : table.create(
@@ -242,14 +252,15 @@ final class TaskState implements KeyedState {
   }
 
   /**
-   * Sets {@link #partKey}, and returns its hash. One event may go through more parts than memory
-   * holds, so this is a chance to evict.
+   * Sets {@link #partKey}, and returns the part's entry if that has not moved. One event may go
+   * through more parts than memory holds, so this is a chance to evict.
    */
-  private long namePart(long id) {
+  private int recallPart(long id) {
     if (residency.needsMaintenance()) {
       select(key, keyOffset, keyLength, hash);
     }
-    return PartKeys.name(key, keyOffset, keyLength, hash, id, partKey);
+    PartKeys.key(key, keyOffset, keyLength, id, partKey);
+    return table.recallPart(hash, id, partKey);
   }
 
   @Override

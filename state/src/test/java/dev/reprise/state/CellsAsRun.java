@@ -22,8 +22,10 @@ public final class CellsAsRun {
       stored.add(StoredCell.of(hash, cell.key(), cell.value(), cell.wake()));
       for (Cell.Part part : cell.parts()) {
         var key = new ByteWriter();
-        long partHash = PartKeys.name(cell.key(), 0, cell.key().length, hash, part.id(), key);
-        stored.add(StoredCell.of(partHash, key.toArray(), part.bytes(), KeyedState.NO_WAKE));
+        PartKeys.key(cell.key(), 0, cell.key().length, part.id(), key);
+        stored.add(
+            StoredCell.of(
+                PartKeys.hash(hash, key), key.toArray(), part.bytes(), KeyedState.NO_WAKE));
       }
     }
     var out = new ByteArrayOutputStream();

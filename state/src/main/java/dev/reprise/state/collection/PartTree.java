@@ -28,7 +28,7 @@ public final class PartTree {
   private static final int NODE_BYTES = 1536;
 
   /** A node is searched from its start, so a packed one holds about this many small entries. */
-  private static final int NODE_ENTRIES = Integer.getInteger("ents", 24);
+  private static final int NODE_ENTRIES = 24;
 
   /** However long the keys are, so that the tree stays shallow. */
   private static final int MIN_FAN_OUT = 8;
@@ -330,7 +330,7 @@ public final class PartTree {
       TreeNode link = path[height];
       PartBuffer child = path[height - 1].node;
       long wanted = height == 1 ? NODE_ENTRIES * entryBytes : 0;
-      int mostBytes = link.packed ? Math.clamp(wanted, MINB, nodeBytes) : nodeBytes;
+      int mostBytes = link.packed ? Math.clamp(wanted, ROOT_BYTES, nodeBytes) : nodeBytes;
       atEnd &= link.isLast();
       if (edited && child.length() > mostBytes) {
         split(child, link, atEnd);
@@ -345,8 +345,6 @@ public final class PartTree {
       }
     }
   }
-
-  static final int MINB = Integer.getInteger("minb", 512);
 
   /** Stores a node that is too large, as two if it has enough entries. */
   private void split(PartBuffer node, TreeNode link, boolean atEnd) {

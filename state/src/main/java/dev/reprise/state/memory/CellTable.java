@@ -40,6 +40,7 @@ public final class CellTable {
   private final SlotIndex index;
   private final Overflow overflow = new Overflow();
   private final EntryLog log;
+  private final PartPlaces partPlaces;
   private final ArrayDeque<Page> sparse = new ArrayDeque<>();
   private byte[] scratch = new byte[64];
   private final Prefetched prefetched = new Prefetched(this::placeOf);
@@ -55,6 +56,7 @@ public final class CellTable {
   public CellTable(MemoryBudget.Account account) {
     index = new SlotIndex(account);
     log = new EntryLog(account);
+    partPlaces = new PartPlaces(log);
   }
 
   public int entries() {
@@ -94,6 +96,7 @@ public final class CellTable {
   /** No load in a loop that touches depends on another, so their misses overlap. */
   private long[] locate(long[] hashes, int count, long[] spare) {
     long[] places = spare.length < count ? new long[count] : spare;
+    partPlaces.touch(hashes, count);
     boolean large = index.size() >= CACHED_ENTRIES;
     long sum = large ? index.touch(hashes, count) : 0;
     for (int i = 0; i < count; i++) {
@@ -152,6 +155,20 @@ public final class CellTable {
     return overflow.size() == 0
         ? NONE
         : overflow.find(hash, Arrays.copyOfRange(key, offset, offset + length));
+  }
+
+  /** A part's entry if it is where {@link #notePart} last saw it, and otherwise {@link #NONE}. */
+  public int recallPart(long ownerHash, long id, ByteWriter key) {
+    int reference = partPlaces.guess(ownerHash, id);
+    long entry = log.address(reference);
+    return MemoryEntry.isLive(MemoryEntry.layout(entry), key.size())
+            && MemoryEntry.hasKey(entry, key.array(), 0, key.size())
+        ? reference
+        : NONE;
+  }
+
+  public void notePart(long ownerHash, long id, int reference) {
+    partPlaces.note(ownerHash, id, reference, index.size());
   }
 
   /** Of the entries with this hash, the first to wake, or the lowest key among those. */

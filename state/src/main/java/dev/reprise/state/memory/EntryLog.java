@@ -32,6 +32,9 @@ final class EntryLog {
   /** Entries that have died and that their pages don't know of: a reference over a size. */
   private long[] deaths = {};
 
+  /** For each page number, how many pages with that number have been released. */
+  private long[] serials = new long[4];
+
   private int deathCount;
   private int nextNumber = 1;
   private @Nullable Page dirtyTail;
@@ -62,6 +65,11 @@ final class EntryLog {
 
   boolean isDirty(int reference) {
     return isDirtyAt(locate(reference));
+  }
+
+  /** While this stays the same, a reference that was an entry's still is. */
+  long serial(int reference) {
+    return serials[Page.number(reference)];
   }
 
   Page page(int reference) {
@@ -119,6 +127,7 @@ final class EntryLog {
     int number = freeNumbers.isEmpty() ? nextNumber++ : freeNumbers.pop();
     if (number == pages.length) {
       pages = Arrays.copyOf(pages, number * 2);
+      serials = Arrays.copyOf(serials, number * 2);
       bases = Arrays.copyOf(bases, number * 2);
     }
     int size = Math.max(entrySize + MemoryEntry.OVERRUN_BYTES, PAGE_BYTES);
@@ -173,6 +182,7 @@ final class EntryLog {
     dirtyTail = page == dirtyTail ? null : dirtyTail;
     cleanTail = page == cleanTail ? null : cleanTail;
     page.phase = Phase.RELEASED;
+    serials[page.number]++;
     freeNumbers.push(page.number);
     account.giveBack(page.address, page.size);
   }

@@ -23,13 +23,15 @@ public final class PartKeys {
 
   private PartKeys() {}
 
-  /** Gives {@code key} the key of a part in place of what it holds, and returns the part's hash. */
-  public static long name(
-      byte[] owner, int offset, int length, long ownerHash, long id, ByteWriter key) {
+  /** Gives {@code key} the key of a part in place of what it holds. */
+  public static void key(byte[] owner, int offset, int length, long id, ByteWriter key) {
     key.clear();
     key.writeFew(owner, offset, length);
     key.writeFixedLong(id);
     key.writeFixedInt(TAG);
+  }
+
+  public static long hash(long ownerHash, ByteWriter key) {
     long own = Keys.hash(key.array(), 0, key.size());
     long hash = (ownerHash & HIGH_HALF) | (own & ~HIGH_HALF);
     return hash == own ? hash ^ 1 : hash;
