@@ -51,6 +51,9 @@ public record LogHeader(
    */
   public static final String CLASSES = "classes";
 
+  /** In the environment of a trial, the version of the rules that production ran by. */
+  public static final String RECORDED_RULES = "recorded-rules";
+
   /** Whether an output of text goes to a folder, where a record can't have a line feed. */
   public boolean writesFiles(String output) {
     return List.of(environment.getOrDefault(FOLDERS, "").split(",", -1)).contains(output);
@@ -59,6 +62,15 @@ public record LogHeader(
   /** Whether release 0.2.0 or an earlier one ran the task. */
   public boolean hasOldRules() {
     return rules < 3;
+  }
+
+  /**
+   * As {@link #follows}, for a rule that only the bytes of state show. A trial's state is compared
+   * with production's, so it is stored as that was.
+   */
+  public boolean storesBy(Rule rule) {
+    String recorded = environment.get(RECORDED_RULES);
+    return rule.isIn(recorded == null ? rules : Integer.parseInt(recorded));
   }
 
   public boolean follows(Rule rule) {

@@ -112,7 +112,7 @@ public final class EventSlot {
 
   SlotParts parts() {
     if (parts == null) {
-      parts = new SlotParts(state, this::select, follows(Rule.PACKED_TREES));
+      parts = new SlotParts(state, this::select, start.storesBy(Rule.PACKED_TREES));
     }
     return parts;
   }

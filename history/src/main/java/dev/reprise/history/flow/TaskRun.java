@@ -30,6 +30,7 @@ import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -223,10 +224,16 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
             start.emittedWatermark,
             start.positions,
             production.captured(),
-            JvmSettings.withFolders(production.environment(), run.capture().version().submission()),
+            environment(production, run),
             production.origin(),
             setting.rules(production)),
         setting.wiring.is);
+  }
+
+  private static Map<String, String> environment(LogHeader production, EpochRun run) {
+    var environment = new HashMap<>(production.environment());
+    environment.put(LogHeader.RECORDED_RULES, Integer.toString(production.rules()));
+    return JvmSettings.withFolders(environment, run.capture().version().submission());
   }
 
   private OutsideReadings.@Nullable Answer answer(
