@@ -78,6 +78,14 @@ public interface KeyedState extends AutoCloseable {
     return bytes != null;
   }
 
+  /** Whether reading one of the current key's parts would have to look in the runs. */
+  default boolean isCold(long partId) {
+    return false;
+  }
+
+  /** Says which of the current key's parts are about to be read, so that cold reads overlap. */
+  default void prefetchParts(long[] ids) {}
+
   /** Sets one of the current key's parts, which is new or else was read into this buffer. */
   default void writePart(PartBuffer part) {
     writePart(part.id(), part.toArray());
@@ -86,11 +94,16 @@ public interface KeyedState extends AutoCloseable {
   /** Sets one of the current key's parts, or with null removes it, without reading it. */
   void writePart(long id, byte @Nullable [] bytes);
 
+  /** Sets the current key's value and its wake time. */
+  default void write(ByteWriter value, long wake) {
+    write(value.array(), 0, value.size());
+    wake(wake);
+  }
+
   /** Selects a key, and sets its value and its wake time. */
   default void put(byte[] key, int offset, int length, long hash, ByteWriter value, long wake) {
     select(key, offset, length, hash);
-    write(value.array(), 0, value.size());
-    wake(wake);
+    write(value, wake);
   }
 
   /** Gives a key that holds nothing all that the cell has. */

@@ -130,18 +130,16 @@ final class TaskState implements KeyedState {
   }
 
   @Override
-  public void put(
-      byte[] newKey, int offset, int length, long newHash, ByteWriter value, long wake) {
-    select(newKey, offset, length, newHash);
+  public void write(ByteWriter value, long wake) {
     if (entry != CellTable.NONE) {
       write(value.array(), 0, value.size());
       wake(wake);
       return;
     }
     KeyedState.checkSize(value.size());
-    entry = table.add(newKey, offset, length, newHash, value, wake);
+    entry = table.add(key, keyOffset, keyLength, hash, value, wake);
     if (wake != NO_WAKE) {
-      wheel.add(wake, newHash);
+      wheel.add(wake, hash);
     }
   }
 
@@ -197,6 +195,27 @@ final class TaskState implements KeyedState {
       table.readValue(part, into.open(id, length));
     }
     return length >= 0;
+  }
+
+  @Override
+  public boolean isCold(long partId) {
+    return !residency.isComplete()
+        && recallPart(partId) == CellTable.NONE
+        && table.find(partKey.array(), 0, partKey.size(), PartKeys.hash(hash, partKey))
+            == CellTable.NONE;
+  }
+
+  @Override
+  public void prefetchParts(long[] ids) {
+    for (long id : ids) {
+      PartKeys.key(key, keyOffset, keyLength, id, partKey);
+      residency.want(partKey.toArray(), 0, partKey.size(), PartKeys.hash(hash, partKey));
+    }
+    try {
+      residency.fetchWanted();
+    } catch (IOException e) {
+      throw failure(e);
+    }
   }
 
   private int findPart(long id) {

@@ -126,6 +126,22 @@ public final class Unchecked {
     return UNSAFE.getLong(address);
   }
 
+  /** Copies from outside the heap to an array. Only if {@link #ALLOWED}. */
+  public static void load(long address, byte[] to, int offset, int length) {
+    UNSAFE.copyMemory(
+        null, address, to, BASE + Objects.checkFromIndexSize(offset, length, to.length), length);
+  }
+
+  /** Copies the other way. Only if {@link #ALLOWED}. */
+  public static void store(long address, byte[] from, int offset, int length) {
+    UNSAFE.copyMemory(
+        from,
+        BASE + Objects.checkFromIndexSize(offset, length, from.length),
+        null,
+        address,
+        length);
+  }
+
   /** Sets the word at an address outside the heap. Only if {@link #ALLOWED}. */
   public static void store(long address, long value) {
     UNSAFE.putLong(address, value);

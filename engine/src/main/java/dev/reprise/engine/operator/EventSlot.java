@@ -262,12 +262,14 @@ public final class EventSlot {
       parts.commit();
     }
     if (changed && present) {
-      state.write(written.array(), 0, written.size());
-    } else if (changed && wasPresent) {
-      state.remove();
-    }
-    if (wake != storedWake) {
-      state.wake(wake);
+      state.write(written, wake);
+    } else {
+      if (changed && wasPresent) {
+        state.remove();
+      }
+      if (wake != storedWake) {
+        state.wake(wake);
+      }
     }
     written.release();
   }

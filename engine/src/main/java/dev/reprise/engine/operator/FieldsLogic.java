@@ -20,6 +20,7 @@ import dev.reprise.state.collection.TimeOrderedView;
 import dev.reprise.state.collection.TimerSet;
 import dev.reprise.state.collection.Views;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +52,14 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final SlotParts parts;
   private final Outbox outbox;
   private final Emitter<R> out;
-  private final List<PartTree> trees = new ArrayList<>();
-  private final List<TimerSet<?>> timerSets = new ArrayList<>();
+  private final PartTree[] trees;
+  private final TimerSet<?>[] timerSets;
   private final List<Object> views = new ArrayList<>();
   private final @Nullable WaitingRecords<T> waiting;
   private final @Nullable ClockTimers clockTimers;
   private final boolean ownTimerWaits;
   private final boolean countsTurns;
-  private final List<PartTree> collections = new ArrayList<>();
+  private final PartTree[] collections;
   private final TimerChain timerChain;
   private final Runnable callOnTimer = this::callOnTimer;
 
@@ -66,7 +67,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private long valueTime;
   private long wake;
   private boolean changed;
-  private long treeChanges;
+  private long nextIdLoaded;
   private long wakesSet;
 
   /** How many entries the key had when this event last ended its clock timers, or -1. */
@@ -98,6 +99,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     this.outbox = chain.outbox;
     this.out = out;
     this.timerChain = new TimerChain(slot);
+    List<PartTree> trees = new ArrayList<>();
+    List<PartTree> collections = new ArrayList<>();
+    List<TimerSet<?>> timerSets = new ArrayList<>();
     List<TimerSet<?>> onClock = new ArrayList<>();
     for (StateField<?> field : process.fields()) {
       trees.add(new PartTree(parts));
@@ -133,6 +137,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
               chain.link(process.outOfOrder()));
       trees.add(waiting.records().tree);
     }
+    this.trees = trees.toArray(PartTree[]::new);
+    this.collections = collections.toArray(PartTree[]::new);
+    this.timerSets = timerSets.toArray(TimerSet<?>[]::new);
   }
 
   @Override
@@ -177,7 +184,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   private long entries() {
-    return collections.stream().mapToLong(PartTree::size).sum();
+    return Arrays.stream(collections).mapToLong(PartTree::size).sum();
   }
 
   /** Returns false if clock timers, which had to fire before state expired, have left none. */
@@ -216,7 +223,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       process.onEnd().handle(keyCodec.read(slot.key()), this, out);
       remove();
       cancelWake();
-      trees.forEach(PartTree::clear);
+      Arrays.stream(trees).forEach(PartTree::clear);
     }
   }
 
@@ -283,7 +290,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       tree.loadOptional(in);
     }
     changed = false;
-    treeChanges = treeChanges();
+    nextIdLoaded = parts.nextId;
     if (clockTimers != null) {
       clockTimers.begin(due);
     }
@@ -293,12 +300,13 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     }
   }
 
-  private long treeChanges() {
-    long sum = 0;
+  /** Whether the key's value is as it was loaded, so that only parts need be written. */
+  private boolean isAsLoaded() {
+    boolean same = !changed && parts.nextId == nextIdLoaded;
     for (PartTree tree : trees) {
-      sum += tree.changes();
+      same &= tree.isAsLoaded();
     }
-    return sum;
+    return same;
   }
 
   /** Time stands still at a timer that has yet to fire, so that it finds the state of its time. */
@@ -346,7 +354,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     }
     if (!holds && wake == NO_WAKE) {
       slot.remove();
-    } else if (changed || treeChanges() != treeChanges) {
+    } else if (!isAsLoaded()) {
       write(slot.replace());
     }
   }

@@ -7,6 +7,7 @@ import dev.reprise.state.KeyedState;
 import dev.reprise.state.PartBuffer;
 import dev.reprise.state.collection.Parts;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The current event's parts. As with its {@link EventSlot}, changes wait until the event ends. */
@@ -45,6 +46,19 @@ final class SlotParts implements Parts {
       throw e;
     }
     return open.add(part).buffer;
+  }
+
+  @Override
+  public void readAhead(long id, Supplier<long[]> together) {
+    try {
+      selectKey.run();
+      if (state.isCold(id) && open.find(id) == null) {
+        state.prefetchParts(together.get());
+      }
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.reprise.state.KeyedState;
 import dev.reprise.state.PartBuffer;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,14 @@ public final class PartTree {
   private long appended;
   private long changes;
 
+  private long loadedAt;
+  private long sizeLoaded;
+  private long appendedLoaded;
+
+  // The earliest time, as of so many changes.
+  private long earliest;
+  private long earliestAt = -1;
+
   // The key that was last sought, as of so many changes, and its place in the node at each height.
   // A put mostly follows a get of the same key, and so needs no search.
   private final ByteWriter sought = new ByteWriter();
@@ -90,18 +99,18 @@ public final class PartTree {
 
   /** Becomes the tree that {@link #write} wrote, or with null an empty one. */
   public void load(@Nullable ByteReader in) {
-    changes++;
+    loadedAt = ++changes;
     if (in == null) {
       root.open(0, 1)[0] = 0;
-      size = 0;
-      appended = 0;
+      sizeLoaded = size = 0;
+      appendedLoaded = appended = 0;
       return;
     }
     int start = in.skip(in.readZigzag());
     int end = in.position();
     in.position(start);
-    size = in.readVarint();
-    appended = in.readVarint();
+    sizeLoaded = size = in.readVarint();
+    appendedLoaded = appended = in.readVarint();
     if (in.position() >= end) {
       throw new Malformed("a collection in the key's state has no root");
     }
@@ -138,6 +147,16 @@ public final class PartTree {
     return (root.array()[0] & TreeNode.PACKED) != 0;
   }
 
+  /**
+   * Whether it would be written as it was loaded, though its parts may have changed. Any change to
+   * a plain tree counts, since old releases then encoded the key's own value again.
+   */
+  public boolean isAsLoaded() {
+    return isPacked()
+        ? size == sizeLoaded && appended == appendedLoaded && root.changedTo() == 0
+        : changes == loadedAt;
+  }
+
   /** Rises with every change. */
   public long changes() {
     return changes;
@@ -145,7 +164,11 @@ public final class PartTree {
 
   /** No entry has an earlier time. Exact after {@link #expire} has removed something. */
   public long earliestTime() {
-    return earliestTime(root);
+    if (earliestAt != changes) {
+      earliest = size == 0 ? Long.MAX_VALUE : earliestTime(root);
+      earliestAt = changes;
+    }
+    return earliest;
   }
 
   private long earliestTime(PartBuffer node) {
@@ -166,6 +189,29 @@ public final class PartTree {
       throw new Malformed("part " + child.id() + " of the key's state is out of place");
     }
     return child;
+  }
+
+  /** Has a child that is cold fetched with its siblings that may have entries up to a time. */
+  private void readAhead(TreeNode link, long upTo) {
+    parts.readAhead(
+        link.child(),
+        () -> {
+          LongStream.Builder ids = LongStream.builder();
+          for (var at = new TreeNode(link.node); at.next(); ) {
+            if (at.time() <= upTo) {
+              ids.add(at.child());
+            }
+          }
+          return ids.build().toArray();
+        });
+  }
+
+  /** The child of a search, which may be a step from one leaf of a scan to the next. */
+  private PartBuffer childOf(TreeNode link, boolean scanning) {
+    if (scanning) {
+      readAhead(link, Long.MAX_VALUE);
+    }
+    return childOf(link);
   }
 
   /** Moves the path to where a key is or would be, and says whether it is there. */
@@ -207,24 +253,24 @@ public final class PartTree {
 
   /** The first entry at or after a key. */
   public @Nullable Found ceiling(byte[] key) {
-    TreeNode at = ceiling(key(key));
+    TreeNode at = ceiling(key(key), false);
     return at == null ? null : new Found(at.key(), at.value());
   }
 
   /** The same, as a new cursor over its leaf. */
-  @Nullable TreeNode ceiling(ByteWriter key) {
-    return ceiling(root, key);
+  @Nullable TreeNode ceiling(ByteWriter key, boolean scanning) {
+    return ceiling(root, key, scanning);
   }
 
-  private @Nullable TreeNode ceiling(PartBuffer node, ByteWriter key) {
+  private @Nullable TreeNode ceiling(PartBuffer node, ByteWriter key, boolean scanning) {
     var at = new TreeNode(node);
     if (at.height() == 0) {
       at.seek(key);
       return at.hasEntry() ? at : null;
     }
     at.seekChild(key);
-    TreeNode entry = ceiling(childOf(at), key);
-    return entry == null && at.next() ? ceiling(childOf(at), key) : entry;
+    TreeNode entry = ceiling(childOf(at, scanning), key, scanning);
+    return entry == null && at.next() ? ceiling(childOf(at, scanning), key, scanning) : entry;
   }
 
   /** The first entry of all. */
@@ -237,11 +283,11 @@ public final class PartTree {
   }
 
   /** The last entry before a key, or with null the last of all. */
-  @Nullable TreeNode lower(@Nullable ByteWriter key) {
-    return lower(root, key);
+  @Nullable TreeNode lower(@Nullable ByteWriter key, boolean scanning) {
+    return lower(root, key, scanning);
   }
 
-  private @Nullable TreeNode lower(PartBuffer node, @Nullable ByteWriter key) {
+  private @Nullable TreeNode lower(PartBuffer node, @Nullable ByteWriter key, boolean scanning) {
     var at = new TreeNode(node);
     if (!at.seekBefore(key)) {
       return null;
@@ -249,8 +295,8 @@ public final class PartTree {
     if (at.height() == 0) {
       return at;
     }
-    TreeNode entry = lower(childOf(at), key);
-    return entry == null && at.previous() ? lower(childOf(at), key) : entry;
+    TreeNode entry = lower(childOf(at, scanning), key, scanning);
+    return entry == null && at.previous() ? lower(childOf(at, scanning), key, scanning) : entry;
   }
 
   /**
@@ -267,8 +313,10 @@ public final class PartTree {
     } else {
       at.seekChild(from);
     }
-    for (; at.hasEntry(); at.next()) {
-      if (!(at.height() == 0 ? visitor.test(at) : scan(childOf(at), from, visitor))) {
+    for (int first = at.start; at.hasEntry(); at.next()) {
+      if (!(at.height() == 0
+          ? visitor.test(at)
+          : scan(childOf(at, at.start > first), from, visitor))) {
         return false;
       }
     }
@@ -451,6 +499,7 @@ public final class PartTree {
         editor.remove(at);
         size--;
       } else {
+        readAhead(at, upTo);
         PartBuffer child = childOf(at);
         expire(child, upTo);
         if (storeUnlessEmpty(child, at)) {
@@ -493,7 +542,7 @@ public final class PartTree {
   private void removeUnder(PartBuffer node) {
     for (var at = new TreeNode(node); at.height() > 0 && at.next(); ) {
       if (at.height() > 1) {
-        removeUnder(childOf(at));
+        removeUnder(childOf(at, true));
       }
       parts.remove(at.child());
     }

@@ -1,6 +1,7 @@
 package dev.reprise.state.collection;
 
 import dev.reprise.state.PartBuffer;
+import java.util.function.Supplier;
 
 /** The current key's parts, as the event being handled sees them. */
 public interface Parts {
@@ -9,6 +10,12 @@ public interface Parts {
    * another.
    */
   PartBuffer read(long id);
+
+  /**
+   * If a part is not in memory, has it fetched together with others. The caller is about to read
+   * it, and probably them.
+   */
+  default void readAhead(long id, Supplier<long[]> together) {}
 
   /** An empty buffer, with an id that none of the key's parts has. */
   PartBuffer create();

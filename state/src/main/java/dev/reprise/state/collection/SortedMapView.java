@@ -136,27 +136,27 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
   @Override
   public Map.@Nullable Entry<K, V> lastEntry() {
-    return entryOrNull(tree.lower(null));
+    return entryOrNull(tree.lower(null, false));
   }
 
   @Override
   public Map.@Nullable Entry<K, V> floorEntry(K key) {
-    return entryOrNull(tree.lower(after(key)));
+    return entryOrNull(tree.lower(after(key), false));
   }
 
   @Override
   public Map.@Nullable Entry<K, V> ceilingEntry(K key) {
-    return entryOrNull(tree.ceiling(before(key)));
+    return entryOrNull(tree.ceiling(before(key), false));
   }
 
   @Override
   public Map.@Nullable Entry<K, V> lowerEntry(K key) {
-    return entryOrNull(tree.lower(before(key)));
+    return entryOrNull(tree.lower(before(key), false));
   }
 
   @Override
   public Map.@Nullable Entry<K, V> higherEntry(K key) {
-    return entryOrNull(tree.ceiling(after(key)));
+    return entryOrNull(tree.ceiling(after(key), false));
   }
 
   @Override
@@ -166,7 +166,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
   @Override
   public Map.@Nullable Entry<K, V> pollLastEntry() {
-    return take(tree.lower(null));
+    return take(tree.lower(null, false));
   }
 
   @Override

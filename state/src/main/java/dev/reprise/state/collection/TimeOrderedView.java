@@ -75,7 +75,7 @@ public final class TimeOrderedView {
 
   /** The earliest time at or after {@code from} that has a value, or {@link Long#MAX_VALUE}. */
   public long ceiling(long from) {
-    TreeNode found = tree.ceiling(keyOf(from));
+    TreeNode found = tree.ceiling(keyOf(from), false);
     return found == null ? Long.MAX_VALUE : found.time();
   }
 

@@ -81,13 +81,13 @@ final class TreeCursor<T> implements Iterator<T> {
     }
     changesSeen = tree.changes();
     if (backwards) {
-      return tree.lower(started ? key : to == null ? null : PartTree.key(to));
+      return tree.lower(started ? key : to == null ? null : PartTree.key(to), started);
     }
     ByteWriter lowest = PartTree.key(started ? key.toArray() : from);
     if (started) {
       lowest.writeByte(0);
     }
-    return tree.ceiling(lowest);
+    return tree.ceiling(lowest, started);
   }
 
   /** Copies an entry, and says so, unless it is beyond the range. */

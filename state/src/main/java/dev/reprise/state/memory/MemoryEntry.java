@@ -25,7 +25,7 @@ final class MemoryEntry {
   static final int SHORT_BYTES = 511;
 
   /** The processor fetches the rest of a longer entry by itself, as it is read. */
-  private static final int TOUCHED_BYTES = 192;
+  private static final int TOUCHED_BYTES = 640;
 
   /** A page goes on for this long after an entry, for {@link #touch} and reads of whole words. */
   static final int OVERRUN_BYTES = 32;
@@ -151,11 +151,15 @@ final class MemoryEntry {
     return Native.getLong(entry) + Native.getLong(entry + 56);
   }
 
-  /** Likewise the middle and about the end of a short key and value, once the header is there. */
+  /** Likewise the rest of a short key and value, once the header is there. */
   static long touchEnd(long entry) {
     long layout = layout(entry);
     int bytes = Math.min(keyLength(layout) + valueLength(layout) + 1, TOUCHED_BYTES);
-    return Native.getLong(entry + 36 + (bytes >>> 1)) + Native.getLong(entry + 16 + bytes);
+    long sum = Native.getLong(entry + HEADER_BYTES + bytes);
+    for (int at = bytes - 40; at > 56; at -= 64) {
+      sum += Native.getLong(entry + at);
+    }
+    return sum;
   }
 
   static boolean isEmpty(long entry, long layout) {

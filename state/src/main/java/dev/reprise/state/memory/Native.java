@@ -95,7 +95,9 @@ final class Native {
   }
 
   private static void read(long address, byte[] to, int offset, int length) {
-    if (length > 0) {
+    if (Unchecked.ALLOWED) {
+      Unchecked.load(address, to, offset, length);
+    } else if (length > 0) {
       MemorySegment.copy(ALL, JAVA_BYTE, address, to, offset, length);
     }
   }
@@ -114,7 +116,9 @@ final class Native {
   }
 
   static void write(long address, byte[] from, int offset, int length) {
-    if (length > 0) {
+    if (Unchecked.ALLOWED) {
+      Unchecked.store(address, from, offset, length);
+    } else if (length > 0) {
       MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
     }
   }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,7 @@ class PartTreeTest {
       assertArrayEquals(before == null ? null : before.value, rest(tree.get(key)));
       assertArrayEquals(
           model.lowerKey(key),
-          tree.lower(PartTree.key(key)) instanceof TreeNode at ? at.key() : null);
+          tree.lower(PartTree.key(key), false) instanceof TreeNode at ? at.key() : null);
       int choice = random.nextInt(20_000);
       if (choice < (step / 10_000 % 2 == 0 ? 14_000 : 4_000)) {
         var value = new byte[random.nextInt(valueBytes + 1)];
@@ -104,6 +105,42 @@ class PartTreeTest {
     }
     assertThat(parts.parts.values().stream().mapToInt(part -> part.length).average().orElseThrow())
         .isGreaterThan(480);
+  }
+
+  @Test
+  void goingThroughAColdTreeWaitsOnceForManyLeaves() {
+    for (int i = 0; i < 100_000; i++) {
+      tree.append(new ByteWriter(), new byte[0], i, new byte[20], 0, 20);
+    }
+    for (Runnable pass :
+        List.<Runnable>of(
+            () -> TreeCursor.ofKeys(tree, new byte[0], null).forEachRemaining(_ -> {}),
+            () ->
+                new TreeCursor<>(tree, new byte[0], null, true, (key, _) -> key)
+                    .forEachRemaining(_ -> {}),
+            () -> tree.scan(new ByteWriter(), _ -> true),
+            () -> tree.expire(90_000))) {
+      int count = parts.parts.size();
+      parts.cold.addAll(parts.parts.keySet());
+      parts.waits = 0;
+      pass.run();
+      assertThat(parts.waits).isBetween(1L, count / 20L);
+    }
+  }
+
+  @Test
+  void replacingALargeTreesEntryLeavesTheKeysValueAlone() {
+    for (int i = 0; i < 200; i++) {
+      tree.put(new byte[] {(byte) i}, 0, new byte[20]);
+    }
+    var stored = new ByteWriter();
+    tree.write(stored);
+    tree.load(new ByteReader(stored.toArray()));
+
+    tree.put(new byte[] {100}, 1, new byte[19]);
+    assertThat(tree.isAsLoaded()).isTrue();
+    tree.remove(new byte[] {100});
+    assertThat(tree.isAsLoaded()).isFalse();
   }
 
   @Test
