@@ -31,7 +31,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** One partition, and its batches that have been fetched but not yet read. */
@@ -350,7 +349,12 @@ final class PartitionReader implements Source.Reader {
         var record = records.next();
         // A batch comes whole, even if it starts before the cursor or ends after the stop.
         if (record.offset() >= offset && record.offset() < stop) {
-          into.message(record.offset(), message(record));
+          into.message(
+              record.offset(),
+              record.timestamp(),
+              record.key(),
+              headers(record.headers()),
+              record.value());
           offset = record.offset() + 1;
           log = logOf(batches.element(), log);
           count++;
@@ -385,15 +389,11 @@ final class PartitionReader implements Source.Reader {
     return fetchedTo < readable && now - movedAt < PATIENCE_NANOS;
   }
 
-  private static Message message(org.apache.kafka.common.record.internal.Record record) {
-    List<Message.Header> headers = record.headers().length == 0 ? List.of() : new ArrayList<>();
-    for (Header header : record.headers()) {
+  private static List<Message.Header> headers(Header[] all) {
+    List<Message.Header> headers = all.length == 0 ? List.of() : new ArrayList<>(all.length);
+    for (Header header : all) {
       headers.add(new Message.Header(header.key(), header.value()));
     }
-    return new Message(
-        Utils.toNullableArray(record.key()),
-        Utils.toNullableArray(record.value()),
-        headers,
-        record.timestamp());
+    return headers;
   }
 }

@@ -10,6 +10,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
+import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.SourceLines;
 import dev.reprise.effects.AnswerPending;
@@ -141,7 +142,7 @@ public final class LookupScout {
 
   public Survey survey(LogEntry.Lines chunk) {
     var survey = new Survey();
-    for (Bytes line : SourceLines.split(chunk.lines())) {
+    for (Bytes line : SourceLines.split(MessageLines.of(chunk.lines()))) {
       add(
           survey,
           new Lane(Bytes.EMPTY, false),

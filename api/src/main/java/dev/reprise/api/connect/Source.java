@@ -3,10 +3,12 @@ package dev.reprise.api.connect;
 import dev.reprise.api.Message;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Named partitions, each of which can be read again from any cursor that it has given.
@@ -52,6 +54,28 @@ public interface Source extends Closeable {
     void lines(byte[] array, int from, int to);
 
     void message(long offset, Message message);
+
+    /**
+     * As the other, but it spares a copy of the key and the value. It has read their remaining
+     * bytes when it returns, and leaves their positions as they are.
+     */
+    default void message(
+        long offset,
+        long timestamp,
+        @Nullable ByteBuffer key,
+        List<Message.Header> headers,
+        @Nullable ByteBuffer value) {
+      message(offset, new Message(copy(key), copy(value), headers, timestamp));
+    }
+
+    private static byte @Nullable [] copy(@Nullable ByteBuffer buffer) {
+      if (buffer == null) {
+        return null;
+      }
+      var bytes = new byte[buffer.remaining()];
+      buffer.get(buffer.position(), bytes);
+      return bytes;
+    }
 
     /** What the format needs to decode this read's records, such as a header or a schema. */
     void context(byte[] context);

@@ -3,6 +3,7 @@ package dev.reprise.capture.log;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.skeleton.LinePacker;
 import dev.reprise.formats.skeleton.LineUnpacker;
 import dev.reprise.store.Json;
@@ -168,7 +169,9 @@ public final class LogEncoder {
         fields.writeVarint(Utf8.length(lines.name()));
         Utf8.encode(lines.name(), fields);
         fields.write(lines.context().array(), lines.context().from(), lines.context().length());
-        write(rows == null ? LINES : PACKED_LINES, rows == null ? lines.lines() : rows);
+        write(
+            rows == null ? LINES : PACKED_LINES,
+            rows == null ? MessageLines.of(lines.lines()) : rows);
       }
       case LogEntry.Timers timers -> timers(timers);
       case LogEntry.DueKeys dueKeys -> write(DUE_KEYS, dueKeys.keys());

@@ -23,6 +23,8 @@ public sealed interface LogEntry {
    * @param offset the reader's, before these lines
    * @param firstLine counted from 1
    * @param context what the format needs to decode these lines
+   * @param lines in a running source, messages are still {@link
+   *     dev.reprise.data.record.MessageFrame}s
    * @param returns bits, from the lowest of the first byte. The first is set if a byte order mark
    *     was cut from the first line, and then each line's if a carriage return was cut from its
    *     end. Null if that was not recorded

@@ -4,12 +4,14 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.MessageFrame;
 import dev.reprise.formats.decoding.RecordLines;
 import dev.reprise.formats.framing.Framing;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one read gives, as lines. */
+/** What one read gives, as lines or as frames. */
 final class Chunk implements Source.Receiver {
   /** The JSON reader copies a line that ends too near the end of its array. */
   private static final int SLACK_BYTES = 64;
@@ -60,10 +62,24 @@ final class Chunk implements Source.Receiver {
 
   @Override
   public void message(long offset, Message message) {
+    MessageFrame.write(offset, message, frames());
+  }
+
+  @Override
+  public void message(
+      long offset,
+      long timestamp,
+      @Nullable ByteBuffer key,
+      List<Message.Header> headers,
+      @Nullable ByteBuffer value) {
+    MessageFrame.write(offset, timestamp, key, headers, value, frames());
+  }
+
+  private ByteWriter frames() {
     if (lines.length() > 0) {
       throw mixed();
     }
-    MessageLines.write(offset, message, messages);
+    return messages;
   }
 
   private static IllegalStateException mixed() {

@@ -13,6 +13,15 @@ public final class DecimalText {
     out.size(JsonOutput.putLong(value, out.reserve(ROOM), out.size()));
   }
 
+  /** How many characters a number has. */
+  public static int length(long value) {
+    if (value <= 0) {
+      return Long.toString(value).length();
+    }
+    int least = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 >>> 12; // Times log 2.
+    return value < JsonOutput.POWERS[least] ? least : least + 1;
+  }
+
   /** Writes a number that is not negative, with a point before its last 0 to 18 digits. */
   public static void write(long digits, int scale, ByteWriter out) {
     out.size(JsonOutput.putScaled(digits, scale, out.reserve(ROOM), out.size()));

@@ -23,7 +23,7 @@ public final class JsonOutput {
   private static final long YEAR_10000 = Days.of(10_000, 1, 1) * 86_400L;
   private static final long ZEROS = '0' * LittleEndian.ONES;
   private static final long EIGHT_DIGITS = 100_000_000;
-  private static final long[] POWERS = LongStream.iterate(1, x -> x * 10).limit(19).toArray();
+  static final long[] POWERS = LongStream.iterate(1, x -> x * 10).limit(19).toArray();
 
   /** The digits of each number below 1,000, in four bytes. A table of fours misses the cache. */
   private static final byte[] THREES = threes();

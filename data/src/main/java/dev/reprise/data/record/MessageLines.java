@@ -48,6 +48,20 @@ public final class MessageLines {
     out.writeByte('\n');
   }
 
+  /** A read's lines, in place of any {@link MessageFrame}s. */
+  public static Bytes of(Bytes read) {
+    if (!MessageFrame.startsAt(read.array(), read.from(), read.to())) {
+      return read;
+    }
+    var lines = new ByteWriter();
+    var reader = new Reader();
+    for (var in = new ByteReader().reset(read.array(), read.from(), read.to());
+        in.remaining() > 0; ) {
+      write(reader.read(in).offset(), reader.message(), lines);
+    }
+    return Bytes.of(lines);
+  }
+
   /** Writes a message that is only a value. */
   public static void writeValue(byte[] array, int from, int to, ByteWriter out) {
     out.write(ONLY_A_VALUE);
@@ -131,7 +145,10 @@ public final class MessageLines {
     return at;
   }
 
-  /** Takes lines apart, decoding only what is asked for. A plain line is a message's value. */
+  /**
+   * Takes lines and frames apart, decoding only what is asked for. A plain line is a message's
+   * value.
+   */
   public static final class Reader {
     private static final int TIMESTAMP = 1;
     private static final int KEY = 2;
@@ -143,6 +160,8 @@ public final class MessageLines {
 
     private int fields;
     private boolean plain;
+    private boolean framed;
+    private final MessageFrame frame = new MessageFrame();
 
     /**
      * Moves past the line at the cursor, even if it is bad. Its parts are valid while its array is.
@@ -150,6 +169,18 @@ public final class MessageLines {
      * @throws BadLine if it starts as a message and is none
      */
     public Reader read(ByteReader in) {
+      framed = MessageFrame.startsAt(in.array(), in.position(), in.limit());
+      if (!framed) {
+        return readLine(in);
+      }
+      frame.moveTo(in.array(), in.position());
+      in.position(frame.end());
+      plain = false;
+      fields = KEY + frame.fields();
+      return this;
+    }
+
+    private Reader readLine(ByteReader in) {
       array = in.array();
       int limit = in.limit();
       plain = !isMessage(array, in.position());
@@ -219,6 +250,9 @@ public final class MessageLines {
     }
 
     private long number(int field) {
+      if (framed) {
+        return field == TIMESTAMP ? frame.timestamp() : frame.offset();
+      }
       int from = bounds[field] + 1;
       int to = bounds[field + 1];
       boolean negative = field == TIMESTAMP && to - from > 1 && array[from] == '-';
@@ -233,6 +267,10 @@ public final class MessageLines {
     }
 
     private @Nullable Bytes bytes(int field) {
+      return framed ? frame.bytes(field - KEY) : bytesInLine(field);
+    }
+
+    private @Nullable Bytes bytesInLine(int field) {
       int from = bounds[field] + 1;
       int to = bounds[field + 1];
       if (from == to) {

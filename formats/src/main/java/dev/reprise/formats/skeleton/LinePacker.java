@@ -43,7 +43,7 @@ public final class LinePacker {
     rows.clear();
     cursor.size = 0;
     cursor.limit = -1;
-    messages.reset(end);
+    messages.reset(read);
     Arrays.fill(cursor.slots, 0);
   }
 
@@ -118,7 +118,10 @@ public final class LinePacker {
     }
     rows.size(cursor.size);
     messages.pack(read.array(), packedTo, end, rows);
-    head.writeVarint(read.length());
+    if (messages.lineBytes() > PackedLines.MAX_BYTES) {
+      return null;
+    }
+    head.writeVarint(messages.lineBytes());
     if (compiled != null) {
       define(compiled, head);
     }

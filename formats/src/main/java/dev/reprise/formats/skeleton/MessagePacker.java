@@ -1,7 +1,9 @@
 package dev.reprise.formats.skeleton;
 
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.record.MessageFrame;
 import dev.reprise.data.record.MessageLines;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -9,7 +11,8 @@ import java.util.Base64;
 
 /**
  * Packs text that no skeleton has: a message's numbers as differences and its Base64 as bytes, and
- * anything else as it is. See {@link MessageLines} and {@link PackedLines}.
+ * anything else as it is. A frame is packed as its line would be. See {@link MessageLines}, {@link
+ * MessageFrame} and {@link PackedLines}.
  */
 final class MessagePacker {
   private static final int NO = -1;
@@ -25,7 +28,7 @@ final class MessagePacker {
 
   private final long[] numbers = new long[2];
 
-  /** How far beyond its end the last key came again, and for how many not to look. */
+  /** How far into its search the last key came again, and for how many not to look. */
   private int distance;
 
   private int unsought;
@@ -33,23 +36,103 @@ final class MessagePacker {
   /** Where the text of the read ends. */
   private int limit;
 
-  void reset(int end) {
-    limit = end;
+  private final MessageFrame frame = new MessageFrame();
+  private boolean framed;
+
+  /** Where the last frame that was begun ends. */
+  private int frameEnd;
+
+  private long lineBytes;
+
+  void reset(Bytes read) {
+    limit = read.to();
+    framed = MessageFrame.startsAt(read.array(), read.from(), limit);
+    frameEnd = read.from();
+    lineBytes = framed ? 0 : read.length();
     last[0] = 0;
     last[1] = 0;
   }
 
-  /** Takes whole lines, of which the last may stop where a message's value starts. */
+  /** How many bytes the read has as lines, once all of it is packed. */
+  long lineBytes() {
+    return lineBytes;
+  }
+
+  /** Takes whole lines or frames, but that it may start and stop where a message's value starts. */
   void pack(byte[] text, int from, int to, ByteWriter rows) {
+    if (!framed) {
+      packLines(text, from, to, rows);
+      return;
+    }
+    if (from < frameEnd) {
+      verbatim(text, from, frameEnd, rows);
+    }
+    while (frameEnd < to) {
+      packFrame(text, to, rows);
+    }
+  }
+
+  private void packFrame(byte[] text, int to, ByteWriter rows) {
+    frame.moveTo(text, frameEnd);
+    frameEnd = frame.end();
+    lineBytes += frame.lineLength();
+    rows.writeByte(PackedLines.MESSAGE);
+    rows.writeZigzag(frame.offset() - last[0]);
+    rows.writeZigzag(frame.timestamp() - last[1]);
+    last[0] = frame.offset();
+    last[1] = frame.timestamp();
+    int value = frame.fields() - 1;
+    for (int field = packRepeatedKey(text, value, rows) ? 1 : 0; field < value; field++) {
+      packField(text, field, 0, rows);
+    }
+    if (frameEnd > to) {
+      rows.writeByte(PackedLines.OPEN_FIELD);
+    } else {
+      packField(text, value, PackedLines.LAST_FIELD, rows);
+    }
+  }
+
+  /** Writes nothing and returns false unless the frame's key is also in its value. */
+  private boolean packRepeatedKey(byte[] text, int value, ByteWriter rows) {
+    if (!frame.isText(0)
+        || !frame.isText(value)
+        || !comesAgain(text, frame.from(0), frame.to(0), frame.from(value), frame.to(value))) {
+      return false;
+    }
+    long inLine = distance + 2L; // The key's tab, and the sign that starts the value.
+    for (int header = 1; header < value; header++) {
+      inLine += frame.lineLength(header);
+    }
+    rows.writeVarint(8L * (frame.to(0) - frame.from(0)) + PackedLines.NULL_FIELD);
+    rows.writeVarint(inLine);
+    return true;
+  }
+
+  private void packField(byte[] text, int field, int ending, ByteWriter rows) {
+    if (frame.isNull(field)) {
+      rows.writeByte(ending + PackedLines.NULL_FIELD);
+      return;
+    }
+    int length = frame.to(field) - frame.from(field);
+    int kind = frame.isText(field) ? PackedLines.TEXT_FIELD : PackedLines.BINARY_FIELD;
+    rows.writeVarint(8L * length + ending + kind);
+    rows.write(text, frame.from(field), length);
+  }
+
+  private static void verbatim(byte[] text, int from, int to, ByteWriter rows) {
+    rows.writeByte(PackedLines.VERBATIM);
+    rows.writeVarint(to - from);
+    rows.write(text, from, to - from);
+  }
+
+  private void packLines(byte[] text, int from, int to, ByteWriter rows) {
     for (int at = from; at < to; ) {
       int size = rows.size();
       int next = MessageLines.isMessage(text, at) ? message(text, at, to, rows) : NO;
       if (next == NO) {
         next = nextMessage(text, at, to);
         rows.size(size);
-        rows.writeByte(PackedLines.VERBATIM);
-        rows.writeVarint(next - at);
-        rows.write(text, at, next - at);
+        verbatim(text, at, next, rows);
       }
       at = next;
     }
@@ -112,7 +195,10 @@ final class MessagePacker {
     int length = end - from - 1;
     if (from == end) {
       rows.writeByte(last + PackedLines.NULL_FIELD);
-    } else if (text[from] == '=' && key && last == 0 && comesAgain(text, from + 1, end)) {
+    } else if (text[from] == '='
+        && key
+        && last == 0
+        && comesAgain(text, from + 1, end, end, limit)) {
       rows.writeVarint(8L * length + PackedLines.NULL_FIELD);
       rows.writeVarint(distance);
     } else if (text[from] == '=') {
@@ -132,18 +218,18 @@ final class MessagePacker {
     return true;
   }
 
-  /** Looks for a key in the text after it, starting near where the last one was. */
-  private boolean comesAgain(byte[] text, int from, int end) {
+  /** Looks for a key from {@code first} to {@code to}, starting near where the last one was. */
+  private boolean comesAgain(byte[] text, int from, int end, int first, int to) {
     int length = end - from;
-    int last = Math.min(limit - length, end + MAX_DISTANCE);
+    int last = Math.min(to - length, first + MAX_DISTANCE);
     if (length < Long.BYTES || --unsought >= 0) {
       return false;
     }
-    int near = Math.max(end, end + distance - 2);
+    int near = Math.max(first, first + distance - 2);
     int found = find(text, from, length, near, Math.min(last, near + 4));
-    found = found == NO ? find(text, from, length, end, last) : found;
+    found = found == NO ? find(text, from, length, first, last) : found;
     unsought = found == NO ? REST : 0;
-    distance = found == NO ? 0 : found - end;
+    distance = found == NO ? 0 : found - first;
     return found != NO;
   }
 

@@ -17,6 +17,7 @@ import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
+import dev.reprise.data.record.MessageFrame;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Rule;
 import dev.reprise.fixtures.Fuzz;
@@ -113,19 +114,23 @@ class SkeletonTest {
       decoder.packer().turn(packs);
     }
 
-    void read(byte[] text, int slack) {
-      var lines = new Bytes(Arrays.copyOf(text, text.length + slack), 0, text.length);
+    /** Takes lines or frames. The general parser and the log's reader have lines either way. */
+    void read(byte[] read, int slack) {
+      byte[] text = MessageLines.of(Bytes.of(read)).toArray();
+      var lines = new Bytes(Arrays.copyOf(read, read.length + slack), 0, read.length);
       decoder.begin(Bytes.EMPTY, lines);
       var in = new ByteReader().reset(lines.array(), 0, lines.to());
       var again = new ByteReader(text);
       while (in.remaining() > 0) {
         int start = in.position();
-        boolean wrapped = RecordLines.mayBeWrapped(text[start]);
+        int lineStart = again.position();
+        boolean wrapped = RecordLines.mayBeWrapped(read[start]);
         Object got = outcome(wrapped ? decoder.any() : decoder.plain(), in);
         Object expected = outcome(general, again);
-        if (!got.equals(expected) || in.position() != again.position()) {
-          assertThat(got + " to " + in.position())
-              .as(new String(text, start, again.position() - start, UTF_8))
+        int end = lineStart + MessageLines.of(new Bytes(read, start, in.position())).length();
+        if (!got.equals(expected) || end != again.position()) {
+          assertThat(got + " to " + end)
+              .as(new String(text, lineStart, again.position() - lineStart, UTF_8))
               .isEqualTo(expected + " to " + again.position());
         }
       }
@@ -232,6 +237,42 @@ class SkeletonTest {
         rig.restart();
       }
     }
+  }
+
+  @Test
+  void framesReadAndUnpackAsTheirLinesDo() {
+    var random = new Random(1);
+    var producer = new RandomProducer(Shape.of(Codecs.of(Event.class).schema()), 1);
+    var rigs =
+        List.of(
+            new Rig<>(Format.json(), Event.class, true),
+            new Rig<>(Format.json(), Event.class, false),
+            new Rig<>(Format.avro(), byte[].class, true));
+    for (int read = 0; read < 400; read++) {
+      var frames = new ByteWriter();
+      var lines = new ByteWriter();
+      for (int i = random.nextInt(80); i > 0; i--) {
+        byte[] value = producer.next().replaceAll("[\t\r]", " ").getBytes(UTF_8);
+        int how = read < 100 ? -1 : random.nextInt(8);
+        Message message = message(how == 0 ? mutated(value, random) : value, random);
+        if (how == 1 || how == 2) {
+          message =
+              new Message(
+                  message.key(),
+                  how == 1 ? value : random.nextBoolean() ? null : new byte[0],
+                  List.of(
+                      new Message.Header("é", mutated(value, random)),
+                      new Message.Header("", new byte[random.nextInt(5)])),
+                  random.nextLong() >> random.nextInt(64));
+        }
+        long offset = random.nextLong() >> random.nextInt(64);
+        MessageFrame.write(offset, message, frames);
+        MessageLines.write(offset, message, lines);
+      }
+      assertThat(MessageLines.of(Bytes.of(frames))).isEqualTo(Bytes.of(lines));
+      rigs.forEach(rig -> rig.read(frames.toArray(), random.nextInt(2) * random.nextInt(80)));
+    }
+    assertThat(rigs.getFirst().packedBytes).isLessThan(rigs.getLast().packedBytes);
   }
 
   private static Message message(byte[] value, Random random) {
