@@ -28,15 +28,26 @@ final class BrokerFetcher implements AutoCloseable {
   /** A fetch that waits on quiet partitions holds up the next one for those with a backlog. */
   private static final int BUSY_WAIT_MILLIS = 5;
 
+  /**
+   * What a task fetches ahead in all, unless it has so many partitions that each gets the least.
+   */
+  private static final int AHEAD_BYTES = 4 << 20;
+
+  private static final int LEAST_PARTITION_BYTES = 256 << 10;
+  private static final int MOST_PARTITION_BYTES = 1 << 20;
+
   private record Asked(long nanos, Map<TopicPartition, PartitionReader> readers) {}
 
-  final FetchBuffer fetchBuffer;
+  final FetchBuffer fetchBuffer = new FetchBuffer(LEAST_PARTITION_BYTES);
+
   private final BrokerClient brokerClient;
   private final IsolationLevel isolation;
   private final int quietWaitMillis;
   private final int busyWaitMillis;
   private final int maxBytes;
-  private final int maxPartitionBytes;
+  private final int leastPartitionBytes;
+  private final int mostPartitionBytes;
+  private int maxPartitionBytes;
   private final List<PartitionReader> readers = new ArrayList<>();
 
   /** By the broker's id. */
@@ -49,13 +60,16 @@ final class BrokerFetcher implements AutoCloseable {
     this.quietWaitMillis = settings.number("fetch.max.wait.ms", QUIET_WAIT_MILLIS);
     this.busyWaitMillis = settings.number("fetch.max.wait.ms", BUSY_WAIT_MILLIS);
     this.maxBytes = settings.number("fetch.max.bytes", 2 << 20);
-    this.maxPartitionBytes = settings.number("max.partition.fetch.bytes", 256 << 10);
-    this.fetchBuffer = new FetchBuffer(maxPartitionBytes);
+    this.leastPartitionBytes = settings.number("max.partition.fetch.bytes", LEAST_PARTITION_BYTES);
+    this.mostPartitionBytes = settings.number("max.partition.fetch.bytes", MOST_PARTITION_BYTES);
     this.brokerClient = new BrokerClient(settings);
   }
 
   void add(PartitionReader reader) {
     readers.add(reader);
+    maxPartitionBytes =
+        Math.clamp(AHEAD_BYTES / readers.size(), leastPartitionBytes, mostPartitionBytes);
+    fetchBuffer.resize(maxPartitionBytes);
   }
 
   Optional<String> holdUp(long now) {

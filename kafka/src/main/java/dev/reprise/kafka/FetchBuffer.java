@@ -11,11 +11,16 @@ import java.util.Deque;
 final class FetchBuffer {
   private static final int MAX_FREE = 16;
 
-  private final int capacity;
+  private int capacity;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
 
   FetchBuffer(int capacity) {
     this.capacity = capacity;
+  }
+
+  void resize(int newCapacity) {
+    capacity = newCapacity;
+    free.clear();
   }
 
   ByteBuffer copyOf(ByteBuffer bytes) {
