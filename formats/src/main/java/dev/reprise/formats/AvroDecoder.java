@@ -16,12 +16,16 @@ import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.decoding.Decoder;
 import dev.reprise.formats.decoding.SchemaId;
+import dev.reprise.formats.skeleton.Constructors;
 import dev.reprise.types.AvroClasses;
+import dev.reprise.types.StandIn;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an Avro value. Its context is its file's schema, or nothing if it has the type's own; or,
@@ -35,6 +39,11 @@ final class AvroDecoder<T> implements Decoder<T> {
   private static final SchemaId NO_ID = new SchemaId(0, null);
 
   private final Codec<T> codec;
+  private final @Nullable StandIn standIn;
+
+  /** Reads the type or its stand-in. Null if a constructor could tell that it had run in vain. */
+  private final @Nullable Codec<?> direct;
+
   private final Schema own;
   private final Shape shape;
   private final FieldDefaults initial;
@@ -43,8 +52,9 @@ final class AvroDecoder<T> implements Decoder<T> {
   private final int rules;
   private final ByteReader in = new ByteReader();
   private final ByteWriter encoded = new ByteWriter();
-  private final Map<String, AvroCopier> bySchema = new HashMap<>();
-  private final Map<SchemaId, AvroCopier> byId = new HashMap<>();
+  private final Map<String, ForeignAvro.Reading> bySchema = new HashMap<>();
+  private final Map<SchemaId, ForeignAvro.Reading> byId = new HashMap<>();
+  private final Function<SchemaId, ForeignAvro.Reading> newReading = this::reading;
   private Bytes context = Bytes.EMPTY;
 
   AvroDecoder(Class<T> type, boolean registry, int rules) {
@@ -54,6 +64,9 @@ final class AvroDecoder<T> implements Decoder<T> {
     this.own = generatedFrom == null ? codec.schema() : lenientParser().parse(generatedFrom);
     this.shape = Shape.of(codec.schema());
     this.defaults = new AvroDefaults(type, shape, rules);
+    this.standIn = StandIn.of(type);
+    Class<?> stored = StandIn.typeFor(type);
+    this.direct = Constructors.areRepeatable(stored, shape) ? Codecs.of(stored) : null;
     this.registry = registry;
     this.initial = FieldDefaults.of(type, rules);
   }
@@ -89,8 +102,34 @@ final class AvroDecoder<T> implements Decoder<T> {
   @Override
   public T decode(Bytes bytes) {
     SchemaId id = registry ? schemaId(bytes, rules, "Avro") : NO_ID;
-    AvroCopier step = byId.computeIfAbsent(id, this::step);
+    ForeignAvro.Reading reading = byId.computeIfAbsent(id, newReading);
     in.reset(bytes.array(), bytes.from() + (registry ? id.length() : 0), bytes.to());
+    T value = reading.verbatim() && direct != null ? readInPlace(direct) : null;
+    return value != null ? value : readRewritten(reading.copier());
+  }
+
+  /** Returns null and leaves the cursor if the bytes are wrong, so that the copier says why. */
+  @SuppressWarnings("unchecked")
+  private @Nullable T readInPlace(Codec<?> stored) {
+    int start = in.position();
+    Object value;
+    try {
+      value = stored.read(in);
+    } catch (RuntimeException _) {
+      value = null;
+    }
+    if (value == null || in.remaining() > 0) {
+      in.position(start);
+      return null;
+    }
+    try {
+      return (T) (standIn == null ? value : standIn.from(value));
+    } catch (RuntimeException e) {
+      throw Canonical.refusal(e);
+    }
+  }
+
+  private T readRewritten(AvroCopier step) {
     encoded.clear();
     try {
       step.copy(in, encoded, 0);
@@ -103,25 +142,27 @@ final class AvroDecoder<T> implements Decoder<T> {
     return Canonical.read(codec, encoded);
   }
 
-  private AvroCopier step(SchemaId id) {
+  private ForeignAvro.Reading reading(SchemaId id) {
     String text = new String(context.array(), UTF_8);
     String schema = registry ? schemaIn(text, id, "Avro") : text;
     if (schema.startsWith(NOT_VALID)) {
       throw new BadLine("its schema is not valid Avro: " + schema.substring(NOT_VALID.length()));
     }
     try {
-      return bySchema.computeIfAbsent(schema, this::step);
+      return bySchema.computeIfAbsent(schema, this::reading);
     } catch (AvroRuntimeException e) {
       throw new BadLine("its schema is not valid Avro: " + e.getMessage(), e);
     }
   }
 
-  private AvroCopier step(String schema) {
+  private ForeignAvro.Reading reading(String schema) {
     Schema.Parser parser = Rule.FOREIGN_FIELDS.isIn(rules) ? lenientParser() : new Schema.Parser();
     Schema written = schema.isEmpty() ? own : AvroSkip.checked(parser.parse(schema));
     boolean exact = Rule.DECODING.isIn(rules);
-    AvroCopier step = ForeignAvro.of(written, shape, rules, defaults, initial);
-    return exact && registry && isBare(written) ? withLength(step) : step;
+    ForeignAvro.Reading reading = ForeignAvro.of(written, shape, rules, defaults, initial);
+    return exact && registry && isBare(written)
+        ? new ForeignAvro.Reading(withLength(reading.copier()), false)
+        : reading;
   }
 
   /** Whether a registry's message has a value of this schema as it is, with no length. */

@@ -15,10 +15,14 @@ final class Canonical {
   static <T> T read(Codec<T> codec, ByteWriter encoded) {
     try {
       return codec.read(new ByteReader().reset(encoded.array(), 0, encoded.size()));
-    } catch (Malformed e) {
-      throw new BadLine("it does not fit its type: " + e.getMessage(), e);
     } catch (RuntimeException e) {
-      throw new BadLine("a record's constructor refused it: " + e, e);
+      throw refusal(e);
     }
+  }
+
+  static BadLine refusal(RuntimeException e) {
+    return e instanceof Malformed
+        ? new BadLine("it does not fit its type: " + e.getMessage(), e)
+        : new BadLine("a record's constructor refused it: " + e, e);
   }
 }

@@ -38,8 +38,14 @@ import org.jspecify.annotations.Nullable;
 final class ForeignAvro {
   private final Map<Shape, Map<Schema, AvroCopier>> records = new HashMap<>();
 
+  /** The steps that change no value which their shape's codec takes. */
+  private final Set<AvroCopier> verbatim = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** The items of the value in hand that took no bytes, of which it can claim any number. */
   private int weightless;
+
+  /** The steps that only put the branch of a value that is not null before a verbatim one. */
+  private final Set<AvroCopier> present = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final int rules;
   private final boolean oldRules;
@@ -53,14 +59,30 @@ final class ForeignAvro {
     this.defaults = defaults;
   }
 
-  static AvroCopier of(
+  /**
+   * How to read the values of one schema.
+   *
+   * @param verbatim whether bytes that the shape's codec takes as they are need no rewriting
+   */
+  record Reading(AvroCopier copier, boolean verbatim) {}
+
+  static Reading of(
       Schema written, Shape wanted, int rules, AvroDefaults defaults, FieldDefaults initial) {
     var copier = new ForeignAvro(rules, defaults, initial);
     AvroCopier whole = copier.step(written, wanted, "value");
-    return (in, out, depth) -> {
-      copier.weightless = 0;
-      whole.copy(in, out, depth);
-    };
+    return new Reading(
+        (in, out, depth) -> {
+          copier.weightless = 0;
+          whole.copy(in, out, depth);
+        },
+        copier.verbatim.contains(whole));
+  }
+
+  private AvroCopier verbatimIf(boolean changesNothing, AvroCopier step) {
+    if (changesNothing) {
+      verbatim.add(step);
+    }
+    return step;
   }
 
   static AvroCopier refusal(String why) {
@@ -78,13 +100,18 @@ final class ForeignAvro {
 
   private AvroCopier step(Schema written, Shape wanted, String field) {
     if (written.isUnion()) {
-      return AvroCopier.union(
+      AvroCopier[] branches =
           written.getTypes().stream()
               .map(it ->
                   isAnotherRecord(it, written, wanted)
                       ? mismatch(it, wanted)
                       : step(it, wanted, field))
-              .toArray(AvroCopier[]::new));
+              .toArray(AvroCopier[]::new);
+      return verbatimIf(
+          branches.length == 2
+              && written.getTypes().getFirst().getType() == Schema.Type.NULL
+              && present.contains(branches[1]),
+          AvroCopier.union(branches));
     }
     Schema.Type type = written.getType();
     return switch (wanted.kind()) {
@@ -93,7 +120,7 @@ final class ForeignAvro {
           yield (_, out, _) -> Scalars.writeIndex(wanted.nullBranch(), out);
         }
         AvroCopier held = step(written, wanted.element(), field);
-        yield wanted.nullBranch() == 0 ? held.asBranch(1) : held;
+        yield wanted.nullBranch() == 0 ? asPresent(held) : held;
       }
       case SEALED -> {
         int index = indexOf(written.getName(), wanted);
@@ -104,15 +131,18 @@ final class ForeignAvro {
       case RECORD ->
           type == Schema.Type.RECORD ? record(written, wanted) : mismatch(written, wanted);
       case LIST, SET ->
-          type == Schema.Type.ARRAY
-              ? items(
-                  wanted,
-                  step(written.getElementType(), wanted.element(), field),
-                  AvroCopier.NOTHING)
-              : mismatch(written, wanted);
+          type == Schema.Type.ARRAY ? array(written, wanted, field) : mismatch(written, wanted);
       case MAP -> map(written, wanted, field);
       default -> scalar(written, wanted, field);
     };
+  }
+
+  private AvroCopier asPresent(AvroCopier held) {
+    AvroCopier step = held.asBranch(1);
+    if (verbatim.contains(held)) {
+      present.add(step);
+    }
+    return step;
   }
 
   /** The records of a union may have the same fields, so only their names tell them apart. */
@@ -153,7 +183,11 @@ final class ForeignAvro {
           own != null && wanted.kind() == Kind.BYTES
               ? UnscaledDecimals.rescaling(written, own, field)
               : null;
-      return rescaling != null ? rescaling : ForeignScalars.of(written, wanted, own, rules);
+      return rescaling != null
+          ? rescaling
+          : verbatimIf(
+              ForeignScalars.isVerbatim(written, wanted),
+              ForeignScalars.of(written, wanted, own, rules));
     }
     return (_, _, _) -> {
       throw new IllegalArgumentException(why); // No dead letter: the record is good.
@@ -163,6 +197,13 @@ final class ForeignAvro {
   /** Other programs' schemas have one name for a member, which may be either of Java's. */
   static int indexOf(String name, Shape of) {
     return of.indexOf(name, name);
+  }
+
+  private AvroCopier array(Schema written, Shape wanted, String field) {
+    AvroCopier element = step(written.getElementType(), wanted.element(), field);
+    return verbatimIf(
+        wanted.kind() == Kind.LIST && verbatim.contains(element),
+        items(wanted, element, AvroCopier.NOTHING));
   }
 
   private AvroCopier map(Schema written, Shape wanted, String field) {
@@ -217,6 +258,9 @@ final class ForeignAvro {
             index < 0
                 ? (in, _, depth) -> AvroSkip.skip(field.schema(), in, depth)
                 : step(field.schema(), wanted.member(index).shape(), wanted.member(index).name()));
+      }
+      if (fields.inOrder && !fields.steps.isEmpty() && verbatim.containsAll(fields.steps)) {
+        verbatim.add(fields);
       }
       for (Schema.Field declared : defaults.fieldsFor(written, wanted)) {
         int i = declared.pos();
@@ -342,6 +386,7 @@ final class ForeignAvro {
 
   private static final class Fields implements AvroCopier {
     private static final int ABSENT = -1;
+    private static final int[] NO_BOUNDS = {};
 
     final List<AvroCopier> steps = new ArrayList<>();
 
@@ -380,7 +425,7 @@ final class ForeignAvro {
     public void copy(ByteReader in, ByteWriter out, int depth) {
       int inside = Shape.deeper(depth);
       int start = out.size();
-      int[] bounds = new int[inOrder ? 0 : steps.size() + 1];
+      int[] bounds = inOrder ? NO_BOUNDS : new int[steps.size() + 1];
       for (int i = 0; i < steps.size(); i++) {
         try {
           steps.get(i).copy(in, out, inside);

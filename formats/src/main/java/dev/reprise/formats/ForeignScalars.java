@@ -31,11 +31,7 @@ final class ForeignScalars {
       return ForeignAvro.refusal("it is null; if it may be, declare it @Nullable or Optional");
     }
     if (isSameBytes(written, kind)) {
-      return (in, out, depth) -> {
-        int start = in.position();
-        AvroSkip.skip(written, in, depth);
-        out.write(in.array(), start, in.position() - start);
-      };
+      return AvroSkip.copier(written);
     }
     if (kind == Kind.ENUM && written.getType() == Schema.Type.ENUM) {
       return constants(
@@ -74,6 +70,20 @@ final class ForeignScalars {
           "a %s can't hold %s".formatted(kind == Kind.FLOAT ? "float" : "double", exact));
     }
     return near;
+  }
+
+  /** Whether a codec that takes these bytes as they are gets what it would from the copier. */
+  static boolean isVerbatim(Schema written, Shape wanted) {
+    return switch (wanted.kind()) {
+      case BOOLEAN, INT, LONG, FLOAT, DOUBLE, STRING, BYTES ->
+          written.getType().name().equals(wanted.kind().name());
+      case ENUM ->
+          written.getType() == Schema.Type.ENUM
+              && written.getEnumSymbols().size() == wanted.memberCount()
+              && written.getEnumSymbols().stream()
+                  .allMatch(it -> ForeignAvro.indexOf(it, wanted) == written.getEnumOrdinal(it));
+      default -> false;
+    };
   }
 
   /** The codec checks a number's range as it reads it. */

@@ -168,8 +168,10 @@ public final class Formats {
       return json;
     }
     Codec<T> codec = Codecs.of(type);
-    AvroCopier trial =
-        Objects.requireNonNull(OutgoingValues.writer(codec.schema().toString(), published));
+    AvroCopier trial = OutgoingValues.writer(codec.schema().toString(), published);
+    if (trial == null) {
+      return json;
+    }
     var canonical = new ByteWriter();
     var unused = new ByteWriter();
     return (value, out) -> {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.avro.Conversions;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the canonical bytes of a class that Avro generated in the schema that it was generated
@@ -25,8 +26,29 @@ final class GeneratedAvro {
 
   private GeneratedAvro() {}
 
-  static AvroCopier writer(Shape own, Schema published) {
-    return new GeneratedAvro().step(own, published);
+  /** Null if the canonical bytes are those of the published schema already. */
+  static @Nullable AvroCopier writer(Shape own, Schema published) {
+    return isVerbatim(own, published) ? null : new GeneratedAvro().step(own, published);
+  }
+
+  private static boolean isVerbatim(Shape own, Schema schema) {
+    return switch (own.kind()) {
+      case NULLABLE ->
+          own.nullBranch() == 0
+              && schema.isUnion()
+              && schema.getTypes().getFirst().isNullable()
+              && isVerbatim(own.element(), schema.getTypes().get(1));
+      case LIST ->
+          schema.getType() == Schema.Type.ARRAY
+              && isVerbatim(own.element(), schema.getElementType());
+      case RECORD ->
+          !own.isRecursive()
+              && schema.getType() == Schema.Type.RECORD
+              && schema.getFields().size() == own.memberCount()
+              && schema.getFields().stream()
+                  .allMatch(it -> isVerbatim(own.member(it.pos()).shape(), it.schema()));
+      default -> ForeignScalars.isVerbatim(schema, own);
+    };
   }
 
   private AvroCopier step(Shape own, Schema schema) {
@@ -60,12 +82,14 @@ final class GeneratedAvro {
         yield (in, out, _) -> out.writeZigzag(unit.convert(in.readZigzag(), TimeUnit.NANOSECONDS));
       }
       case DECIMAL ->
-          "decimal".equals(schema.getProp("logicalType")) ? decimal(schema) : same(schema);
+          "decimal".equals(schema.getProp("logicalType"))
+              ? decimal(schema)
+              : AvroSkip.copier(schema);
       case BYTES ->
           schema.getType() == Schema.Type.FIXED
               ? (in, out, _) -> fixed((byte[]) Scalars.read(Kind.BYTES, in), schema, out)
-              : same(schema);
-      default -> same(schema);
+              : AvroSkip.copier(schema);
+      default -> AvroSkip.copier(schema);
     };
   }
 
@@ -74,14 +98,6 @@ final class GeneratedAvro {
     return type.endsWith("millis")
         ? TimeUnit.MILLISECONDS
         : type.endsWith("micros") ? TimeUnit.MICROSECONDS : TimeUnit.NANOSECONDS;
-  }
-
-  private static AvroCopier same(Schema schema) {
-    return (in, out, depth) -> {
-      int start = in.position();
-      AvroSkip.skip(schema, in, depth);
-      out.write(in.array(), start, in.position() - start);
-    };
   }
 
   private static AvroCopier decimal(Schema schema) {

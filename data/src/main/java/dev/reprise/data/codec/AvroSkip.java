@@ -1,6 +1,7 @@
 package dev.reprise.data.codec;
 
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,34 @@ public final class AvroSkip {
             ? schema.getFields().stream().map(Schema.Field::schema).toList()
             : List.of(schema);
     return parts.stream().allMatch(part -> VARINTS.contains(part.getType())) ? parts.size() : 0;
+  }
+
+  /** Copies a value's bytes as they are. */
+  public static AvroCopier copier(Schema schema) {
+    return switch (schema.getType()) {
+      case BOOLEAN, INT, LONG, ENUM ->
+          (in, out, _) -> {
+            int start = in.position();
+            in.readZigzag();
+            copySince(start, in, out);
+          };
+      case STRING, BYTES ->
+          (in, out, _) -> {
+            int start = in.position();
+            in.skip(in.readZigzag());
+            copySince(start, in, out);
+          };
+      default ->
+          (in, out, depth) -> {
+            int start = in.position();
+            skip(schema, in, depth);
+            copySince(start, in, out);
+          };
+    };
+  }
+
+  private static void copySince(int start, ByteReader in, ByteWriter out) {
+    out.writeFew(in.array(), start, in.position() - start);
   }
 
   public static void skip(Schema schema, ByteReader in, int depth) {

@@ -26,13 +26,14 @@ public final class CollectionWriter {
   private final Shape collection;
   private final ByteWriter out;
   private final int start;
-  private final List<Key> keys = new ArrayList<>();
+  private final List<Key> keys;
   private int itemStart;
   private int count;
 
   public CollectionWriter(Shape collection, ByteWriter out) {
     this.collection = collection;
     this.out = out;
+    this.keys = collection.kind() == Kind.LIST ? List.of() : new ArrayList<>();
     out.writeByte(0);
     start = out.size();
   }
@@ -88,6 +89,15 @@ public final class CollectionWriter {
     if (count == 0) {
       return true;
     }
+    if (collection.kind() != Kind.LIST) {
+      return finishInOrder();
+    }
+    out.fillInVarint(start - 1, 2L * count);
+    out.writeByte(0);
+    return true;
+  }
+
+  private boolean finishInOrder() {
     byte[] items = Arrays.copyOfRange(out.array(), start, out.size());
     var sorted = new ArrayList<Key>(keys.size());
     for (Key key : keys.stream().sorted(this::compare).toList()) {
@@ -97,15 +107,11 @@ public final class CollectionWriter {
     }
     int end = out.size();
     out.size(start - 1);
-    if (collection.kind() == Kind.LIST) {
-      out.writeZigzag(count);
-      out.write(items);
-    } else {
-      out.writeZigzag(sorted.size());
-      for (Key key : sorted) {
-        int itemEnd = key.item + 1 < count ? keys.get(key.item + 1).start : end;
-        out.write(items, key.start - start, itemEnd - key.start);
-      }
+
+    out.writeZigzag(sorted.size());
+    for (Key key : sorted) {
+      int itemEnd = key.item + 1 < count ? keys.get(key.item + 1).start : end;
+      out.write(items, key.start - start, itemEnd - key.start);
     }
     out.writeByte(0);
     return collection.kind() != Kind.MAP || sorted.size() == count;

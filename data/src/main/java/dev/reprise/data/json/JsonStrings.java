@@ -5,8 +5,10 @@ import static dev.reprise.data.bytes.Unchecked.getByte;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 
 import dev.reprise.data.bytes.Ascii;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.codec.Scalars;
 import java.util.HexFormat;
 
 /** Reads JSON's strings. Generated readers call these methods by name. */
@@ -29,6 +31,19 @@ final class JsonStrings {
       return Ascii.ofMedium(array, start, more + 8);
     }
     return readLonger(in, start, plainEnd(array, start + length));
+  }
+
+  /** Writes a string's canonical bytes. A plain one is never made into a String. */
+  static void copyString(JsonInput in, ByteWriter out) {
+    int start = open(in, "a string");
+    int end = plainEnd(in.array(), start);
+    if (getByte(in.array(), end) != '"') {
+      Scalars.writeString(readWide(in, start, end), out);
+      return;
+    }
+    in.position(end + 1);
+    Scalars.writeIndex(end - start, out);
+    out.writeFew(in.array(), start, end - start);
   }
 
   private static String readLonger(JsonInput in, int start, int end) {

@@ -63,9 +63,18 @@ final class JsonToAvro {
         yield (in, out, _) -> Scalars.writeIndex(JsonStrings.readMember(in, names), out);
       }
       default -> {
-        Step plain = (in, out, _) -> Scalars.write(shape.kind(), readScalar(shape.kind(), in), out);
+        Step plain = scalar(shape.kind());
         yield shape.shownAs() == null ? plain : timeOr(plain, shape.shownAs());
       }
+    };
+  }
+
+  private static Step scalar(Kind kind) {
+    return switch (kind) {
+      case STRING -> (in, out, _) -> JsonStrings.copyString(in, out);
+      case INT -> (in, out, _) -> out.writeZigzag(JsonNumbers.readInt(in));
+      case LONG -> (in, out, _) -> out.writeZigzag(JsonNumbers.readLong(in));
+      default -> (in, out, _) -> Scalars.write(kind, readScalar(kind, in), out);
     };
   }
 

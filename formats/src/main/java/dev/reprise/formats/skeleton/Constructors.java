@@ -1,6 +1,7 @@
 package dev.reprise.formats.skeleton;
 
 import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Shape;
 import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
@@ -12,11 +13,11 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Says whether a generated parser may make a type's values. A line that fits no skeleton is parsed
+ * Says whether a quick decoder may make a type's values. A record that does not fit it is parsed
  * again, and whether it fits differs between production and a replay. So nobody must be able to
  * tell how often, or in what order, its records were constructed.
  */
-final class Constructors {
+public final class Constructors {
   private static final Pattern HARMLESS =
       Pattern.compile(
           "java/lang/(Record|String|CharSequence|Enum|\\w+Exception)\\..*"
@@ -26,6 +27,11 @@ final class Constructors {
               + "|java/util/(Objects|Optional|List|Set|Map)\\..*");
 
   private Constructors() {}
+
+  /** Takes a type that needs no stand-in. */
+  public static boolean areRepeatable(Class<?> type, Shape shape) {
+    return areRepeatable(new TargetType(type, shape));
+  }
 
   /** A recursive type is not, since the general parser counts how deep its values are. */
   static boolean areRepeatable(TargetType target) {
