@@ -36,7 +36,11 @@ public final class ProtobufScreen {
   /** The parser refuses what is deeper. */
   private static final int MAX_DEPTH = 100;
 
-  private record Type(String name, Map<Integer, Field> fields) {}
+  private record Type(String name, Map<Integer, Field> fields, boolean isTime) {
+    Type(String name, Map<Integer, Field> fields) {
+      this(name, fields, name.equals("google.protobuf.Timestamp"));
+    }
+  }
 
   /** {@code closed} is for an enum whose parser takes other numbers for unknown fields. */
   private record Field(
@@ -53,6 +57,10 @@ public final class ProtobufScreen {
   private final Type root;
   private final InputUse use;
   private final ByteReader in = new ByteReader();
+
+  /** No shorter message could be refused. */
+  private final int harmlessBytes;
+
   private boolean refusing;
   private boolean foundUnknown;
   private long room;
@@ -60,6 +68,19 @@ public final class ProtobufScreen {
   public ProtobufScreen(Class<?> type, InputUse use) {
     this.root = type(ProtobufClasses.descriptor(type));
     this.use = use;
+    int widest = types.values().stream().mapToInt(it -> it.fields.size()).max().orElseThrow();
+    // Each byte adds one object or one unknown field at most.
+    this.harmlessBytes =
+        types.values().stream().anyMatch(this::mayRefuseValues)
+            ? 0
+            : MAX_ABSENT_FIELDS / (OBJECT + widest + UNKNOWN_FIELD);
+  }
+
+  private boolean mayRefuseValues(Type type) {
+    return type.isTime
+        || use.publishedLater().contains(type.name)
+        || (use.storedAtOnce()
+            && type.fields.values().stream().anyMatch(it -> it.constants != null && !it.closed));
   }
 
   private Type type(Reflected descriptor) {
@@ -101,7 +122,9 @@ public final class ProtobufScreen {
 
   /** Throws {@link BadLine}, but leaves bytes that are no message to the parser. */
   public void check(Bytes message) {
-    scan(message, true);
+    if (message.length() >= harmlessBytes) {
+      scan(message, true);
+    }
   }
 
   boolean hasUnknownFields(Bytes message) {
@@ -173,7 +196,7 @@ public final class ProtobufScreen {
               "its enum lacks the number " + constant + ". Generate it from a later .proto file");
         }
       }
-    } else if (refusing && owner.name.equals("google.protobuf.Timestamp")) {
+    } else if (refusing && owner.isTime) {
       checkTime(field.name.equals("seconds"), in.readVarint());
     } else {
       skip(wireType, end, depth);
