@@ -7,6 +7,7 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.record.Records;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that wait on one route. The cursor stays after the last, where there is always room for
@@ -139,6 +140,15 @@ public final class RowWriter extends Rows {
 
   void endPiece(int cell) {
     putElsewhere(cell, pieceStart, pieces.size() - pieceStart);
+  }
+
+  /** Says before a piece whether its value is there. That of a null is empty. */
+  void putFlag(int cell, @Nullable Object value) {
+    put(cell - Long.BYTES, value == null ? 0 : 1);
+    if (value == null) {
+      put(cell, 0);
+      put(cell + 8, 0);
+    }
   }
 
   void putString(int cell, String value) {

@@ -6,10 +6,12 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch of keyed records as a task reads them, with a cursor. Rows have a fixed width, so a
@@ -242,6 +244,14 @@ public sealed class Rows permits RowWriter {
     return Ascii.isAscii(first | second)
         ? InlineBytes.string(first, second)
         : stringElsewhere(cell);
+  }
+
+  final @Nullable String flaggedString(int cell) {
+    return word(cell - Long.BYTES) == 0 ? null : string(cell);
+  }
+
+  final @Nullable Object flaggedBigDecimal(int cell) {
+    return word(cell - Long.BYTES) == 0 ? null : Scalars.read(Kind.DECIMAL, piece(cell));
   }
 
   private String stringElsewhere(int cell) {

@@ -15,6 +15,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,13 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the {@link RowCodec} of a record. A component that {@link WordTypes} can hold takes a
- * word or two, and any other takes a piece, which its own coder writes.
+ * word or two, and any other takes a piece, which its own coder writes. A string or a decimal that
+ * may be null takes a word that says whether it is there, and then the piece that it would have if
+ * it could not be null.
  */
 final class SplitRows {
   private static final int ROWS_IN_READ = 1;
   private static final int RECORD = 1;
   private static final int KEY = 2;
   private static final int ROWS = 3;
+  private static final List<Class<?>> FLAGGED = List.of(String.class, BigDecimal.class);
 
   /** By the record, and then by the type of its key, if a component has that type too. */
   private static final ClassValue<Map<Class<?>, Optional<RowCodec<?>>>> CODECS =
@@ -43,9 +47,12 @@ final class SplitRows {
       };
 
   /**
-   * A component, and where it is in a row. {@code cell} names its methods, unless it is a piece.
+   * A component, and where it is in a row. {@code cell} names its methods, unless it is a piece. If
+   * it is {@code flagged}, the word before it is 0 for null and otherwise 1, and {@code shape} is
+   * that of what it holds.
    */
-  private record Field(RecordComponent component, Shape shape, int offset, @Nullable String cell) {}
+  private record Field(
+      RecordComponent component, Shape shape, int offset, @Nullable String cell, boolean flagged) {}
 
   private final ClassMaker maker;
   private final Class<?> type;
@@ -56,7 +63,7 @@ final class SplitRows {
   private final Map<Field, Coder> coders = new HashMap<>();
   private final List<Column> columns = new ArrayList<>(List.of(Column.FIXED, Column.PIECE));
 
-  private SplitRows(Class<?> type, Class<?> keyType) {
+  private SplitRows(Class<?> type, Class<?> keyType, boolean withFlags) {
     this.maker = new ClassMaker(MethodHandles.lookup(), type);
     this.type = type;
     this.keyType = keyType;
@@ -64,6 +71,12 @@ final class SplitRows {
     this.shape = Shape.of(codec.schema());
     for (RecordComponent component : type.getRecordComponents()) {
       Shape held = shape.member(fields.size()).shape();
+      boolean flagged =
+          withFlags && held.kind() == Kind.NULLABLE && FLAGGED.contains(component.getType());
+      if (flagged) {
+        held = held.element();
+        columns.add(Column.NUMBER);
+      }
       List<Column> cell =
           isKeyLike(component, held)
               ? List.of()
@@ -74,7 +87,8 @@ final class SplitRows {
               component,
               held,
               columns.stream().mapToInt(Column::bytes).sum(),
-              cell.isEmpty() ? null : name));
+              cell.isEmpty() ? null : name,
+              flagged));
       columns.addAll(cell.isEmpty() ? List.of(Column.PIECE) : cell);
     }
   }
@@ -91,7 +105,11 @@ final class SplitRows {
         CODECS
             .get(type)
             .computeIfAbsent(
-                keyed ? keyType : Void.class, key -> new SplitRows(type, key).generate())
+                keyed ? keyType : Void.class,
+                key ->
+                    new SplitRows(type, key, true)
+                        .generate()
+                        .or(() -> new SplitRows(type, key, false).generate()))
             .orElse(null);
   }
 
@@ -143,6 +161,11 @@ final class SplitRows {
     maker.getBoxed(code, field.component, RECORD);
     code.astore(value);
     Label done = code.newLabel();
+    if (field.flagged) {
+      code.aload(ROWS).loadConstant(field.offset).aload(value);
+      call(code, RowWriter.class, "putFlag");
+      code.aload(value).ifnull(done);
+    }
     if (isKeyLike(field.component, field.shape)) {
       Label other = code.newLabel();
       code.aload(value).aload(KEY).if_acmpne(other);
@@ -183,6 +206,11 @@ final class SplitRows {
   }
 
   private void read(CodeBuilder code, Field field) {
+    if (field.flagged) {
+      code.aload(ROWS_IN_READ).loadConstant(field.offset);
+      call(code, Rows.class, ClassMaker.directName("flagged", field.component));
+      return;
+    }
     if (field.cell == null && field.shape.kind() != Kind.STRING) {
       maker.push(code, coderOf(field), Coder.class);
       call(code.aload(ROWS_IN_READ).loadConstant(field.offset), Rows.class, "piece");

@@ -13,8 +13,10 @@ import dev.reprise.data.codec.Samples.Everything;
 import dev.reprise.data.codec.Samples.Simple;
 import dev.reprise.data.record.Records;
 import dev.reprise.fixtures.Fuzz;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
@@ -22,6 +24,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +34,8 @@ class RowsTest {
   record Scan(long id, String parcel, long ts, String depot, boolean delivered) {}
 
   record Route(String from, int hops, String to, long day) {}
+
+  record Click(@Nullable String id, @Nullable String page, @Nullable BigDecimal price) {}
 
   record Payment(UUID order, UUID event, String memo) {}
 
@@ -143,6 +148,30 @@ class RowsTest {
                 it.pick("", "xyz", "stuvwxyz"),
                 it.pick(1L, it.number())));
     check(String.class, Integer.class, String::length, Samples::text);
+  }
+
+  @Test
+  void whatMayBeNullComesBackAsItsCodecWritesIt() {
+    check(
+        Click.class,
+        String.class,
+        it -> Objects.requireNonNullElse(it.id(), ""),
+        it ->
+            new Click(
+                it.pick(true, true, false) ? it.text() : null,
+                it.pick(true, false) ? it.pick("", "a", "/shop") : null,
+                it.pick(true, false) ? BigDecimal.valueOf(it.number(), 2) : null));
+  }
+
+  @Test
+  void aKeyIsSentOnceThoughItsFieldMayBeNull() {
+    var random = new Random(1);
+    List<Click> clicks =
+        many(
+            100,
+            () -> new Click(new UUID(random.nextLong(), random.nextLong()).toString(), null, null));
+    var edge = new Edge<>(Click.class, String.class, it -> Objects.requireNonNull(it.id()));
+    assertThat(edge.send(clicks, _ -> 0L)).hasSizeLessThan(100 * 36);
   }
 
   @Test
