@@ -149,6 +149,10 @@ final class ClassStructure implements Structure {
         return Handles.getter(field);
       }
     }
+    return allocator(type);
+  }
+
+  static MethodHandle allocator(Class<?> type) throws ReflectiveOperationException {
     MethodHandle allocate = Handles.of(Unsafe.class.getMethod("allocateInstance", Class.class));
     return MethodHandles.insertArguments(allocate, 0, unsafe(), type);
   }

@@ -6,8 +6,10 @@ import static java.lang.invoke.MethodType.methodType;
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.types.Mutability;
 import dev.reprise.types.ProtobufClasses;
+import dev.reprise.types.ShallowCopies;
 import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
@@ -31,6 +33,7 @@ final class PartReaders {
 
   private static final int PART = 1;
   private static final int NOTES = 2;
+  private static final int SNAPSHOT = 2;
 
   private static final ClassValue<PartReader> ALL =
       new ClassValue<>() {
@@ -91,11 +94,49 @@ final class PartReaders {
               .forEach(field -> pass(maker, code, field, noteOf(field)));
           code.return_();
         });
-    return (PartReader) maker.make(type.isRecord() ? PartReader.Frozen.class : PartReader.class);
+    if (type.isRecord()) {
+      return (PartReader) maker.make(PartReader.Frozen.class);
+    }
+    if (type.isHidden() || !fields.stream().allMatch(it -> isFixed(it.getType()))) {
+      return (PartReader) maker.make(PartReader.class);
+    }
+    maker.implement(
+        FlatReader.class,
+        "snapshot",
+        code -> {
+          maker.invoke(code, ShallowCopies.of(type, fields), () -> code.aload(PART));
+          code.areturn();
+        });
+    maker.implement(FlatReader.class, "matches", code -> compare(maker, code, fields));
+    return (PartReader) maker.make(FlatReader.class);
+  }
+
+  private static void compare(ClassMaker maker, CodeBuilder code, List<Field> fields) {
+    Label changed = code.newLabel();
+    for (Field field : fields) {
+      for (int object : List.of(PART, SNAPSHOT)) {
+        push(maker, code, field, object);
+        if (carrier(field) == double.class) {
+          call(code, Double.class, "doubleToRawLongBits");
+        }
+      }
+      if (carrier(field) == Object.class) {
+        code.if_acmpne(changed);
+      } else {
+        code.lcmp().ifne(changed);
+      }
+    }
+    code.iconst_1().ireturn().labelBinding(changed).iconst_0().ireturn();
   }
 
   /** Generates a call of a method of {@link Notes} with a field's value. */
   private static void pass(ClassMaker maker, CodeBuilder code, Field field, String method) {
+    push(maker, code.aload(NOTES), field, PART);
+    call(code, Notes.class, method);
+  }
+
+  /** Pushes a field of the object in a local, as its carrier. */
+  private static void push(ClassMaker maker, CodeBuilder code, Field field, int object) {
     field.setAccessible(true);
     MethodHandle getter;
     try {
@@ -104,10 +145,9 @@ final class PartReaders {
       throw new LinkageError(e.getMessage(), e);
     }
     maker.invoke(
-        code.aload(NOTES),
+        code,
         MethodHandles.explicitCastArguments(getter, methodType(carrier(field), Object.class)),
-        () -> code.aload(PART));
-    call(code, Notes.class, method);
+        () -> code.aload(object));
   }
 
   private static Class<?> carrier(Field field) {

@@ -6,29 +6,37 @@ import org.jspecify.annotations.Nullable;
  * Notes what a value holds, so as to prove later that nothing has changed it. A change, a race with
  * another thread, a class that it can't read and a spent budget all leave it with no proof.
  *
- * @param notes null if it could not read all of the value
+ * @param notes null if it has a snapshot, or could not read all of the value
+ * @param snapshot the value as it was, if it is flat
  */
-record Witness(@Nullable Object value, @Nullable Notes notes) {
+record Witness(@Nullable Object value, @Nullable Notes notes, @Nullable Snapshot snapshot) {
+  record Snapshot(FlatReader reader, Object copy) {}
+
   static Witness of(@Nullable Object value, long budget) {
-    return of(value, budget, false);
+    return value != null && PartReaders.of(value) instanceof FlatReader flat
+        ? new Witness(value, null, new Snapshot(flat, flat.snapshot(value)))
+        : of(value, budget, false);
   }
 
   private static Witness of(@Nullable Object value, long budget, boolean eachOnce) {
     try {
-      return new Witness(value, Notes.of(value, budget, eachOnce));
+      return new Witness(value, Notes.of(value, budget, eachOnce), null);
     } catch (RuntimeException e) {
       return e instanceof Notes.Incomplete it && it.spent && !eachOnce
           ? of(value, budget, true)
-          : new Witness(value, null);
+          : new Witness(value, null, null);
     }
   }
 
   boolean isComplete() {
-    return notes != null;
+    return notes != null || snapshot != null;
   }
 
   /** It may be asked only once. */
   boolean provesUnchanged() {
+    if (snapshot != null && value != null) {
+      return snapshot.reader.matches(value, snapshot.copy);
+    }
     if (notes == null || notes.isEmpty()) {
       return notes != null;
     }
@@ -43,7 +51,10 @@ record Witness(@Nullable Object value, @Nullable Notes notes) {
    * Whether another making of the value plainly differs from it as it was. An incomplete witness
    * reads the value as it is now, so no step may have had it.
    */
+  @SuppressWarnings(
+      "ReferenceEquality") // An object that both makings hold is one that the code keeps.
   boolean contradicts(@Nullable Object other) {
-    return new TwoMakings(notes).differ(value, other);
+    return value != other
+        && new TwoMakings(notes).differ(snapshot == null ? value : snapshot.copy, other);
   }
 }
