@@ -174,7 +174,7 @@ record KeyedBranch<K, T>(
   @Override
   public WindowedFlow<K, T> sessions(Duration gap) {
     long millis = Logic.millis("a session's gap", gap, 1);
-    return sessionsOf(_ -> millis);
+    return sessionsOf(new Sessions.FixedGap<>(millis));
   }
 
   @Override

@@ -23,6 +23,13 @@ public record Sessions<K, T, R>(
     WindowedFlow.Result<K, List<Object>, R> result,
     List<FusedStep> lateSteps)
     implements Logic.Keyed {
+  /** A gap that looks at no record, and so needs none of its own. */
+  public record FixedGap<T>(long millis) implements ToLongFunction<T> {
+    @Override
+    public long applyAsLong(T record) {
+      return millis;
+    }
+  }
 
   /** A key's newest session, and a tree of the older ones if it has any. */
   @Override

@@ -59,11 +59,15 @@ public final class OwnRecords {
     return new Sessions<K, T, R>(
         it.keyType(),
         it.input(),
-        record -> it.gapMillis().applyAsLong(own(record)),
+        gap(it.gapMillis()),
         it.latenessMillis(),
         aggregates(it.aggregates()),
         it.result(),
         it.lateSteps());
+  }
+
+  private <T> ToLongFunction<T> gap(ToLongFunction<T> gap) {
+    return gap instanceof Sessions.FixedGap ? gap : record -> gap.applyAsLong(own(record));
   }
 
   private <T> List<Aggregate<T, ?>> aggregates(List<Aggregate<T, ?>> all) {
