@@ -10,6 +10,7 @@ final class BatchLimit {
 
   private final int most;
   private int bytes;
+  private boolean mayAskEarly = true;
 
   /** It grows with each trial, so that a limit which can't rise soon costs nothing. */
   private long trialAfterBytes = 4L * FIRST_BYTES;
@@ -29,6 +30,16 @@ final class BatchLimit {
    */
   int trialBytes(long written) {
     return bytes < most && written >= trialAfterBytes ? 2 * most : 0;
+  }
+
+  /**
+   * Whether a transaction that has written so much to one partition should end now, since a trial
+   * could lift the limit whole. It says so only once.
+   */
+  boolean wantsEarlyTrial(long written) {
+    boolean wanted = mayAskEarly && written >= 2L * most && trialBytes(written) > 0;
+    mayAskEarly &= !wanted;
+    return wanted;
   }
 
   void tried(int fetchedBytes, boolean throttled) {

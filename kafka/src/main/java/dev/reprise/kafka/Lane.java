@@ -227,7 +227,9 @@ final class Lane implements AutoCloseable {
       if (roundBytes >= roundLimit || !tryAdd(batch, recordId, message)) {
         sendRound();
         // Short transactions can't time out, however large the epoch.
-        if (open && System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
+        if (open
+            && (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10
+                || batchLimit.wantsEarlyTrial(largest(producer.written()).getValue().bytes()))) {
           commit();
         }
         tryAdd(batch, recordId, message);
@@ -292,12 +294,17 @@ final class Lane implements AutoCloseable {
       checkCommitted(intent, written.keySet(), readBack);
       written.forEach((partition, span) -> held[partition.partition()] += span.records());
       // Between transactions, since a trial may be throttled for longer than one may last.
-      var largest = Collections.max(written.entrySet(), comparingLong(it -> it.getValue().bytes()));
+      var largest = largest(written);
       readBack.tryOut(batchLimit, largest.getKey(), largest.getValue());
       open = false;
       committedBatches += openBatches;
       openBatches = 0;
       mostBatches = Math.max(mostBatches, committedBatches);
+    }
+
+    private static Map.Entry<TopicPartition, Transactions.Span> largest(
+        Map<TopicPartition, Transactions.Span> written) {
+      return Collections.max(written.entrySet(), comparingLong(it -> it.getValue().bytes()));
     }
 
     /** A commit takes in all that its producer id has open in a partition. */

@@ -19,6 +19,14 @@ class BatchLimitTest {
   }
 
   @Test
+  void onlyOneTransactionEndsEarlyForATrial() {
+    assertThat(limit.wantsEarlyTrial(MOST)).isFalse();
+    assertThat(limit.wantsEarlyTrial(2 * MOST)).isTrue();
+    limit.tried(0, true);
+    assertThat(limit.wantsEarlyTrial(WRITTEN)).isFalse();
+  }
+
+  @Test
   void underAQuotaBatchesStayBelowItAndTrialsEnd() {
     limit.tried(100_000, false);
     limit.tried(0, true);
