@@ -2,6 +2,7 @@ package dev.reprise.data.batch;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.record.Keys;
@@ -22,6 +23,8 @@ import java.util.Objects;
  * PLAIN       numbers, or for pieces their lengths: numbers | their bytes
  * INLINE      bits of both words | each piece's that vary, the first word's and then the second's
  * PATTERN     their lengths: numbers | words in the longest: u8 | for each word: bits | each piece's that vary
+ * INLINE_HEX  as INLINE, of words that {@link Digits#foldHex} has folded
+ * HEX         as PATTERN, of such words; varying bits that fit 8 nibbles are paired, as numbers are
  * DICTIONARY  distinct pieces: varint | their form: u8 | what that says | each row's index: numbers
  *
  * numbers = nibbles: u8 | least: zigzag | each number less the least, in so many nibbles, and one
@@ -37,6 +40,8 @@ public final class RowPacker {
   static final int PATTERN = 2;
   static final int DICTIONARY = 3;
   static final int INLINE = 4;
+  static final int HEX = 5;
+  static final int INLINE_HEX = 6;
   static final int MAX_PATTERN_WORDS = 8;
   static final int MAX_PAIRED_NIBBLES = 8;
 
@@ -48,6 +53,9 @@ public final class RowPacker {
 
   /** Each column tries every form once in so many batches, and keeps to the best in between. */
   private static final int TRIAL_PERIOD = 64;
+
+  private static final byte[] INLINE_FORMS = {INLINE, INLINE_HEX};
+  private static final byte[] OTHER_FORMS = {PLAIN, PATTERN, HEX, DICTIONARY};
 
   private static final byte[] NO_PIECES = {};
 
@@ -92,7 +100,7 @@ public final class RowPacker {
         numbers(words, -1);
       } else if (trial) {
         forms[column] = tryEachForm(words, rows.pieces);
-      } else if (forms[column] != INLINE || !inline(words)) {
+      } else if (!inline(words, forms[column])) {
         moveElsewhere(words, rows.pieces);
         pieces(words, forms[column]);
       }
@@ -132,31 +140,32 @@ public final class RowPacker {
   }
 
   /**
-   * Writes nothing and returns false unless there are enough pieces, all are inline, and fewer than
-   * 64 of their bits vary.
+   * Writes nothing and returns false unless the form is for inline pieces, there are enough pieces,
+   * all are inline, and fewer than 64 of their bits vary.
    */
-  private boolean inline(Stripe words) {
+  private boolean inline(Stripe words, int form) {
+    boolean hex = form == INLINE_HEX;
+    int count = words.count();
+    if (count < FEW || (form != INLINE && !hex)) {
+      return false;
+    }
     byte[] from = words.array();
     long stride = words.stride();
-    int count = words.count();
-    long first = Unchecked.getLong(from, words.first());
-    long second = Unchecked.getLong(from, words.first() + 8);
+    long first = fold(Unchecked.getLong(from, words.first()), hex);
+    long second = fold(Unchecked.getLong(from, words.first() + 8), hex);
     long inFirst = 0;
     long inSecond = 0;
     long at = words.first();
     for (int i = 0; i < count; i++, at += stride) {
-      inFirst |= Unchecked.getLong(from, at) ^ first;
-      inSecond |= Unchecked.getLong(from, at + 8) ^ second;
-    }
-    if ((second | inSecond) < 0 || count < FEW) {
-      return false;
+      inFirst |= fold(Unchecked.getLong(from, at), hex) ^ first;
+      inSecond |= fold(Unchecked.getLong(from, at + 8), hex) ^ second;
     }
     int shift = Long.bitCount(inFirst);
     int bits = shift + Long.bitCount(inSecond);
-    if (bits >= Long.SIZE) {
+    if ((second | inSecond) < 0 || bits >= Long.SIZE) {
       return false;
     }
-    out.writeByte(INLINE);
+    out.writeByte(form);
     bits(inFirst, first);
     bits(inSecond, second);
     int width = Math.ceilDiv(bits, 8);
@@ -164,12 +173,16 @@ public final class RowPacker {
     long next = out.size();
     at = words.first();
     for (int i = 0; i < count; i++, at += stride, next += width) {
-      long low = Long.compress(Unchecked.getLong(from, at), inFirst);
-      long high = Long.compress(Unchecked.getLong(from, at + 8), inSecond);
+      long low = Long.compress(fold(Unchecked.getLong(from, at), hex), inFirst);
+      long high = Long.compress(fold(Unchecked.getLong(from, at + 8), hex), inSecond);
       Unchecked.putLong(to, next, low | high << shift);
     }
     out.size((int) next);
     return true;
+  }
+
+  private static long fold(long word, boolean hex) {
+    return hex ? Digits.foldHex(word) : word;
   }
 
   /** Says which bits vary, and returns the bytes that they take. */
@@ -252,31 +265,43 @@ public final class RowPacker {
     }
   }
 
-  /**
-   * Writes a column, and returns the form to give it from now on. Inline pieces are the quickest to
-   * write and read, and a dictionary the slowest, so each counts for some bytes a row.
-   */
+  /** Writes a column, and returns the form to give it from now on. */
   private byte tryEachForm(Stripe words, ByteWriter elsewhere) {
     int start = out.size();
-    boolean inline = inline(words);
-    byte best = INLINE;
-    int fewest = inline ? out.size() - start - 5 * words.count() : Integer.MAX_VALUE;
-    if (fewest <= 40) {
-      return INLINE;
+    byte best = PLAIN;
+    int fewest = Integer.MAX_VALUE;
+    for (byte form : INLINE_FORMS) {
+      out.size(start);
+      int bytes = inline(words, form) ? out.size() - start + handicap(form, words) : fewest;
+      if (bytes <= 40) {
+        return form;
+      }
+      best = bytes < fewest ? form : best;
+      fewest = Math.min(bytes, fewest);
     }
     moveElsewhere(words, elsewhere);
-    for (byte form = PLAIN; form <= DICTIONARY; form++) {
+    for (byte form : OTHER_FORMS) {
       out.size(start);
       pieces(words, form);
-      int bytes = out.size() - start + (form == DICTIONARY ? words.count() : 0);
-      if (bytes < fewest) {
-        fewest = bytes;
-        best = form;
-      }
+      int bytes = out.size() - start + handicap(form, words);
+      best = bytes < fewest ? form : best;
+      fewest = Math.min(bytes, fewest);
     }
     out.size(start);
     pieces(words, best);
     return best;
+  }
+
+  /** The time that a form takes to write and read, as so many bytes more than plain pieces. */
+  private static int handicap(int form, Stripe words) {
+    return words.count()
+        * switch (form) {
+          case INLINE -> -5;
+          case INLINE_HEX -> -3;
+          case DICTIONARY -> 1;
+          case HEX -> 2;
+          default -> 0;
+        };
   }
 
   private void pieces(Stripe words, int form) {
@@ -289,9 +314,9 @@ public final class RowPacker {
     numbers(words, 0xFFFFFFFFL);
     boolean patterned =
         form >= PATTERN && words.count() >= FEW && greatest <= MAX_PATTERN_WORDS * Long.BYTES;
-    out.array()[tag] = (byte) (patterned ? PATTERN : PLAIN);
+    out.array()[tag] = (byte) (!patterned ? PLAIN : form >= HEX ? HEX : PATTERN);
     if (patterned) {
-      pattern(words);
+      pattern(words, form >= HEX);
       return;
     }
     for (long at = words.first(); at != words.end(); at += words.stride()) {
@@ -300,13 +325,17 @@ public final class RowPacker {
     }
   }
 
-  private void pattern(Stripe words) {
+  private void pattern(Stripe words, boolean hex) {
     out.writeByte(Math.ceilDiv((int) greatest, Long.BYTES));
-    byte[] column = gathered.reserve(words.count() * Long.BYTES);
+    byte[] column = gathered.reserve((words.count() + 1) * Long.BYTES);
     for (int offset = 0; offset < greatest; offset += Long.BYTES) {
       long used = LittleEndian.lowBytes(-1, (int) greatest - offset);
-      long varying = gather(words, offset, column) & used;
+      long varying = gather(words, offset, hex, column) & used;
       int width = bits(varying, Unchecked.getLong(column, 0) & used);
+      if (hex && isPaired(varying)) {
+        pairedBits(words.count(), varying);
+        continue;
+      }
       byte[] to = out.reserve(words.count() * width + Long.BYTES);
       long next = out.size();
       long end = width == 0 ? 0 : (long) words.count() * Long.BYTES;
@@ -317,8 +346,27 @@ public final class RowPacker {
     }
   }
 
+  static boolean isPaired(long varying) {
+    return varying != 0 && Long.bitCount(varying) <= 4 * MAX_PAIRED_NIBBLES;
+  }
+
+  private void pairedBits(int count, long varying) {
+    int nibbles = Math.ceilDiv(Long.bitCount(varying), 4);
+    byte[] column = gathered.array();
+    Unchecked.putLong(column, (long) count * Long.BYTES, 0);
+    byte[] to = out.reserve(count * nibbles + Long.BYTES);
+    long next = out.size();
+    long end = 2L * Long.BYTES * Math.ceilDiv(count, 2);
+    for (long at = 0; at != end; at += 2 * Long.BYTES, next += nibbles) {
+      long first = Long.compress(Unchecked.getLong(column, at), varying);
+      long second = Long.compress(Unchecked.getLong(column, at + Long.BYTES), varying);
+      Unchecked.putLong(to, next, first | second << (4 * nibbles));
+    }
+    out.size((int) next);
+  }
+
   /** Copies the word at an offset of each piece, and returns the bits in which they differ. */
-  private long gather(Stripe words, int offset, byte[] column) {
+  private long gather(Stripe words, int offset, boolean hex, byte[] column) {
     byte[] from = words.array();
     byte[] bytes = pieces;
     long stride = words.stride();
@@ -328,7 +376,7 @@ public final class RowPacker {
     long all = -1;
     for (long at = words.first(), next = 0; at != end; at += stride, next += Long.BYTES) {
       long piece = Unchecked.getLong(from, at);
-      long word = Unchecked.getLong(bytes, (piece >>> 32) + offset);
+      long word = fold(Unchecked.getLong(bytes, (piece >>> 32) + offset), hex);
       if (ragged) {
         word = LittleEndian.lowBytes(word, Math.max(0, InlineBytes.length(piece) - offset));
       }

@@ -2,6 +2,7 @@ package dev.reprise.data.batch;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
@@ -84,8 +85,8 @@ final class RowUnpacker {
       copy(to, rows.layout.offsets[twin] - to.first(), columns[column].bytes() - 8);
     } else if (columns[column] != Column.PIECE) {
       numbers(to);
-    } else if (form == RowPacker.INLINE) {
-      inline(to);
+    } else if (form == RowPacker.INLINE || form == RowPacker.INLINE_HEX) {
+      inline(to, form == RowPacker.INLINE_HEX);
     } else {
       if (form == RowPacker.DICTIONARY) {
         dictionary(to);
@@ -109,12 +110,12 @@ final class RowUnpacker {
     }
   }
 
-  private void inline(Stripe to) {
+  private void inline(Stripe to, boolean hex) {
     long inFirst = in.readFixedLong();
     long first = in.readFixedLong();
     long inSecond = in.readFixedLong();
     long second = in.readFixedLong();
-    check((inSecond | second) >>> 60 == 0, "a length");
+    long seconds = 0;
     int shift = Long.bitCount(inFirst);
     int width = Math.ceilDiv(shift + Long.bitCount(inSecond), 8);
     byte[] from = in.array();
@@ -124,9 +125,16 @@ final class RowUnpacker {
     long at = to.first();
     for (int i = to.count(); i > 0; i--, at += stride, next += width) {
       long bits = Unchecked.getLong(from, next);
-      Unchecked.putLong(words, at, first | Long.expand(bits, inFirst));
-      Unchecked.putLong(words, at + 8, second | Long.expand(bits >>> shift, inSecond));
+      long high = unfold(second | Long.expand(bits >>> shift, inSecond), hex);
+      Unchecked.putLong(words, at, unfold(first | Long.expand(bits, inFirst), hex));
+      Unchecked.putLong(words, at + 8, high);
+      seconds |= high;
     }
+    check(seconds >>> 60 == 0, "a length");
+  }
+
+  private static long unfold(long word, boolean hex) {
+    return hex ? Digits.unfoldHex(word) : word;
   }
 
   private void numbers(Stripe to) {
@@ -172,8 +180,8 @@ final class RowUnpacker {
 
   private void pieces(Stripe to, int form) {
     numbers(to);
-    if (form == RowPacker.PATTERN) {
-      pattern(to);
+    if (form == RowPacker.PATTERN || form == RowPacker.HEX) {
+      pattern(to, form == RowPacker.HEX);
       return;
     }
     check(form == RowPacker.PLAIN, "a form");
@@ -192,7 +200,7 @@ final class RowUnpacker {
     rows.pieces.write(in.array(), in.skip(bytes), (int) bytes);
   }
 
-  private void pattern(Stripe to) {
+  private void pattern(Stripe to, boolean hex) {
     int room = in.readByte() * Long.BYTES;
     int first = rows.pieces.size();
     long bytes = (long) to.count() * room;
@@ -213,20 +221,37 @@ final class RowUnpacker {
     byte[] pieces = rows.pieces.reserve((int) bytes);
     rows.pieces.size(first + (int) bytes);
     for (int offset = 0; offset < room; offset += Long.BYTES) {
-      bits(new Stripe(pieces, (long) first + offset, room, to.count()));
+      bits(new Stripe(pieces, (long) first + offset, room, to.count()), hex);
     }
   }
 
-  private void bits(Stripe to) {
+  private void bits(Stripe to, boolean hex) {
     long varying = in.readFixedLong();
     long others = in.readFixedLong();
+    if (hex && RowPacker.isPaired(varying)) {
+      pairedBits(to, varying, others);
+      return;
+    }
     int width = Math.ceilDiv(Long.bitCount(varying), 8);
     byte[] from = in.array();
     byte[] words = to.array();
     long stride = to.stride();
     long next = in.skip((long) to.count() * width);
     for (long at = to.first(), end = to.end(); at != end; at += stride, next += width) {
-      Unchecked.putLong(words, at, others | Long.expand(Unchecked.getLong(from, next), varying));
+      long word = others | Long.expand(Unchecked.getLong(from, next), varying);
+      Unchecked.putLong(words, at, unfold(word, hex));
+    }
+  }
+
+  private void pairedBits(Stripe to, long varying, long others) {
+    int nibbles = Math.ceilDiv(Long.bitCount(varying), 4);
+    byte[] from = in.array();
+    byte[] words = to.array();
+    long stride = to.stride();
+    long nibble = 2L * in.skip((long) Math.ceilDiv(to.count(), 2) * nibbles);
+    for (long at = to.first(), end = to.end(); at != end; at += stride, nibble += nibbles) {
+      long bits = Unchecked.getLong(from, nibble >>> 1) >>> (4 * (nibble & 1));
+      Unchecked.putLong(words, at, Digits.unfoldHex(others | Long.expand(bits, varying)));
     }
   }
 

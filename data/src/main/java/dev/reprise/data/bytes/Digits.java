@@ -37,6 +37,27 @@ public final class Digits {
     return values + '0' * ONES + letters * (((values + 6 * ONES) >>> 4) & ONES);
   }
 
+  /**
+   * Permutes each byte's values, so that a hex digit becomes its value, or in upper case 32 more.
+   * Hex digits then differ in four or five bits, and not in six or seven. No byte is lost.
+   */
+  public static long foldHex(long word) {
+    long values = unhex(word);
+    return flipHighNibbles(word, values) | values;
+  }
+
+  /** Undoes {@link #foldHex}. */
+  public static long unfoldHex(long folded) {
+    long values = folded & NIBBLES;
+    long high = flipHighNibbles(folded, values);
+    return high | ((values + 7 * ((high >>> 6) & ONES)) & NIBBLES);
+  }
+
+  /** The word's high nibbles, less those that these values have as digits in lower case. */
+  private static long flipHighNibbles(long word, long values) {
+    return (word & ~NIBBLES) ^ ('0' * ONES + 3 * ((values + 6 * ONES) & (0x10 * ONES)));
+  }
+
   /** Reverses the order of a word's sixteen nibbles. */
   public static long reverseNibbles(long word) {
     long bytes = Long.reverseBytes(word);
