@@ -25,6 +25,9 @@ import java.util.Objects;
  * PATTERN     their lengths: numbers | words in the longest: u8 | for each word: bits | each piece's that vary
  * INLINE_HEX  as INLINE, of words that {@link Digits#foldHex} has folded
  * HEX         as PATTERN, of such words; varying bits that fit 8 nibbles are paired, as numbers are
+ * AFFIXED     of strings: their prefix, then their suffix, each after its length: u8
+ *             | the length of the rest: i32 | what each has between the two
+ *             | the length of that plus 1, or 0 for a piece that is empty: numbers
  * DICTIONARY  distinct pieces: varint | their form: u8 | what that says | each row's index: numbers
  *
  * numbers = nibbles: u8 | least: zigzag | each number less the least, in so many nibbles, and one
@@ -42,6 +45,8 @@ public final class RowPacker {
   static final int INLINE = 4;
   static final int HEX = 5;
   static final int INLINE_HEX = 6;
+  static final int AFFIXED = 7;
+  static final int MAX_AFFIX_BYTES = 255;
   static final int MAX_PATTERN_WORDS = 8;
   static final int MAX_PAIRED_NIBBLES = 8;
 
@@ -55,7 +60,7 @@ public final class RowPacker {
   private static final int TRIAL_PERIOD = 64;
 
   private static final byte[] INLINE_FORMS = {INLINE, INLINE_HEX};
-  private static final byte[] OTHER_FORMS = {PLAIN, PATTERN, HEX, DICTIONARY};
+  private static final byte[] OTHER_FORMS = {PLAIN, PATTERN, HEX, AFFIXED, DICTIONARY};
 
   private static final byte[] NO_PIECES = {};
 
@@ -298,13 +303,16 @@ public final class RowPacker {
         * switch (form) {
           case INLINE -> -5;
           case INLINE_HEX -> -3;
-          case DICTIONARY -> 1;
+          case AFFIXED, DICTIONARY -> 1;
           case HEX -> 2;
           default -> 0;
         };
   }
 
   private void pieces(Stripe words, int form) {
+    if (form == AFFIXED && affixed(words)) {
+      return;
+    }
     int tag = out.size();
     out.writeByte(DICTIONARY);
     if (form == DICTIONARY && words.count() >= FEW) {
@@ -314,15 +322,28 @@ public final class RowPacker {
     numbers(words, 0xFFFFFFFFL);
     boolean patterned =
         form >= PATTERN && words.count() >= FEW && greatest <= MAX_PATTERN_WORDS * Long.BYTES;
-    out.array()[tag] = (byte) (!patterned ? PLAIN : form >= HEX ? HEX : PATTERN);
+    boolean hex = form == HEX || form == INLINE_HEX;
+    out.array()[tag] = (byte) (!patterned ? PLAIN : hex ? HEX : PATTERN);
     if (patterned) {
-      pattern(words, form >= HEX);
+      pattern(words, hex);
       return;
     }
     for (long at = words.first(); at != words.end(); at += words.stride()) {
       long piece = Unchecked.getLong(words.array(), at);
       out.writeFew(pieces, InlineBytes.offset(piece), InlineBytes.length(piece));
     }
+  }
+
+  /** Writes nothing and returns false unless the pieces are strings with something in common. */
+  private boolean affixed(Stripe words) {
+    Affixes affixes = words.count() < FEW ? null : Affixes.of(words, pieces);
+    if (affixes != null) {
+      out.writeByte(AFFIXED);
+      gathered.clear();
+      affixes.write(words, pieces, out, gathered);
+      numbers(Stripe.of(gathered), -1);
+    }
+    return affixes != null;
   }
 
   private void pattern(Stripe words, boolean hex) {

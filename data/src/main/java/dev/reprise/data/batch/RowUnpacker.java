@@ -1,6 +1,7 @@
 package dev.reprise.data.batch;
 
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
@@ -90,6 +91,8 @@ final class RowUnpacker {
     } else {
       if (form == RowPacker.DICTIONARY) {
         dictionary(to);
+      } else if (form == RowPacker.AFFIXED) {
+        affixed(to);
       } else {
         pieces(to, form);
       }
@@ -198,6 +201,32 @@ final class RowUnpacker {
     check(bits >>> 31 == 0, "a length");
     long bytes = next - rows.pieces.size();
     rows.pieces.write(in.array(), in.skip(bytes), (int) bytes);
+  }
+
+  private void affixed(Stripe to) {
+    int prefixBytes = in.readByte();
+    int prefix = in.skip(prefixBytes);
+    int suffixBytes = in.readByte();
+    int suffix = in.skip(suffixBytes);
+    int next = in.skip(in.readFixedInt());
+    int limit = in.position();
+    numbers(to);
+    byte[] from = in.array();
+    ByteWriter pieces = rows.pieces;
+    for (long at = to.first(), end = to.end(); at != end; at += to.stride()) {
+      long length = Unchecked.getLong(to.array(), at) - 1;
+      check(length >= -1 && length <= limit - next, "a length");
+      int start = pieces.size();
+      if (length >= 0) {
+        pieces.writeVarint(2 * (prefixBytes + length + suffixBytes));
+        pieces.writeFew(from, prefix, prefixBytes);
+        pieces.writeFew(from, next, (int) length);
+        pieces.writeFew(from, suffix, suffixBytes);
+        next += (int) length;
+      }
+      Unchecked.putLong(to.array(), at, InlineBytes.place(start, pieces.size() - start));
+    }
+    check(next == limit && pieces.size() <= Rows.MAX_BYTES, "a length");
   }
 
   private void pattern(Stripe to, boolean hex) {
