@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A time {@code t} is a zigzag varint, less the last watermark of an Input or Result, or 0. An
  * entry may depend in such ways on those before it, back to the last Restart, and one follows each
- * {@link Mark}. A slice of timers is written as Fired where it can be.
+ * {@link Mark}. A slice of timers is written as Fired where it can be, and its bytes must last until its Result is written.
  *
  * <p>Formats 1 and 2 had no Restart or Fired, and in place of Input and Result:
  *
@@ -80,11 +80,11 @@ public final class LogEncoder {
   private final ByteWriter packed = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
   private final Sink sink;
-  private boolean afterTimers;
   private @Nullable LinePacker packer;
 
   // What entries may depend on, until the next restart.
   private long watermark;
+  private Bytes fired = Bytes.EMPTY;
   private TraceCodec traces = new TraceCodec();
   private TimerColumns timerColumns = new TimerColumns();
 
@@ -107,6 +107,7 @@ public final class LogEncoder {
       packer.restart();
     }
     watermark = 0;
+    fired = Bytes.EMPTY;
     traces = new TraceCodec();
     timerColumns = new TimerColumns();
   }
@@ -145,7 +146,6 @@ public final class LogEncoder {
 
   @SuppressWarnings("EnumOrdinal")
   private void cause(LogEntry.Cause cause) {
-    afterTimers = cause instanceof LogEntry.Timers;
     switch (cause) {
       case LogEntry.Input input -> {
         batchHead(input.channel(), input.channelWatermark(), input.watermark());
@@ -194,6 +194,7 @@ public final class LogEncoder {
     if (timerColumns.write(timers, scratch, packed)) {
       fields.writeZigzag(TimerColumns.firstTime(timers) - watermark);
       write(FIRED, Bytes.of(packed));
+      fired = timers.fired();
     } else {
       fields.writeFixedLong(timers.time());
       fields.write(timers.key().array(), timers.key().from(), timers.key().length());
@@ -206,7 +207,8 @@ public final class LogEncoder {
     Bytes readings = result.readings();
     fields.write(readings.array(), readings.from(), readings.length());
     packed.clear();
-    traces.write(result.trace(), afterTimers, packed);
+    traces.write(result.trace(), fired, scratch, packed);
+    fired = Bytes.EMPTY;
     write(RESULT, Bytes.of(packed));
   }
 

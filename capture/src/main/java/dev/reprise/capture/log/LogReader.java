@@ -20,6 +20,7 @@ public final class LogReader {
 
   // What entries may depend on, until the next restart.
   private long watermark;
+  private Bytes fired = Bytes.EMPTY;
   private LineUnpacker unpacker = new LineUnpacker();
   private TraceCodec traces = new TraceCodec();
   private TimerColumns timerColumns = new TimerColumns();
@@ -59,9 +60,8 @@ public final class LogReader {
           input(fields, packed ? payload : Rows.canonical(payload), Bytes.EMPTY);
       case LogEncoder.WATERMARKS -> input(fields, Bytes.EMPTY, payload);
       case LogEncoder.PACKED_LINES -> lines(fields, unpacker.unpack(fields, payload));
-      case LogEncoder.FIRED -> timerColumns.read(watermark + fields.readZigzag(), payload);
-      case LogEncoder.RESULT ->
-          new LogEntry.Result(watermark(fields), traces.read(payload), rest(fields));
+      case LogEncoder.FIRED -> timers(fields, payload);
+      case LogEncoder.RESULT -> result(fields, payload);
       case LogEncoder.OLD_INPUT ->
           new LogEntry.Input(
               (int) fields.readVarint(), fields.readFixedLong(), fields.readFixedLong(), payload);
@@ -85,6 +85,7 @@ public final class LogReader {
       throw new Malformed("a log has a restart that is not empty");
     }
     watermark = 0;
+    fired = Bytes.EMPTY;
     unpacker = new LineUnpacker();
     traces = new TraceCodec();
     timerColumns = new TimerColumns();
@@ -94,6 +95,18 @@ public final class LogReader {
     int channel = (int) fields.readVarint();
     long lowest = watermark(fields);
     return new LogEntry.Input(channel, lowest + fields.readZigzag(), lowest, records, earlier);
+  }
+
+  private LogEntry timers(ByteReader fields, Bytes payload) {
+    LogEntry.Timers timers = timerColumns.read(watermark + fields.readZigzag(), payload);
+    fired = timers.fired();
+    return timers;
+  }
+
+  private LogEntry result(ByteReader fields, Bytes payload) {
+    var result = new LogEntry.Result(watermark(fields), traces.read(payload, fired), rest(fields));
+    fired = Bytes.EMPTY;
+    return result;
   }
 
   private long watermark(ByteReader fields) {

@@ -3,6 +3,7 @@ package dev.reprise.capture.log;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
@@ -14,12 +15,15 @@ import java.util.Arrays;
  * and is packed by {@link VaryingBits}.
  *
  * <pre>
- * slice = timers: varint | key's words: u8 | column of each time, less the one before
+ * slice = timers: varint | 128 + key's words: u8 | column of each time, less the one before
  *         | a column for each word of: key's length: u8 | key | zeros
  * </pre>
+ *
+ * Those words are {@linkplain Digits#foldHex folded}. Formats 3 and 4 left them, and added no 128.
  */
 final class TimerColumns {
   private static final int MOST_WORDS = 16;
+  private static final int FOLDED = 128;
 
   /** A timer as a record has, beside its key, two lengths and the time. */
   private static final int BESIDE_KEY = 10;
@@ -74,13 +78,13 @@ final class TimerColumns {
         Unchecked.putLong(
             cells,
             row + (word + 1L) * height,
-            LittleEndian.lowBytes(bytes, Math.max(0, length - taken)));
+            LittleEndian.lowBytes(Digits.foldHex(bytes), Math.max(0, length - taken)));
       }
       at += length - 1 + BESIDE_KEY;
     }
 
     out.writeVarint(count);
-    out.writeByte(words);
+    out.writeByte(FOLDED + words);
     for (int column = 0; column <= words; column++) {
       columns[column].write(cells, column * height, (column + 1) * height, Long.BYTES, out);
     }
@@ -99,7 +103,8 @@ final class TimerColumns {
   LogEntry.Timers read(long firstTime, Bytes payload) {
     var in = new ByteReader().reset(payload.array(), payload.from(), payload.to());
     long count = in.readVarint();
-    int words = in.readByte();
+    int head = in.readByte();
+    int words = head % FOLDED;
     if (count < 1 || count > 8L * payload.length() || words < 1 || words > MOST_WORDS) {
       throw new Malformed("a log has a slice of timers that can't be unpacked");
     }
@@ -113,7 +118,8 @@ final class TimerColumns {
     for (int row = 0; row < count * Long.BYTES; row += Long.BYTES) {
       time += LittleEndian.getLong(cells[0], row);
       for (int word = 0; word < words; word++) {
-        LittleEndian.putLong(key, word * Long.BYTES, LittleEndian.getLong(cells[word + 1], row));
+        long cell = LittleEndian.getLong(cells[word + 1], row);
+        LittleEndian.putLong(key, word * Long.BYTES, head < FOLDED ? cell : Digits.unfoldHex(cell));
       }
       if (key[0] < 0 || key[0] >= key.length) {
         throw new Malformed("a log has a timer whose key is longer than its columns");

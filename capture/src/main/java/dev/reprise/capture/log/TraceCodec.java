@@ -4,15 +4,21 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.bytes.Unchecked;
 
 /**
  * Packs the {@link Trace}s of one segment. Events mostly do alike, so in a word of three or four
- * symbols little varies but the fingerprints and which of an operator's tasks was sent to.
+ * symbols little varies but which of an operator's tasks was sent to.
  *
  * <pre>
  * trace = nothing, if it has no symbols
  *         | 4 * symbols + column: varint | symbols: see {@link VaryingBits}
- *         | nothing, or hashBytes: u8 | hashes (the rest)
+ *         | nothing, or form: u8 | hashes (the rest)
+ *
+ * form       hashes
+ * 2 or 8     so many bytes for each event, whose symbol has the top one too
+ * WHOLE      8 bytes for each event, whose symbol has none
+ * OF_TIMERS  likewise, but see {@link TimerHashes}
  * </pre>
  *
  * Columns 0 and 1 are of batches and lines, and 2 and 3 of timers. The odd ones have three symbols
@@ -20,23 +26,66 @@ import dev.reprise.data.bytes.Malformed;
  */
 final class TraceCodec {
   private static final int COLUMNS = 4;
+  private static final int WHOLE = 9;
+  private static final int OF_TIMERS = 10;
+
+  /** The bit that marks an event's end, in each of four symbols. */
+  private static final long ENDS = Trace.END * 0x0001000100010001L;
 
   private final VaryingBits[] columns = {
     new VaryingBits(), new VaryingBits(), new VaryingBits(), new VaryingBits()
   };
 
-  void write(Trace trace, boolean ofTimers, ByteWriter out) {
-    Bytes symbols = trace.symbols();
-    if (symbols.length() == 0) {
+  /**
+   * Packs a cause's trace.
+   *
+   * @param fired the timers that the reader will have from the cause, if any
+   * @param scratch any writer
+   */
+  void write(Trace trace, Bytes fired, ByteWriter scratch, ByteWriter out) {
+    if (trace.symbols().length() == 0) {
       return;
     }
-    int column = (ofTimers ? 2 : 0) + (symbolsOfFirstEvent(trace) % 3 == 0 ? 1 : 0);
+    Bytes symbols = trace.hasWholeHashes() ? withoutHashes(trace, scratch) : trace.symbols();
+    int column = (fired.length() > 0 ? 2 : 0) + (symbolsOfFirstEvent(trace) % 3 == 0 ? 1 : 0);
     out.writeVarint((long) symbols.length() / Trace.SYMBOL_BYTES * COLUMNS + column);
     columns[column].write(symbols.array(), symbols.from(), symbols.to(), width(column), out);
+    int form = out.size();
+    out.writeByte(OF_TIMERS);
+    if (trace.hasWholeHashes() && TimerHashes.write(trace.hashes(), fired, out)) {
+      return;
+    }
+    out.size(form);
     if (trace.hashBytes() > 0) {
-      out.writeByte(trace.hashBytes());
+      out.writeByte(trace.hasWholeHashes() ? WHOLE : trace.hashBytes());
       out.write(trace.hashes().array(), trace.hashes().from(), trace.hashes().length());
     }
+  }
+
+  private static Bytes withoutHashes(Trace trace, ByteWriter copy) {
+    copy.clear();
+    copy.write(trace.symbols().array(), trace.symbols().from(), trace.symbols().length());
+    byte[] symbols = copy.reserve(Long.BYTES);
+    for (int at = 0; at < copy.size(); at += Long.BYTES) {
+      long four = Unchecked.getLong(symbols, at);
+      Unchecked.putLong(symbols, at, four & ~(((four & ENDS) >>> 15) * 0xFF));
+    }
+    return Bytes.of(copy);
+  }
+
+  /** Gives each event's last symbol the top byte of its hash again. */
+  private static Trace withHashes(Bytes symbols, Bytes hashes) {
+    var trace = new Trace(symbols, Long.BYTES, hashes);
+    var each = new ByteReader().reset(hashes.array(), hashes.from(), hashes.to());
+    for (int at = symbols.from(); at < symbols.to(); at += Trace.SYMBOL_BYTES) {
+      if (trace.symbol(at) >= Trace.END) {
+        symbols.array()[at] = (byte) (each.readFixedLong() >>> 56);
+      }
+    }
+    if (each.remaining() > 0) {
+      throw new Malformed("a trace has more hashes than events");
+    }
+    return trace;
   }
 
   private static int symbolsOfFirstEvent(Trace trace) {
@@ -51,7 +100,7 @@ final class TraceCodec {
     return (4 - column % 2) * Trace.SYMBOL_BYTES;
   }
 
-  Trace read(Bytes payload) {
+  Trace read(Bytes payload, Bytes fired) {
     if (payload.length() == 0) {
       return Trace.EMPTY;
     }
@@ -60,10 +109,13 @@ final class TraceCodec {
     int column = (int) (head & (COLUMNS - 1));
     long length = (head >>> 2) * Trace.SYMBOL_BYTES;
     var symbols = new Bytes(columns[column].read(in, length, width(column)), 0, (int) length);
-    int hashBytes = in.remaining() == 0 ? 0 : in.readByte();
-    if (hashBytes != 0 && hashBytes != 2 && hashBytes != Long.BYTES) {
-      throw new Malformed("a trace has hashes of " + hashBytes + " bytes");
-    }
-    return new Trace(symbols, hashBytes, new Bytes(in.array(), in.position(), in.limit()));
+    int form = in.remaining() == 0 ? 0 : in.readByte();
+    var rest = new Bytes(in.array(), in.position(), in.limit());
+    return switch (form) {
+      case 0, 2, Long.BYTES -> new Trace(symbols, form, rest);
+      case WHOLE -> withHashes(symbols, rest);
+      case OF_TIMERS -> withHashes(symbols, TimerHashes.read(in, fired));
+      default -> throw new Malformed("a trace has hashes of the unknown form " + form);
+    };
   }
 }

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
+import dev.reprise.state.KeyedState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -116,6 +119,34 @@ class LogRoundTripTest {
     log.clear();
     encoder.append(new LogEntry.Timers(499, Bytes.of(key), Bytes.of(fired)));
     assertThat(log.size()).isLessThan(1000 * (6 * 4 + 2) / 8 + 70);
+  }
+
+  @Test
+  void aTimerThatLeavesNothingTakesLittleMoreThanItsKey() throws IOException {
+    var random = new Random(3);
+    for (int keptInTen : List.of(0, 3, 10)) {
+      var trace = new Trace.Builder();
+      var fired = new ByteWriter();
+      byte[] key = {};
+      int kept = 0;
+      for (int timer = 0; timer < 1003; timer++) {
+        key = new UUID(random.nextLong(), random.nextLong()).toString().getBytes(UTF_8);
+        Records.begin(fired, key, 0, key.length, 7);
+        long valueHash = random.nextInt(10) < keptInTen ? 1L << random.nextInt(64) : 0;
+        kept += Long.bitCount(valueHash);
+        long keyHash = Keys.hash(key, 0, key.length);
+        trace.end(new Fingerprint(StateHash.ofState(keyHash, valueHash, KeyedState.NO_WAKE), 64));
+      }
+      var timers = new LogEntry.Timers(7, Bytes.of(key), Bytes.of(fired));
+      var result = new LogEntry.Result(7, trace.build());
+      log.clear();
+      encoder.restart();
+
+      encoder.append(timers, result);
+
+      assertThat(readFrom(0)).containsExactly(timers, result);
+      assertThat(log.size()).isLessThan(1003 * 17 + kept * 8);
+    }
   }
 
   @Test

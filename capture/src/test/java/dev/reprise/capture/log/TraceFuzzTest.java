@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Records;
 import dev.reprise.fixtures.Fuzz;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,17 +16,23 @@ class TraceFuzzTest {
   private static final int ROUTES = 5;
 
   private static Trace trace(int events, int outputs) {
-    var symbols =
-        ByteBuffer.allocate(events * (outputs + 1) * Trace.SYMBOL_BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN);
+    var trace = new Trace.Builder();
     for (int event = 0; event < events; event++) {
       for (int output = 0; output < outputs; output++) {
-        symbols.putShort((short) ((event + output) % ROUTES));
+        trace.output((event + output) % ROUTES);
       }
-      symbols.putShort((short) (Trace.END + event * 37 % 256));
+      trace.end(new Fingerprint(event * 0x2500_0000_0000_0001L, Long.SIZE));
     }
-    return new Trace(
-        Bytes.of(symbols.array()), Long.BYTES, Bytes.of(new byte[events * Long.BYTES]));
+    return trace.build();
+  }
+
+  /** The fourth trace is of one timer, and the fifth of five. */
+  private static Bytes fired(int trace) {
+    var timers = new ByteWriter();
+    for (int left = List.of(0, 0, 0, 1, 5).get(trace); left > 0; left--) {
+      Records.begin(timers, new byte[] {(byte) left}, 0, 1, 0);
+    }
+    return Bytes.of(timers);
   }
 
   @Test
@@ -38,9 +43,9 @@ class TraceFuzzTest {
     List<byte[]> packed = new ArrayList<>();
     for (Trace trace : traces) {
       var out = new ByteWriter();
-      writer.write(trace, packed.size() > 2, out);
+      writer.write(trace, fired(packed.size()), new ByteWriter(), out);
+      assertThat(reader.read(Bytes.of(out.toArray()), fired(packed.size()))).isEqualTo(trace);
       packed.add(out.toArray());
-      assertThat(reader.read(Bytes.of(out.toArray()))).isEqualTo(trace);
     }
     Fuzz.run(
         2000,
@@ -50,7 +55,7 @@ class TraceFuzzTest {
           try {
             for (int i = 0; i < packed.size(); i++) {
               byte[] bytes = i == damaged ? fuzz.damage(packed.get(i)) : packed.get(i);
-              Trace trace = codec.read(Bytes.of(bytes));
+              Trace trace = codec.read(Bytes.of(bytes), fired(i));
               int events = trace.count(new long[ROUTES]);
               assertThat(trace.outputs(events)).isNotNegative();
             }
