@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * A time {@code t} is a zigzag varint, less the last watermark of an Input or Result, or 0. An
  * entry may depend in such ways on those before it, back to the last Restart, and one follows each
- * {@link Mark}. A slice of timers is written as Fired where it can be, and its bytes must last until its Result is written.
+ * {@link Mark}. A slice of timers is written as Fired where it can be, and its bytes must last
+ * until its Result is written.
  *
  * <p>Formats 1 and 2 had no Restart or Fired, and in place of Input and Result:
  *

@@ -12,9 +12,18 @@ enum Column {
   PIECE,
 
   /** One word, as its low four bytes. */
-  FLOAT;
+  FLOAT,
+
+  /** No word. It stands for the index of a union's first case, which every row has. */
+  FIRST_CASE,
+
+  SECOND_CASE;
 
   int bytes() {
-    return this == PIECE ? 2 * Long.BYTES : Long.BYTES;
+    return switch (this) {
+      case NUMBER, FIXED, FLOAT -> Long.BYTES;
+      case PIECE -> 2 * Long.BYTES;
+      case FIRST_CASE, SECOND_CASE -> 0;
+    };
   }
 }

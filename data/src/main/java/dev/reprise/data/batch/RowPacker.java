@@ -16,7 +16,7 @@ import java.util.Objects;
  *
  * <pre>
  * batch   = 0x80 0x00 | rows: varint | columns: u8 | each {@link Column}'s ordinal: u8 | column...
- * column  = form: u8 | what the form says
+ * column  = form: u8 | what the form says; or nothing, if it has no word
  *
  * form
  * SAME        the number of an earlier column that has the same words: u8
@@ -91,11 +91,14 @@ public final class RowPacker {
     out.writeByte(columns.length);
     for (int column = 0; column < columns.length; column++) {
       out.writeByte(columns[column].ordinal());
-      twins[column] = twinOf(rows, column);
+      twins[column] = columns[column].bytes() == 0 ? -1 : twinOf(rows, column);
     }
     boolean trial = rows.count >= FEW && untilTrial-- == 0;
     untilTrial = trial ? TRIAL_PERIOD : untilTrial;
     for (int column = 0; column < columns.length; column++) {
+      if (columns[column].bytes() == 0) {
+        continue;
+      }
       Stripe words = Stripe.of(rows, column);
       if (twins[column] >= 0) {
         out.writeByte(SAME);

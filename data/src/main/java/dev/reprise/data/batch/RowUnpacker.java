@@ -79,6 +79,9 @@ final class RowUnpacker {
 
   private void column(int column, Stripe to) {
     Column[] columns = rows.layout.columns;
+    if (columns[column].bytes() == 0) {
+      return;
+    }
     int form = in.readByte();
     if (form == RowPacker.SAME) {
       int twin = in.readByte();

@@ -202,6 +202,8 @@ public sealed class Rows permits RowWriter {
         case FIXED -> out.writeFixedLong(word(cell));
         case FLOAT -> out.writeFixedInt((int) word(cell));
         case PIECE -> appendPiece(cell, out);
+        case FIRST_CASE -> out.writeZigzag(0);
+        case SECOND_CASE -> out.writeZigzag(1);
       }
     }
   }

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +52,14 @@ class RowsTest {
     final ByteWriter model = new ByteWriter();
 
     Edge(Class<T> type, Class<K> keyType, Function<T, K> keyOf) {
+      this(type, keyType, keyOf, RowCodec.of(type, keyType));
+    }
+
+    Edge(Class<T> type, Class<K> keyType, Function<T, K> keyOf, RowCodec<T> codec) {
       this.type = type;
       this.keyType = keyType;
       this.keyOf = keyOf;
-      this.codec = RowCodec.of(type, keyType);
+      this.codec = codec;
       this.written = new RowWriter(codec);
     }
 
@@ -187,6 +192,75 @@ class RowsTest {
     }
   }
 
+  /** Text of one style for a while, with a rare string of any other kind. */
+  @Test
+  void hexAndAffixedStringsComeBackWhateverComesAmongThem() {
+    List<String> alphabets = List.of("0123456789abcdef", "0123456789ABCDEF", "a", "09:?`gzé\0");
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed * 7919L);
+      var samples = new Samples(seed);
+      var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
+      String prefix = "a/".repeat(samples.pick(0, 0, 1, 9, 200));
+      String suffix = "a.".repeat(samples.pick(0, 0, 1, 9, 200));
+      int longest = samples.pick(0, 3, 11, 14, 36, 63, 70);
+      int ragged = Math.min(longest, samples.pick(0, 2, 70));
+      for (int batch = 0; batch < 4; batch++) {
+        String alphabet = alphabets.get((seed + batch / 3) % alphabets.size());
+        Supplier<String> text =
+            () ->
+                random.nextInt(300) == 0
+                    ? samples.text()
+                    : random
+                        .ints(longest - random.nextInt(ragged + 1), 0, alphabet.length())
+                        .mapToObj(at -> alphabet.substring(at, at + 1))
+                        .collect(Collectors.joining("", prefix, suffix));
+        edge.send(
+            many(10 + random.nextInt(90), () -> new Scan(1, text.get(), 2, text.get(), true)),
+            _ -> 0L);
+      }
+    }
+  }
+
+  @Test
+  void hexDigitsTakeANibbleAndSharedTextNothing() {
+    var random = new Random(1);
+
+    assertThat(bytesEach(() -> new UUID(random.nextLong(), random.nextLong()).toString()))
+        .isLessThan(16.5);
+    assertThat(bytesEach(() -> "u" + Long.toHexString(random.nextLong() >>> 20))).isLessThan(7.5);
+    assertThat(bytesEach(() -> "https://shop" + random.nextInt(9999) + ".example.com/basket"))
+        .isLessThan(5);
+  }
+
+  private static double bytesEach(Supplier<String> text) {
+    var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
+    return edge.send(many(400, () -> new Scan(1, text.get(), 2, "", true)), _ -> 0L).length / 400.0;
+  }
+
+  sealed interface Side {}
+
+  record First(Scan scan) implements Side {}
+
+  record Second(Scan scan) implements Side {}
+
+  @Test
+  void oneCaseOfAUnionPacksAsItDoesAlone() {
+    for (boolean first : List.of(true, false)) {
+      RowCodec<Side> codec =
+          CaseRows.of(
+              RowCodec.whole(Codecs.of(Side.class)),
+              first,
+              it -> first ? ((First) it).scan : ((Second) it).scan,
+              RowCodec.of(Scan.class, String.class));
+      var alone = new Edge<>(Scan.class, String.class, _ -> "");
+      var cases = new Edge<>(Side.class, String.class, _ -> "", codec);
+      List<Side> sides =
+          scans(400).stream().<Side>map(it -> first ? new First(it) : new Second(it)).toList();
+
+      assertThat(cases.send(sides, _ -> 0L)).hasSize(alone.send(scans(400), _ -> 0L).length + 1);
+    }
+  }
+
   private static List<Scan> scans(int count) {
     var random = new Random(1);
     return IntStream.range(0, count)
@@ -259,6 +333,18 @@ class RowsTest {
     List<byte[]> sound =
         List.of(
             scans.send(scans(20), i -> (long) i),
+            new Edge<>(Route.class, String.class, it -> "%011x".formatted(it.day >>> 20))
+                .send(
+                    new Random(1)
+                        .longs(60)
+                        .mapToObj(it ->
+                            new Route(
+                                new UUID(it, ~it).toString(),
+                                0,
+                                "https://" + it % 999 + ".example.com",
+                                it))
+                        .toList(),
+                    _ -> 0L),
             new Edge<>(Simple.class, String.class, Simple::text)
                 .send(many(40, () -> few.get(samples.pick(0, 1, 2))), _ -> 0L));
 

@@ -23,16 +23,24 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   }
 
   <R> Feeds<K, R> then(CarriedType<R> type, Function<? super T, ? extends R> function) {
+    return each(it -> it.then(type, function));
+  }
+
+  private <R> Feeds<K, R> each(
+      Function<FusedStep.Keying<?, K, T>, FusedStep.Keying<?, K, R>> change) {
     return new Feeds<>(
         builder,
-        all.stream().map(it -> new Feed<K, R>(it.point, it.keying.then(type, function))).toList(),
+        all.stream().map(it -> new Feed<K, R>(it.point, change.apply(it.keying))).toList(),
         tables);
   }
 
   <B> Feeds<K, Either<T, B>> connect(Feeds<K, B> other) {
     var type = new CarriedType.Two<>(type(), other.type());
-    var left = this.<Either<T, B>>then(type, Either.Left::new);
-    var right = other.<Either<T, B>>then(type, Either.Right::new);
+    Feeds<K, Either<T, B>> left =
+        each(it -> it.asCase(type, true, Either.Left::new, e -> ((Either.Left<T, B>) e).value()));
+    Feeds<K, Either<T, B>> right =
+        other.each(
+            it -> it.asCase(type, false, Either.Right::new, e -> ((Either.Right<T, B>) e).value()));
     return new Feeds<>(
             builder, Stream.concat(left.all.stream(), right.all.stream()).toList(), tables)
         .reading(other.tables);
@@ -48,7 +56,11 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   /** Adds the operator that they feed, and returns its results. */
   <R> Branch<R> into(String name, Logic logic, Class<R> resultType) {
     for (Feed<K, T> feed : all) {
-      feed.point.add(new FusedStep.ToEdge(feed.point.stage().portTo(name), feed.keying));
+      Stage stage = feed.point.stage();
+      boolean sharesPort = all.stream().filter(it -> it.point.stage().equals(stage)).count() > 1;
+      feed.point.add(
+          new FusedStep.ToEdge(
+              stage.portTo(name), sharesPort ? feed.keying.amongOthers() : feed.keying));
     }
     Branch<R> results = builder.add(name, logic, resultType);
     tables.forEach(results.points().getFirst().stage()::read);

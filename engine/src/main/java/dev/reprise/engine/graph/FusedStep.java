@@ -2,11 +2,14 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Format;
+import dev.reprise.data.batch.CaseRows;
+import dev.reprise.data.batch.RowCodec;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -74,7 +77,32 @@ public sealed interface FusedStep {
       Class<K> keyType,
       Function<? super S, ? extends K> key,
       CarriedType<T> type,
-      Function<? super S, ? extends T> value) {
+      Function<? super S, ? extends T> value,
+      Supplier<RowCodec<T>> rows) {
+    public Keying(
+        Class<K> keyType,
+        Function<? super S, ? extends K> key,
+        CarriedType<T> type,
+        Function<? super S, ? extends T> value) {
+      this(keyType, key, type, value, () -> type.rows(keyType));
+    }
+
+    /** Sends each value as the first or the second case of a union, in the columns that it had. */
+    <R> Keying<S, K, R> asCase(
+        CarriedType<R> union, boolean first, Function<T, R> wrap, Function<R, T> unwrap) {
+      return new Keying<>(
+          keyType,
+          key,
+          union,
+          it -> wrap.apply(value.apply(it)),
+          () -> CaseRows.of(union.rows(keyType), first, unwrap, rows.get()));
+    }
+
+    /** Sends rows that can share a batch with any others of the type. */
+    Keying<S, K, T> amongOthers() {
+      return new Keying<>(keyType, key, type, value);
+    }
+
     <R> Keying<S, K, R> then(CarriedType<R> resultType, Function<? super T, ? extends R> function) {
       return new Keying<>(keyType, key, resultType, it -> function.apply(value.apply(it)));
     }

@@ -36,7 +36,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
     this.valueOf = keying.value();
     this.inlineKeys = InlineKeys.of(keying.keyType());
     this.keyCodec = Codecs.of(keying.keyType());
-    this.codec = keying.type().rows(keying.keyType());
+    this.codec = keying.rows().get();
     this.outbox = outbox;
     this.firstRoute = firstRoute;
     this.keyGroups = keyGroups;
