@@ -1,7 +1,7 @@
 package dev.reprise.protocol;
 
-import dev.reprise.state.Warmth;
 import dev.reprise.store.manifest.Scaling;
+import dev.reprise.store.manifest.Warmth;
 import org.jspecify.annotations.Nullable;
 
 /**

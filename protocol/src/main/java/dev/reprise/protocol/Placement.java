@@ -147,6 +147,11 @@ public final class Placement {
         .toList();
   }
 
+  /** The other nodes that have joined in the last minute. */
+  public List<Member> newcomers(long now) {
+    return others(now).filter(node -> now - joinedAt.getOrDefault(node, now) < 60_000).toList();
+  }
+
   /** All the nodes that take work. */
   public List<Member> usable(long now) {
     return Stream.concat(Stream.of(self), others(now)).toList();

@@ -2,6 +2,8 @@ package dev.reprise.state;
 
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.WarmRuns;
+import dev.reprise.store.manifest.Warmth;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -54,7 +54,7 @@ final class ParkedTables {
   }
 
   /** With each table, the uploads that its attempt's tasks shared, until a successor has come. */
-  private final Map<Table, @Nullable Uploads> attempts = new IdentityHashMap<>();
+  private final IdentityHashMap<Table, @Nullable Uploads> attempts = new IdentityHashMap<>();
 
   private boolean closed;
 

@@ -4,6 +4,7 @@ import dev.reprise.host.Threads;
 import dev.reprise.state.memory.MemoryBudget;
 import dev.reprise.state.run.IndexCache;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.WarmRuns;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;

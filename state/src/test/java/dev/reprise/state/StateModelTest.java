@@ -20,6 +20,7 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.WarmRuns;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

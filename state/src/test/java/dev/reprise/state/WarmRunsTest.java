@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.WarmRuns;
+import dev.reprise.store.manifest.Warmth;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -112,6 +112,7 @@ final class Attempt {
 
   private boolean hurried;
   private boolean overloaded;
+  private boolean pressed;
   private long stopBy = Long.MAX_VALUE;
 
   /** The epoch that a purge waits for, and when it is rolled back instead. */
@@ -407,7 +408,7 @@ final class Attempt {
         gauges(),
         context.env.monotonicMillis());
     weighedAt = now;
-    boolean pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
+    pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
     Member stopped = pressed ? liveness.stopped() : null;
     if (stopped != null) {
       giveUp(stopped);
@@ -597,6 +598,11 @@ final class Attempt {
     } else {
       context.placement.suspect(member, context.now());
     }
+  }
+
+  /** Whether it is so busy with live input that any stall takes long to work off. */
+  boolean isPressed() {
+    return pressed;
   }
 
   /** Whether it failed because its nodes were too busy to answer. */

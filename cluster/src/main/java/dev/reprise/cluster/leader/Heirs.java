@@ -4,12 +4,12 @@ import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.OperatorGauge;
-import dev.reprise.state.WarmRuns;
-import dev.reprise.state.Warmth;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Seats;
 import dev.reprise.store.manifest.Version;
+import dev.reprise.store.manifest.WarmRuns;
+import dev.reprise.store.manifest.Warmth;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an heir named for each task of the running attempt, and has the heirs stay warm. */

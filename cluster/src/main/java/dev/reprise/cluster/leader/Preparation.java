@@ -4,11 +4,11 @@ import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
-import dev.reprise.state.WarmRuns;
-import dev.reprise.state.Warmth;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.WarmRuns;
+import dev.reprise.store.manifest.Warmth;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.state.WarmRuns;
-import dev.reprise.state.Warmth;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.WarmRuns;
+import dev.reprise.store.manifest.Warmth;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

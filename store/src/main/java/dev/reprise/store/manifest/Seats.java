@@ -52,7 +52,8 @@ public record Seats(
 
   private int place(Map<String, List<Integer>> column, Plan.Task task) {
     List<Integer> places = column.getOrDefault(task.operator().name(), List.of());
-    int row = (int) ((2L * task.index() + 1) * places.size() / (2 * task.operator().parallelism()));
+    int row =
+        (int) ((2L * task.index() + 1) * places.size() / (2L * task.operator().parallelism()));
     int place = places.isEmpty() ? NOBODY : places.get(row);
     return place < 0 || place >= nodes.size() ? NOBODY : place;
   }

@@ -1,4 +1,4 @@
-package dev.reprise.state;
+package dev.reprise.store.manifest;
 
 /**
  * How far a node has got with the runs that it is to keep warm.

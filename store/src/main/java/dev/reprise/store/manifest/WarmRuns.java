@@ -1,7 +1,6 @@
-package dev.reprise.state;
+package dev.reprise.store.manifest;
 
 import dev.reprise.store.StoredObject;
-import dev.reprise.store.manifest.Run;
 import java.util.Collection;
 import java.util.List;
 
