@@ -1,16 +1,13 @@
 package dev.reprise.state;
 
 import dev.reprise.data.record.Keys;
-import dev.reprise.state.run.HashRange;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,33 +53,6 @@ public final class Runs {
                   .toList());
         })
         .toList();
-  }
-
-  /** For each of a plan's tasks, by id, the runs of these snapshots that hold any of its keys. */
-  public static List<List<Run>> ofEachTask(Plan plan, List<TaskSnapshot> snapshots) {
-    Map<String, List<List<Run>>> byOperator = new LinkedHashMap<>();
-    for (Plan.Task task : plan.tasks()) {
-      byOperator
-          .computeIfAbsent(task.operator().name(), _ -> new ArrayList<>())
-          .add(new ArrayList<>());
-    }
-    int groups = plan.keyGroups();
-    for (TaskSnapshot snapshot : snapshots) {
-      List<List<Run>> tasks = byOperator.getOrDefault(snapshot.operator(), List.of());
-      int count = tasks.size();
-      for (Run run : snapshot.runs()) {
-        int last = Math.min(count - 1, Keys.owner(run.lastKeyGroup(), groups, count));
-        for (int task = Keys.owner(run.firstKeyGroup(), groups, count); task <= last; task++) {
-          int firstGroup = Keys.firstGroup(task, groups, count);
-          int lastGroup = Keys.firstGroup(task + 1, groups, count) - 1;
-          if (HashRange.ofGroups(firstGroup, lastGroup, groups)
-              .overlaps(new HashRange(run.firstHash(), run.lastHash()))) {
-            tasks.get(task).add(run);
-          }
-        }
-      }
-    }
-    return byOperator.values().stream().flatMap(List::stream).toList();
   }
 
   /** The runs that a task starts from, whatever parallelism wrote them. Nothing is rewritten. */

@@ -99,7 +99,7 @@ public final class StateEngine implements AutoCloseable {
 
   /** An empty set of runs to keep warm, which the caller closes. */
   public WarmRuns warmRuns(WarmRuns.Purpose purpose) {
-    return new KeptRuns(this, purpose);
+    return new RunKeeper(this, purpose);
   }
 
   /** Keeps long merges to a share of the cores from now on. */

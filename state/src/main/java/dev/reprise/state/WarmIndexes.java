@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class WarmIndexes {
   private static final int SHARE_OF_MEMORY = 32;
 
-  private record Held(RunIndexes indexes, long bytes, KeptRuns keeper) {}
+  private record Held(RunIndexes indexes, long bytes, RunKeeper keeper) {}
 
   private final MemoryBudget.Account account;
   private final long limit;
@@ -29,7 +29,7 @@ final class WarmIndexes {
   }
 
   /** Reads a run's indexes and holds them for their keeper, if there is room. */
-  void read(Run run, int keyGroups, RunSource source, KeptRuns keeper) throws IOException {
+  void read(Run run, int keyGroups, RunSource source, RunKeeper keeper) throws IOException {
     long room = roomFor(run);
     if (room > 0) {
       var reader = new RunReader(run, keyGroups, source, new IndexCache(room, _ -> {}));
@@ -62,7 +62,7 @@ final class WarmIndexes {
     return taken.indexes;
   }
 
-  synchronized void forget(Run run, KeptRuns keeper) {
+  synchronized void forget(Run run, RunKeeper keeper) {
     Held known = held.get(run.object());
     if (known != null && known.keeper.equals(keeper)) {
       take(run);

@@ -49,7 +49,7 @@ final class ScalePolicy {
   private record Choice(int from, int to, String why) {}
 
   private final Context context;
-  private final Arrivals arrivals = new Arrivals();
+  private final InputCounts arrivals = new InputCounts();
   private long number;
   private long startedAt;
   private long recordsBefore;
@@ -150,7 +150,7 @@ final class ScalePolicy {
   private void decide(
       Scaling bounds, int width, Workload work, List<OperatorGauge> gauges, double demand) {
     long now = context.now();
-    int most = Math.min(bounds.most(), work.plan().keyGroups());
+    int most = Math.min(bounds.most(), work.plan().mostParallelism());
     int least = Math.min(bounds.least(), most);
     double pressure = Math.max(busiestNode(work), busiestOperator(work));
     boolean behind = now > keptUpAt;
@@ -250,7 +250,7 @@ final class ScalePolicy {
     Scaling bounds = history.scaling();
     if (choice != null
         && (bounds == null
-            || choice.to < Math.min(bounds.least(), version.plan().keyGroups())
+            || choice.to < Math.min(bounds.least(), version.plan().mostParallelism())
             || choice.to > bounds.most())) {
       choice = null;
     }

@@ -159,8 +159,12 @@ final class WaitingRequests {
                   + version.plan().mostParallelism();
           case Request.Rescale rescale when overtaken(rescale, history) ->
               name + " was rescaled by someone else meanwhile; look, and try again";
-          case Request.AutoScale auto when auto.scaling().least() > version.plan().keyGroups() ->
-              "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
+          case Request.AutoScale auto
+              when auto.scaling().least() > version.plan().mostParallelism() ->
+              "the parallelism of "
+                  + name
+                  + " must be from 1 to "
+                  + version.plan().mostParallelism();
           case Request.AutoScale auto
               when !auto.scaling().equals(history.scaling())
                   && history.lastRescale() > auto.seenChange() ->

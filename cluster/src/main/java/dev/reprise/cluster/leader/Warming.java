@@ -4,7 +4,7 @@ import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Warm;
 import dev.reprise.protocol.ControlMessage.Warmed;
 import dev.reprise.protocol.Member;
-import dev.reprise.state.Runs;
+import dev.reprise.runtime.TaskRuns;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
@@ -89,7 +89,7 @@ final class Warming {
   private Map<Member, Map<StoredObject, Run>> list(
       History history, Plan plan, Function<Plan.Task, @Nullable Member> keeperOf) {
     Map<Member, Map<StoredObject, Run>> wanted = new LinkedHashMap<>();
-    List<List<Run>> ofTask = Runs.ofEachTask(plan, history.snapshots());
+    List<List<Run>> ofTask = TaskRuns.of(plan, history.snapshots());
     for (Plan.Task task : plan.tasks()) {
       Member node = keeperOf.apply(task);
       if (node != null) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows how many records have reached a pipeline's sources, from the backlogs that they count.
  */
-final class Arrivals {
+final class InputCounts {
   private static final long RATE_MILLIS = 3_000;
   private static final int MOST_COUNTS = 1_024;
 

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps runs in the disk cache, and their indexes in memory, as far as there is room. */
-final class KeptRuns implements WarmRuns {
-  private static final Logger LOG = LoggerFactory.getLogger(KeptRuns.class);
+final class RunKeeper implements WarmRuns {
+  private static final Logger LOG = LoggerFactory.getLogger(RunKeeper.class);
 
   /**
    * Heirs must keep up with their owners' writes, and no more: tasks need the cores and the link.
@@ -60,7 +60,7 @@ final class KeptRuns implements WarmRuns {
   private int fetchers;
   private long retriedAt = System.nanoTime() - RETRY_NANOS;
 
-  KeptRuns(StateEngine engine, Purpose purpose) {
+  RunKeeper(StateEngine engine, Purpose purpose) {
     this.engine = engine;
     boolean move = purpose == Purpose.MOVE;
     claim = move ? DiskCache.Claim.MOVE : DiskCache.Claim.HEIR;
