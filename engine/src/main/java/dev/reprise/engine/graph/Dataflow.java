@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one call of a pipeline's {@code define} built: its stages, with their functions. */
 public final class Dataflow {
-  /** The number of key groups, which is also the highest parallelism. */
   /** Those of a new pipeline. One that starts from stored state keeps that state's. */
   public static final int KEY_GROUPS = 32_768;
 
