@@ -41,7 +41,7 @@ final class FlinkRunner {
     return FinalTable.in(output);
   }
 
-  private static TableEnvironment prepared(Question question, boolean batch) {
+  static TableEnvironment prepared(Question question, boolean batch) {
     Configuration settings =
         Configuration.fromMap(
             Map.of(

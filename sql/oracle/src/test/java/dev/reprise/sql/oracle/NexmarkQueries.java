@@ -1,5 +1,6 @@
 package dev.reprise.sql.oracle;
 
+import java.util.function.IntFunction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,17 +19,24 @@ import java.util.stream.Stream;
  */
 final class NexmarkQueries {
   private static final int EVENTS = 20_000;
+
   private static final LocalDateTime START = LocalDateTime.of(2021, 1, 4, 23, 58);
 
   private NexmarkQueries() {}
 
-  static List<Question> questions(Path checkout, Path dir) throws IOException {
+  /** Writes events that are this far apart in time into a folder. */
+static Path events(Path folder, int count, Duration apart) throws IOException {
+  Random random = new Random(1);
+  IntFunction<String> time = number -> SampleTables.TIME.format(START.plus(apart.multipliedBy(number)));
+  return SampleTables.folderOf(folder, () -> IntStream.range(0, count).mapToObj(i -> event(i, random, time)).iterator());
+}
+
+static List<Question> questions(Path checkout, Path dir) throws IOException {
+  return questions(checkout, dir, events(dir.resolve("events"), EVENTS, Duration.ofMillis(20)));
+}
+
+static List<Question> questions(Path checkout, Path dir, Path events) throws IOException {
     Path queries = checkout.resolve("nexmark-flink/src/main/resources/queries");
-    Random random = new Random(1);
-    Path events =
-        SampleTables.folderOf(
-            dir.resolve("events"),
-            IntStream.range(0, EVENTS).mapToObj(i -> event(i, random)).toList());
     Path side =
         SampleTables.folderOf(
             dir.resolve("side"),
@@ -83,12 +91,12 @@ final class NexmarkQueries {
   }
 
   /** Of each 50 events, one is a person, three are auctions and the rest are bids. */
-  private static String event(int number, Random random) {
+  private static String event(int number, Random random, IntFunction<String> time) {
     int people = number / 50;
     int person = Math.max(people - random.nextInt(1 + random.nextInt(60)), 0);
     String common =
         "\"dateTime\":\"%s\",\"extra\":\"%s\"}}"
-            .formatted(time(number), Integer.toHexString(random.nextInt()));
+            .formatted(time.apply(number), Integer.toHexString(random.nextInt()));
     if (number % 50 == 0) {
       return """
       {"event_type":0,"person":{"id":%d,"name":"n%1$d","emailAddress":"%1$d@example.com",\
@@ -107,7 +115,7 @@ final class NexmarkQueries {
               .formatted(
                   people * 3 + number % 50,
                   random.nextInt(1000),
-                  time(number + random.nextInt(600)),
+                  time.apply(number + random.nextInt(600)),
                   person,
                   10 + random.nextInt(5))
           + common;
@@ -126,9 +134,4 @@ final class NexmarkQueries {
         + common;
   }
 
-  private static String time(int number) {
-    return DateTimeFormatter.ISO_LOCAL_DATE_TIME
-        .format(START.plus(Duration.ofMillis(20L * number)))
-        .replace('T', ' ');
-  }
 }

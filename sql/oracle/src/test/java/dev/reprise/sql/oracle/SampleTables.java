@@ -30,7 +30,7 @@ final class SampleTables {
   private static final String COLUMNS =
       "id BIGINT, k INT, n BIGINT, s STRING, p DECIMAL(10, 2), ts TIMESTAMP(3)";
   private static final String WATERMARK = ", WATERMARK FOR ts AS ts - INTERVAL '5' SECOND";
-  private static final DateTimeFormatter TIME =
+  static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT);
   private static final LocalDateTime START = LocalDateTime.of(2021, 3, 26, 23, 59);
 
