@@ -32,7 +32,8 @@ class UpsertsTest {
     List<Change> changes = new ArrayList<>();
     for (int i = 0; i < 2000; i++) {
       String key = "k" + (i / 10 + random.nextInt(3));
-      if (live.remove(key) instanceof Integer old) {
+      Integer old = live.remove(key);
+if (old != null) {
         changes.add(new Change(key, old, -1));
       }
       if (random.nextInt(4) > 0) {

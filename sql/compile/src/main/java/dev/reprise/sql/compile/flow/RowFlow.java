@@ -28,7 +28,7 @@ public record RowFlow(
   }
 
   public boolean has(int column, TimeRole role) {
-    return roles.get(column) instanceof TimeRole own && own.servesAs(role);
+    return roles.containsKey(column) && role(column).servesAs(role);
   }
 
   /** The role of a column that has one. */

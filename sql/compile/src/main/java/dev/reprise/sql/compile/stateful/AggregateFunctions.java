@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import java.util.Objects;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -208,8 +209,7 @@ record AggregateFunctions(
 
   private <T> T constant(int index, Class<T> type) {
     if (call.arguments().get(index) instanceof RexLiteral literal
-        && literal.getValueAs(type) instanceof T value) {
-      return value;
+        && !literal.isNull()) { return Objects.requireNonNull(literal.getValueAs(type));
     }
     throw new SqlRefused(
         call.place(), "the second argument of " + call.function() + " must be a constant");

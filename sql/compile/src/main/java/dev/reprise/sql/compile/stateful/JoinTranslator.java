@@ -26,15 +26,8 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
     if (sides.left().updates() || sides.right().updates()) {
       return regular();
     }
-    List<JoinSides.Equality> bounds =
-        sides.equalities().stream()
-            .filter(it ->
-                sides.left().roles().get(Rex.column(it.left())) instanceof TimeRole a
-                    && sides.right().roles().get(rightColumn(it)) instanceof TimeRole b
-                    && a.kind() == b.kind()
-                    && a.zoned() == b.zoned())
-            .toList();
-    WindowColumns left =
+    List<JoinSides.Equality> bounds = sides.equalities().stream().filter(this::comparesLikeTimes).toList();
+WindowColumns left = 
         WindowColumns.among(
             sides.left(), bounds.stream().map(it -> Rex.column(it.left())).toList());
     WindowColumns right =
@@ -42,7 +35,8 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
     if (left != null && right != null) {
       return window(left, right);
     }
-    return TimeBounds.of(sides) instanceof TimeBounds interval ? interval(interval) : regular();
+    TimeBounds interval = TimeBounds.of(sides);
+return interval == null ? regular() : interval(interval);
   }
 
   private RowFlow regular() {
@@ -129,4 +123,10 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
   private int rightColumn(JoinSides.Equality equality) {
     return Rex.column(equality.right()) - sides.split();
   }
+
+private boolean comparesLikeTimes(JoinSides.Equality equality) {
+TimeRole left = sides.left().roles().get(Rex.column(equality.left()));
+TimeRole right = sides.right().roles().get(rightColumn(equality));
+return left != null && right != null && left.kind() == right.kind() && left.zoned() == right.zoned();
+}
 }

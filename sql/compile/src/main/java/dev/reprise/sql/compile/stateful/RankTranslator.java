@@ -14,7 +14,8 @@ import org.apache.calcite.sql.type.SqlTypeName;
 /** Translates a filter on ROW_NUMBER into a deduplication, a top-N or a window's top-N. */
 record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean upserts) {
   RowFlow translate() {
-    if (WindowColumns.among(input, step.partition()) instanceof WindowColumns window) {
+    WindowColumns window = WindowColumns.among(input, step.partition());
+if (window != null) {
       ResultRow result = result("rank", false);
       return t.flow(
               result.type(),

@@ -31,8 +31,10 @@ record TimeBounds(int leftTime, int rightTime, long lower, long upper) {
     for (RexNode term : RelOptUtil.conjunctions(sides.condition())) {
       if (term instanceof RexCall call
           && call.isA(SqlKind.BINARY_COMPARISON)
-          && shifted(call.getOperands().getFirst()) instanceof Shifted a
-          && shifted(call.getOperands().getLast()) instanceof Shifted b) {
+          ) {
+Shifted a = shifted(call.getOperands().getFirst());
+Shifted b = shifted(call.getOperands().getLast());
+if (a == null || b == null) { continue; }
         Shifted left = a.column < b.column ? a : b;
         Shifted right = a.column < b.column ? b : a;
         int rightTime = right.column - sides.split();
@@ -78,11 +80,13 @@ record TimeBounds(int leftTime, int rightTime, long lower, long upper) {
       return new Shifted(Rex.column(node), 0);
     } else if (RexUtil.removeNullabilityCast(SqlTypes.FACTORY, node) instanceof RexCall call
         && (call.isA(SqlKind.PLUS) || call.isA(SqlKind.MINUS))
-        && shifted(call.getOperands().getFirst()) instanceof Shifted base
+        
         && call.getOperands().getLast() instanceof RexLiteral interval
         && interval.getType().getFamily() == SqlTypeFamily.INTERVAL_DAY_TIME
-        && interval.getValueAs(Long.class) instanceof Long millis) {
-      return new Shifted(
+        ) {
+Shifted base = shifted(call.getOperands().getFirst());
+Long millis = interval.getValueAs(Long.class);
+return base == null || millis == null ? null : new Shifted(
           base.column, call.isA(SqlKind.PLUS) ? base.millis + millis : base.millis - millis);
     }
     return null;

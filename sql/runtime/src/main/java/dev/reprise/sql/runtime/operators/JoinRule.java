@@ -25,7 +25,8 @@ public record JoinRule<L, R, O>(
   }
 
   /** The same join with its sides exchanged, so that one piece of code serves both. */
-  JoinRule<R, L, O> mirrored() {
+  @SuppressWarnings("ArgumentSelectionDefectChecker")
+JoinRule<R, L, O> mirrored() {
     return new JoinRule<>(
         rightType,
         leftType,

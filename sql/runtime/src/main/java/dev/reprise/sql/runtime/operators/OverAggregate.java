@@ -62,8 +62,7 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
                 return;
               }
               while (expires
-                  && state.get(frame).first() instanceof T oldest
-                  && time.applyAsLong(oldest) < now - preceding) {
+                  && isBefore(state.get(frame).first(), time, now - preceding)) {
                 leave(state, frame);
               }
               List<T> peers = new ArrayList<>();
@@ -103,4 +102,6 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
     T oldest = Objects.requireNonNull(state.get(frame).removeFirst());
     state.set(aggregator.add(state.orElse(aggregator.empty()), oldest, -1, state));
   }
+
+private boolean isBefore(@Nullable T row, ToLongFunction<T> time, long bound) { return row != null && time.applyAsLong(row) < bound; }
 }

@@ -79,7 +79,8 @@ public final class TemporalJoins {
                     out,
                     result.of(record, versionAt(records.timeMillis().applyAsLong(record), kept)));
               }
-              if (kept.floorEntry(now) instanceof Map.Entry<Long, R> current) {
+              Map.Entry<Long, R> current = kept.floorEntry(now);
+if (current != null) {
                 kept.headMap(current.getKey(), Weights.of(current.getValue()) < 0).clear();
               }
               Map.Entry<Long, R> next = kept.higherEntry(now);
