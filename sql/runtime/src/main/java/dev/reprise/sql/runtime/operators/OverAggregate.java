@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
+import org.jspecify.annotations.Nullable;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
