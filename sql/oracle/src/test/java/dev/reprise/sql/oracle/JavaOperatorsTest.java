@@ -58,7 +58,7 @@ class JavaOperatorsTest {
         .collect(Collectors.groupingBy(Bid::item))
         .forEach((item, own) -> {
           List<Bid> sorted =
-              own.stream().sorted(Comparator.comparing(Bid::price).reversed()).toList();
+              own.stream().sorted(Comparator.comparingLong(Bid::price).reversed()).toList();
           IntStream.range(0, 3).forEach(i -> expected.put(item + (i + 1), sorted.get(i)));
         });
     assertThat(shown).isEqualTo(expected);

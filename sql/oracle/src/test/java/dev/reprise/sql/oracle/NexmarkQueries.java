@@ -1,15 +1,14 @@
 package dev.reprise.sql.oracle;
 
-import java.util.function.IntFunction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,17 +24,19 @@ final class NexmarkQueries {
   private NexmarkQueries() {}
 
   /** Writes events that are this far apart in time into a folder. */
-static Path events(Path folder, int count, Duration apart) throws IOException {
-  Random random = new Random(1);
-  IntFunction<String> time = number -> SampleTables.TIME.format(START.plus(apart.multipliedBy(number)));
-  return SampleTables.folderOf(folder, () -> IntStream.range(0, count).mapToObj(i -> event(i, random, time)).iterator());
-}
+  static Path events(Path folder, int count, Duration apart) throws IOException {
+    Random random = new Random(1);
+    IntFunction<String> time =
+        number -> SampleTables.TIME.format(START.plus(apart.multipliedBy(number)));
+    return SampleTables.folderOf(
+        folder, () -> IntStream.range(0, count).mapToObj(i -> event(i, random, time)).iterator());
+  }
 
-static List<Question> questions(Path checkout, Path dir) throws IOException {
-  return questions(checkout, dir, events(dir.resolve("events"), EVENTS, Duration.ofMillis(20)));
-}
+  static List<Question> questions(Path checkout, Path dir) throws IOException {
+    return questions(checkout, dir, events(dir.resolve("events"), EVENTS, Duration.ofMillis(20)));
+  }
 
-static List<Question> questions(Path checkout, Path dir, Path events) throws IOException {
+  static List<Question> questions(Path checkout, Path dir, Path events) throws IOException {
     Path queries = checkout.resolve("nexmark-flink/src/main/resources/queries");
     Path side =
         SampleTables.folderOf(
@@ -133,5 +134,4 @@ static List<Question> questions(Path checkout, Path dir, Path events) throws IOE
                 random.nextBoolean() ? "&channel_id=" + random.nextInt(99) : "")
         + common;
   }
-
 }

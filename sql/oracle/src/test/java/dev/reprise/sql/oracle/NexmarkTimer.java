@@ -1,20 +1,21 @@
 package dev.reprise.sql.oracle;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.cluster.node.Node;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.sql.compile.CompiledScript;
+import dev.reprise.sql.compile.SqlCompiler;
+import dev.reprise.store.FileTrees;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.nio.file.Path;
-import dev.reprise.sql.compile.SqlCompiler;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.reprise.client.ClusterClient;
-import dev.reprise.client.Job;
-import dev.reprise.cluster.node.Node;
-import dev.reprise.store.FileTrees;
-import dev.reprise.protocol.PipelineStatus;
-import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
 
@@ -23,29 +24,45 @@ import org.apache.flink.table.api.TableResult;
  * run. Results are discarded. Reprise records everything, and Flink keeps its state on the heap.
  */
 final class NexmarkTimer {
-  private static final Map<String, String> TUNED = Map.of(
-      "pipeline.auto-watermark-interval", "200 ms",
-      "pipeline.object-reuse", "true",
-      "table.exec.mini-batch.enabled", "true",
-      "table.exec.mini-batch.allow-latency", "2 s",
-      "table.exec.mini-batch.size", "50000",
-      "table.optimizer.distinct-agg.split.enabled", "true");
+  private static final Map<String, String> TUNED =
+      Map.of(
+          "pipeline.auto-watermark-interval", "200 ms",
+          "pipeline.object-reuse", "true",
+          "table.exec.mini-batch.enabled", "true",
+          "table.exec.mini-batch.allow-latency", "2 s",
+          "table.exec.mini-batch.size", "50000",
+          "table.optimizer.distinct-agg.split.enabled", "true");
 
   private NexmarkTimer() {}
 
-  /** The arguments are flink or reprise, Nexmark's checkout, the number of events, and a regex of queries. */
+  /**
+   * The arguments are flink or reprise, Nexmark's checkout, the number of events, and a regex of
+   * queries.
+   */
   public static void main(String[] args) throws Exception {
     Path dir = Path.of(System.getProperty("oracle.dir"));
     int events = Integer.parseInt(args[2]);
     for (int count : List.of(events / 10, events)) {
       Path own = dir.resolve("run-" + count);
-      Path input = NexmarkQueries.events(own.resolve("events"), count, Duration.ofSeconds(80).dividedBy(count));
+      Path input =
+          NexmarkQueries.events(
+              own.resolve("events"), count, Duration.ofSeconds(80).dividedBy(count));
       for (Question question : NexmarkQueries.questions(Path.of(args[1]), own, input)) {
         if (question.name().matches(args[3])) {
-          String create = "CREATE TABLE answer (%s) WITH ('connector' = 'blackhole')".formatted(FlinkRunner.columns(question));
-          Duration cpu = args[0].equals("flink") ? onFlink(question, create) : onReprise(question, create, own);
+          String create =
+              "CREATE TABLE answer (%s) WITH ('connector' = 'blackhole')"
+                  .formatted(FlinkRunner.columns(question));
+          Duration cpu =
+              args[0].equals("flink")
+                  ? onFlink(question, create)
+                  : onReprise(question, create, own);
           if (count == events) {
-            System.out.printf(Locale.ROOT, "%s %s: %.2f microseconds an event%n", question.name(), args[0], cpu.toNanos() / 1e3 / count);
+            System.out.printf(
+                Locale.ROOT,
+                "%s %s: %.2f microseconds an event%n",
+                question.name(),
+                args[0],
+                cpu.toNanos() / 1e3 / count);
           }
         }
       }
@@ -64,14 +81,25 @@ final class NexmarkTimer {
   }
 
   private static Duration onReprise(Question question, String create, Path dir) throws Exception {
-    String text = "%s;\n%s;\nINSERT INTO answer %s;".formatted(String.join(";\n", question.before()), create, question.query());
+    String text =
+        "%s;\n%s;\nINSERT INTO answer %s;"
+            .formatted(String.join(";\n", question.before()), create, question.query());
     CompiledScript script = SqlCompiler.compile(text, dir.resolve(question.name() + ".jar"));
     Path cluster = dir.resolve("cluster");
     Store store = Stores.open(cluster.resolve("store").toString());
     try (Node _ = Node.start(Node.Options.local(store.url(), cluster.resolve("node")));
         ClusterClient client = ClusterClient.connect(store)) {
       Duration start = cpu();
-      client.submitPatiently(new Job(question.name(), script.jar(), Map.of(), script.inputs(), script.outputs(), 1, Duration.ofSeconds(5), null));
+      client.submitPatiently(
+          new Job(
+              question.name(),
+              script.jar(),
+              Map.of(),
+              script.inputs(),
+              script.outputs(),
+              1,
+              Duration.ofSeconds(5),
+              null));
       PipelineStatus status = client.await(question.name());
       Duration used = cpu().minus(start);
       assertThat(status.state()).isEqualTo(PipelineStatus.State.FINISHED);

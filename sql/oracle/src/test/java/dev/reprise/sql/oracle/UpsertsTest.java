@@ -33,7 +33,7 @@ class UpsertsTest {
     for (int i = 0; i < 2000; i++) {
       String key = "k" + (i / 10 + random.nextInt(3));
       Integer old = live.remove(key);
-if (old != null) {
+      if (old != null) {
         changes.add(new Change(key, old, -1));
       }
       if (random.nextInt(4) > 0) {

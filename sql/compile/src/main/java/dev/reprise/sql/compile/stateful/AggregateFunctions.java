@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.util.Objects;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -12,6 +11,7 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import dev.reprise.sql.runtime.operators.Moments;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexLiteral;
@@ -208,8 +208,8 @@ record AggregateFunctions(
   }
 
   private <T> T constant(int index, Class<T> type) {
-    if (call.arguments().get(index) instanceof RexLiteral literal
-        && !literal.isNull()) { return Objects.requireNonNull(literal.getValueAs(type));
+    if (call.arguments().get(index) instanceof RexLiteral literal && !literal.isNull()) {
+      return Objects.requireNonNull(literal.getValueAs(type));
     }
     throw new SqlRefused(
         call.place(), "the second argument of " + call.function() + " must be a constant");

@@ -15,7 +15,7 @@ final class GroupTranslator {
   static RowFlow translate(PlanStep.Aggregate step, boolean upserts, Translation t) {
     RowFlow input = t.translate(step.input());
     WindowColumns window = WindowColumns.among(input, step.keys());
-if (window != null) {
+    if (window != null) {
       return inWindows(t, window, step.keys(), step.calls(), step.fields());
     }
     AggregateCode totals = AggregateCode.of(t, input, step.calls(), input.updates());

@@ -46,8 +46,11 @@ record JoinSides(Translation t, RowFlow left, RowFlow right, RexNode condition) 
   List<Equality> equalities() {
     List<Equality> found = new ArrayList<>();
     for (RexNode term : RelOptUtil.conjunctions(condition)) {
-      RexNode plain = term instanceof RexCall given ? RelOptUtil.collapseExpandedIsNotDistinctFromExpr(given, SqlTypes.REX) : term;
-if (plain instanceof RexCall call
+      RexNode plain =
+          term instanceof RexCall given
+              ? RelOptUtil.collapseExpandedIsNotDistinctFromExpr(given, SqlTypes.REX)
+              : term;
+      if (plain instanceof RexCall call
           && (call.isA(SqlKind.EQUALS) || call.isA(SqlKind.IS_NOT_DISTINCT_FROM))) {
         for (List<RexNode> pair : List.of(call.getOperands(), call.getOperands().reversed())) {
           if (usesOnly(pair.getFirst(), true)

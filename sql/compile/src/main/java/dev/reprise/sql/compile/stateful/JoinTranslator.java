@@ -26,8 +26,9 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
     if (sides.left().updates() || sides.right().updates()) {
       return regular();
     }
-    List<JoinSides.Equality> bounds = sides.equalities().stream().filter(this::comparesLikeTimes).toList();
-WindowColumns left = 
+    List<JoinSides.Equality> bounds =
+        sides.equalities().stream().filter(this::comparesLikeTimes).toList();
+    WindowColumns left =
         WindowColumns.among(
             sides.left(), bounds.stream().map(it -> Rex.column(it.left())).toList());
     WindowColumns right =
@@ -36,7 +37,7 @@ WindowColumns left =
       return window(left, right);
     }
     TimeBounds interval = TimeBounds.of(sides);
-return interval == null ? regular() : interval(interval);
+    return interval == null ? regular() : interval(interval);
   }
 
   private RowFlow regular() {
@@ -124,9 +125,12 @@ return interval == null ? regular() : interval(interval);
     return Rex.column(equality.right()) - sides.split();
   }
 
-private boolean comparesLikeTimes(JoinSides.Equality equality) {
-TimeRole left = sides.left().roles().get(Rex.column(equality.left()));
-TimeRole right = sides.right().roles().get(rightColumn(equality));
-return left != null && right != null && left.kind() == right.kind() && left.zoned() == right.zoned();
-}
+  private boolean comparesLikeTimes(JoinSides.Equality equality) {
+    TimeRole left = sides.left().roles().get(Rex.column(equality.left()));
+    TimeRole right = sides.right().roles().get(rightColumn(equality));
+    return left != null
+        && right != null
+        && left.kind() == right.kind()
+        && left.zoned() == right.zoned();
+  }
 }

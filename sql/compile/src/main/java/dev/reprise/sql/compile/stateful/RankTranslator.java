@@ -15,7 +15,7 @@ import org.apache.calcite.sql.type.SqlTypeName;
 record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean upserts) {
   RowFlow translate() {
     WindowColumns window = WindowColumns.among(input, step.partition());
-if (window != null) {
+    if (window != null) {
       ResultRow result = result("rank", false);
       return t.flow(
               result.type(),

@@ -29,12 +29,12 @@ record TimeBounds(int leftTime, int rightTime, long lower, long upper) {
   static @Nullable TimeBounds of(JoinSides sides) {
     Map<List<Integer>, TimeBounds> found = new LinkedHashMap<>();
     for (RexNode term : RelOptUtil.conjunctions(sides.condition())) {
-      if (term instanceof RexCall call
-          && call.isA(SqlKind.BINARY_COMPARISON)
-          ) {
-Shifted a = shifted(call.getOperands().getFirst());
-Shifted b = shifted(call.getOperands().getLast());
-if (a == null || b == null) { continue; }
+      if (term instanceof RexCall call && call.isA(SqlKind.BINARY_COMPARISON)) {
+        Shifted a = shifted(call.getOperands().getFirst());
+        Shifted b = shifted(call.getOperands().getLast());
+        if (a == null || b == null) {
+          continue;
+        }
         Shifted left = a.column < b.column ? a : b;
         Shifted right = a.column < b.column ? b : a;
         int rightTime = right.column - sides.split();
@@ -80,14 +80,14 @@ if (a == null || b == null) { continue; }
       return new Shifted(Rex.column(node), 0);
     } else if (RexUtil.removeNullabilityCast(SqlTypes.FACTORY, node) instanceof RexCall call
         && (call.isA(SqlKind.PLUS) || call.isA(SqlKind.MINUS))
-        
         && call.getOperands().getLast() instanceof RexLiteral interval
-        && interval.getType().getFamily() == SqlTypeFamily.INTERVAL_DAY_TIME
-        ) {
-Shifted base = shifted(call.getOperands().getFirst());
-Long millis = interval.getValueAs(Long.class);
-return base == null || millis == null ? null : new Shifted(
-          base.column, call.isA(SqlKind.PLUS) ? base.millis + millis : base.millis - millis);
+        && interval.getType().getFamily() == SqlTypeFamily.INTERVAL_DAY_TIME) {
+      Shifted base = shifted(call.getOperands().getFirst());
+      Long millis = interval.getValueAs(Long.class);
+      return base == null || millis == null
+          ? null
+          : new Shifted(
+              base.column, call.isA(SqlKind.PLUS) ? base.millis + millis : base.millis - millis);
     }
     return null;
   }

@@ -26,7 +26,7 @@ public record JoinRule<L, R, O>(
 
   /** The same join with its sides exchanged, so that one piece of code serves both. */
   @SuppressWarnings("ArgumentSelectionDefectChecker")
-JoinRule<R, L, O> mirrored() {
+  JoinRule<R, L, O> mirrored() {
     return new JoinRule<>(
         rightType,
         leftType,

@@ -1,6 +1,5 @@
 package dev.reprise.sql.runtime.operators;
 
-import org.jspecify.annotations.Nullable;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * OVER: gives each row with the totals of a frame that ends at it. The input must only append.
@@ -62,8 +62,7 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
                 aggregator.clearFields(state);
                 return;
               }
-              while (expires
-                  && isBefore(state.get(frame).first(), time, now - preceding)) {
+              while (expires && isBefore(state.get(frame).first(), time, now - preceding)) {
                 leave(state, frame);
               }
               List<T> peers = new ArrayList<>();
@@ -104,5 +103,7 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
     state.set(aggregator.add(state.orElse(aggregator.empty()), oldest, -1, state));
   }
 
-private boolean isBefore(@Nullable T row, ToLongFunction<T> time, long bound) { return row != null && time.applyAsLong(row) < bound; }
+  private boolean isBefore(@Nullable T row, ToLongFunction<T> time, long bound) {
+    return row != null && time.applyAsLong(row) < bound;
+  }
 }

@@ -80,7 +80,7 @@ public final class TemporalJoins {
                     result.of(record, versionAt(records.timeMillis().applyAsLong(record), kept)));
               }
               Map.Entry<Long, R> current = kept.floorEntry(now);
-if (current != null) {
+              if (current != null) {
                 kept.headMap(current.getKey(), Weights.of(current.getValue()) < 0).clear();
               }
               Map.Entry<Long, R> next = kept.higherEntry(now);
