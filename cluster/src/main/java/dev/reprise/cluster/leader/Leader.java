@@ -48,9 +48,6 @@ public final class Leader {
    */
   private static final long PUBLISHED_LINGER_MILLIS = 1_000;
 
-  /** A capture's verdict waits up to this long, if a commit is about to be written anyway. */
-  private static final long VERDICT_LINGER_MILLIS = 1_000;
-
   private static final int SETBACKS_IN_STATUS = 3;
 
   private record Loaded(History history, RestoreGuard.Evidence evidence) {}
@@ -69,6 +66,7 @@ public final class Leader {
   private final Shedding shedding = new Shedding();
   private final Backlog backlog;
   private final OutputAge age;
+  private final SharedChange sharing;
   private final RestartPolicy restarts;
   private final OverfullEpoch overfull;
   private final RestoreGuard guard;
@@ -106,6 +104,7 @@ public final class Leader {
             context, publisher, cursors, housekeeper, guard, movePolicy, () -> attempt);
     backlog = new Backlog(context);
     age = new OutputAge(context, pipeline);
+    sharing = new SharedChange(context, this::step);
     overfull = new OverfullEpoch(context, pipeline, this::step);
     restarts = new RestartPolicy(context, pipeline, this::step);
   }
@@ -438,13 +437,16 @@ public final class Leader {
   private void proposeEpochs(ChangeDraft draft) {
     Attempt current = attempt;
     boolean lingers =
-        current != null
-            && draft.entries().isEmpty()
-            && !context.storeFull()
-            && context.now() - wroteAt < VERDICT_LINGER_MILLIS
-            && current.commitsWithin(wroteAt + VERDICT_LINGER_MILLIS - context.now());
+        current != null && draft.entries().isEmpty() && sharing.verdictsWait(current, wroteAt);
     boolean open = !pending.isEmpty() && !lingers;
-    Entry commit = current == null ? null : current.commit(draft.history());
+    Entry.EpochCommitted commit = current == null ? null : current.commit(draft.history());
+    if (current != null
+        && commit != null
+        && draft.entries().isEmpty()
+        && captures.awaitsOnly(commit.attempt(), commit.epoch())
+        && sharing.commitWaits(current, commit)) {
+      commit = null;
+    }
     if (commit != null) {
       draft.add(commit);
       captures.committing(draft.history().attempt(), draft.history().lastEpoch());

@@ -155,6 +155,14 @@ final class PendingCaptures {
     return doomed;
   }
 
+  /** Whether the epoch is the only one whose logs are on their way. */
+  boolean awaitsOnly(long attempt, long epoch) {
+    Logs logs = logs(attempt);
+    return wanted().pending().isEmpty()
+        && !logs.lost.containsKey(epoch)
+        && logs.reports.getOrDefault(epoch, Map.of()).size() < logs.nodes;
+  }
+
   /** Says that an epoch's commit is about to be written, and so may land at any time. */
   void committing(long attempt, long epoch) {
     logs(attempt).lastProposed = epoch;

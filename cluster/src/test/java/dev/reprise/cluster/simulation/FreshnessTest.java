@@ -28,6 +28,7 @@ class FreshnessTest {
   @ValueSource(longs = {1_000, 10_000, 60_000})
   void theTargetIsMetWithFewEpochs(long target) {
     Ledger ledger = start(target);
+
     for (int i = 0; i < 10; i++) {
       int epoch = ledger.epochs().size() + 1;
       rig.timeUntil(() -> isOut(ledger, epoch));
@@ -94,6 +95,15 @@ class FreshnessTest {
     ledger.closed();
     rig.time.run(1_200_000);
     assertThat(rig.world.shared.list(Layout.data("p"), "")).isEmpty();
+  }
+
+  @Test
+  void aLongEpochIsListedByTheChangeThatCommitsIt() {
+    rig.world.captureDelayMillis = 40;
+    Ledger ledger = start(10_000);
+    assertThat(ledger.history().epochs())
+        .isNotEmpty()
+        .allMatch(it -> it.listChange() == it.commitChange());
   }
 
   @Test
