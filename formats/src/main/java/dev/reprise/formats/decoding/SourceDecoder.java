@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one task's lines, a read at a time, and packs them for its log on the way. */
 public final class SourceDecoder<T> {
-  private final LinePacker packer = new LinePacker();
+  private final LinePacker packer;
   private final RecordLines<T> any;
   private final LineReader<T> plain;
   private @Nullable SkeletonReader<?> json;
@@ -30,6 +30,7 @@ public final class SourceDecoder<T> {
       int rules,
       Function<Class<?>, SkeletonLearner> learner,
       Decoders others) {
+    packer = new LinePacker(format);
     Decoder<T> decoder =
         !Rule.FOREIGN_FIELDS.isIn(rules)
             ? others.withJson(format, type, it -> JsonLines.reader(it, rules))

@@ -1,15 +1,18 @@
 package dev.reprise.formats.skeleton;
 
+import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.fields.FieldPacker;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the rows of one task's lines, a read at a time, as {@link PackedLines} draws them. A
  * {@link SkeletonReader} packs the lines that fit as it parses them, and this packs what lies
- * between those. Lines in other formats have no such reader.
+ * between those. Lines in other formats have no such reader, and are packed when
+ * their read ends.
  */
 public final class LinePacker {
   /** What the pieces that have started may yet write, beyond the bytes that they stand for. */
@@ -17,7 +20,8 @@ public final class LinePacker {
 
   final LineCursor cursor = new LineCursor();
   private final ByteWriter rows = new ByteWriter();
-  private final MessagePacker messages = new MessagePacker();
+  private final MessagePacker messages;
+  private final FieldPacker values;
   private boolean on;
   private @Nullable Bytes lines;
 
@@ -29,6 +33,11 @@ public final class LinePacker {
 
   /** As {@link LineCursor#used}, for what the log has defined since it last restarted. */
   private byte[] defined = {};
+
+  public LinePacker(Format<?> format) {
+    values = new FieldPacker(format);
+    messages = new MessagePacker(values);
+  }
 
   /** Whether to pack the reads that follow. */
   public void turn(boolean packing) {
@@ -44,6 +53,7 @@ public final class LinePacker {
     cursor.size = 0;
     cursor.limit = -1;
     messages.reset(read);
+    values.begin(read.length());
     Arrays.fill(cursor.slots, 0);
   }
 
@@ -96,8 +106,9 @@ public final class LinePacker {
     Arrays.fill(cursor.slots, 0);
   }
 
-  /** The log has restarted, so pieces and words must be defined again. */
+  /** The log has restarted, so pieces, words and patterns must be defined again. */
   public void restart() {
+    values.forget();
     Arrays.fill(cursor.used, (byte) 0);
     Arrays.fill(defined, (byte) 0);
   }
@@ -111,7 +122,7 @@ public final class LinePacker {
   public @Nullable Bytes finish(Bytes read, ByteWriter head) {
     boolean packed =
         read == lines
-            && (packedTo > read.from() || MessageLines.isMessage(read.array(), read.from()));
+            && (packedTo > read.from() || values.isOn() || MessageLines.isMessage(read.array(), read.from()));
     lines = null;
     if (!packed) {
       return null;
@@ -119,6 +130,7 @@ public final class LinePacker {
     rows.size(cursor.size);
     messages.pack(read.array(), packedTo, end, rows);
     if (messages.lineBytes() > PackedLines.MAX_BYTES) {
+      values.forget();
       return null;
     }
     head.writeVarint(messages.lineBytes());

@@ -11,6 +11,7 @@ import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.json.DecimalText;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.fields.FieldUnpacker;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,7 @@ public final class LineUnpacker {
   private final long[] slots = new long[PackedLines.SLOTS];
   private final long[] message = new long[2];
   private final ByteReader in = new ByteReader();
+  private final FieldUnpacker values = new FieldUnpacker();
   private int length;
   private ByteWriter out = new ByteWriter(0);
 
@@ -62,9 +64,9 @@ public final class LineUnpacker {
     while (in.remaining() > 0) {
       int code = below(in.readVarint(), PackedLines.MAX_DEFINITIONS);
       switch (code) {
-        case PackedLines.VERBATIM -> copy(in.readVarint());
+        case PackedLines.VERBATIM -> verbatim(in.readVarint());
         case PackedLines.FORGET -> Arrays.fill(slots, 0);
-        case PackedLines.MESSAGE -> message();
+        case PackedLines.MESSAGE -> messages();
         default -> piece(code, 0);
       }
     }
@@ -227,20 +229,33 @@ public final class LineUnpacker {
     }
   }
 
-  private void message() {
+  private void messages() {
+    message[0] += in.readZigzag();
+    message[1] += in.readZigzag();
+    while (message()) {
+      message[0]++;
+    }
+  }
+
+  /** Returns whether the next one's fields follow at once. */
+  private boolean message() {
     out.writeByte(MessageLines.MARK);
-    for (int i = 0; i < message.length; i++) {
-      MessageLines.writeNumber(next(message, i), out);
+    for (long number : message) {
+      MessageLines.writeNumber(number, out);
     }
     while (true) {
       long head = in.readVarint();
       int kind = (int) head & 3;
       boolean repeated = kind == PackedLines.NULL_FIELD && head >>> 3 != 0;
+      if (kind == PackedLines.OPEN_FIELD && (head & PackedLines.LAST_FIELD) != 0) {
+        packedValue((head >>> 3 & 3) == PackedLines.BINARY_FIELD);
+        return (head & PackedLines.FOLLOWED) != 0;
+      }
       if (kind != PackedLines.NULL_FIELD || repeated) {
         out.writeByte(kind == PackedLines.BINARY_FIELD ? '#' : '=');
       }
       if (kind == PackedLines.OPEN_FIELD) {
-        return;
+        return false;
       }
       if (kind == PackedLines.BINARY_FIELD) {
         int from = in.skip(head >>> 3);
@@ -253,9 +268,27 @@ public final class LineUnpacker {
       boolean last = (head & PackedLines.LAST_FIELD) != 0;
       out.writeByte(last ? '\n' : '\t');
       if (last) {
-        return;
+        return false;
       }
     }
+  }
+
+  private void packedValue(boolean binary) {
+    byte[] value = values.unpack(in).toArray();
+    out.writeByte(binary ? '#' : '=');
+    out.write(binary ? Base64.getEncoder().encode(value) : value);
+    out.writeByte('\n');
+    check(out.size() <= length);
+  }
+
+  private void verbatim(long count) {
+    if (count != 0) {
+      copy(count);
+      return;
+    }
+    Bytes line = values.unpack(in);
+    out.write(line.array(), line.from(), line.length());
+    check(out.size() <= length);
   }
 
   private void leaveRoom(int count) {

@@ -5,13 +5,14 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.record.MessageFrame;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.fields.FieldPacker;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 
 /**
- * Packs text that no skeleton has: a message's numbers as differences and its Base64 as bytes, and
- * anything else as it is. A frame is packed as its line would be. See {@link MessageLines}, {@link
+ * Packs text that no skeleton has: a message's numbers as differences and its Base64 as bytes, a
+ * value or a line by its fields where a {@link FieldPacker} takes it, and anything else as it is. A frame is packed as its line would be. See {@link MessageLines}, {@link
  * MessageFrame} and {@link PackedLines}.
  */
 final class MessagePacker {
@@ -44,11 +45,21 @@ final class MessagePacker {
 
   private long lineBytes;
 
+  private final FieldPacker values;
+
+  /** Where the rows have the last frame's value, if that was packed by its fields. */
+  private int packedValue;
+
+  MessagePacker(FieldPacker values) {
+    this.values = values;
+  }
+
   void reset(Bytes read) {
     limit = read.to();
     framed = MessageFrame.startsAt(read.array(), read.from(), limit);
     frameEnd = read.from();
     lineBytes = framed ? 0 : read.length();
+    packedValue = NO;
     last[0] = 0;
     last[1] = 0;
   }
@@ -76,9 +87,14 @@ final class MessagePacker {
     frame.moveTo(text, frameEnd);
     frameEnd = frame.end();
     lineBytes += frame.lineLength();
-    rows.writeByte(PackedLines.MESSAGE);
-    rows.writeZigzag(frame.offset() - last[0]);
-    rows.writeZigzag(frame.timestamp() - last[1]);
+    if (packedValue != NO && frame.offset() == last[0] + 1 && frame.timestamp() == last[1]) {
+      rows.array()[packedValue] |= PackedLines.FOLLOWED;
+    } else {
+      rows.writeByte(PackedLines.MESSAGE);
+      rows.writeZigzag(frame.offset() - last[0]);
+      rows.writeZigzag(frame.timestamp() - last[1]);
+    }
+    packedValue = NO;
     last[0] = frame.offset();
     last[1] = frame.timestamp();
     int value = frame.fields() - 1;
@@ -113,10 +129,33 @@ final class MessagePacker {
       rows.writeByte(ending + PackedLines.NULL_FIELD);
       return;
     }
-    int length = frame.to(field) - frame.from(field);
     int kind = frame.isText(field) ? PackedLines.TEXT_FIELD : PackedLines.BINARY_FIELD;
-    rows.writeVarint(8L * length + ending + kind);
-    rows.write(text, frame.from(field), length);
+    packBytes(text, frame.from(field), frame.to(field), kind, ending, rows);
+  }
+
+  private void packBytes(byte[] bytes, int from, int to, int kind, int ending, ByteWriter rows) {
+    if (ending == PackedLines.LAST_FIELD && values.takes(to - from)) {
+      packedValue = rows.size();
+      rows.writeByte(8 * kind + ending + PackedLines.OPEN_FIELD);
+      values.pack(bytes, from, to, rows);
+    } else {
+      rows.writeVarint(8L * (to - from) + ending + kind);
+      rows.write(bytes, from, to - from);
+    }
+  }
+
+  private void packPlainLines(byte[] text, int from, int to, ByteWriter rows) {
+    for (int start = from, end = from; start < to; start = end) {
+      do {
+        end = Math.min(to, MessageLines.nextControl(text, end, to) + 1);
+      } while (end < to && text[end - 1] != '\n');
+      if (values.takes(end - start)) {
+        verbatim(text, start, start, rows);
+        values.pack(text, start, end, rows);
+      } else {
+        verbatim(text, start, end, rows);
+      }
+    }
   }
 
   private static void verbatim(byte[] text, int from, int to, ByteWriter rows) {
@@ -132,7 +171,11 @@ final class MessagePacker {
       if (next == NO) {
         next = nextMessage(text, at, to);
         rows.size(size);
-        verbatim(text, at, next, rows);
+        if (values.isOn()) {
+          packPlainLines(text, at, next, rows);
+        } else {
+          verbatim(text, at, next, rows);
+        }
       }
       at = next;
     }
@@ -202,13 +245,11 @@ final class MessagePacker {
       rows.writeVarint(8L * length + PackedLines.NULL_FIELD);
       rows.writeVarint(distance);
     } else if (text[from] == '=') {
-      rows.writeVarint(8L * length + last + PackedLines.TEXT_FIELD);
-      rows.write(text, from + 1, length);
+      packBytes(text, from + 1, end, PackedLines.TEXT_FIELD, last, rows);
     } else if (text[from] == '#' && length % 4 == 0 && hasNoStrayBits(text, end)) {
       try {
         ByteBuffer bytes = Base64.getDecoder().decode(ByteBuffer.wrap(text, from + 1, length));
-        rows.writeVarint(8L * bytes.remaining() + last + PackedLines.BINARY_FIELD);
-        rows.write(bytes.array(), 0, bytes.remaining());
+        packBytes(bytes.array(), 0, bytes.remaining(), PackedLines.BINARY_FIELD, last, rows);
       } catch (IllegalArgumentException _) {
         return false;
       }

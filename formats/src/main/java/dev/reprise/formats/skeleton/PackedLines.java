@@ -11,6 +11,7 @@ package dev.reprise.formats.skeleton;
  *
  * code       takes                                    stands for
  * VERBATIM   length, bytes                            those bytes
+ *            or 0, a record                           see {@link dev.reprise.formats.fields}
  * FORGET                                              nothing; every slot becomes 0
  * MESSAGE    offset: d, timestamp: d, field...        the start of a message's line, or all of it
  * a piece    a value for each hole                    the piece, filled in
@@ -19,6 +20,9 @@ package dev.reprise.formats.skeleton;
  *              kinds: null, text, binary, or text that is in the pieces that follow
  *              A null that has a length is text that comes again, as a key often does in its
  *              value. In place of its bytes is how far beyond its end they start.
+ *              The last kind can't end a line. If it does, its length is the kind of a value, and
+ *              such a record follows. With FOLLOWED, so do the fields of a message that has the
+ *              next offset and the same timestamp.
  *
  * hole       is defined by     and its value is
  * TEMPLATE   length, text      a nibble for each of the text's marks, low nibble first
@@ -60,6 +64,7 @@ final class PackedLines {
   static final int BINARY_FIELD = 2;
   static final int OPEN_FIELD = 3;
   static final int LAST_FIELD = 4;
+  static final byte FOLLOWED = 32;
 
   // Holes.
   static final int TEMPLATE = 0;
