@@ -5,8 +5,6 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
-import dev.reprise.data.record.Keys;
-import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -23,6 +21,7 @@ import java.util.Objects;
  * PLAIN       numbers, or for pieces their lengths: numbers | their bytes
  * INLINE      bits of both words | each piece's that vary, the first word's and then the second's
  * PATTERN     their lengths: numbers | words in the longest: u8 | for each word: bits | each piece's that vary
+ * INLINE_FEW  distinct pieces: u8 | both words of each | each row's index: numbers
  * INLINE_HEX  as INLINE, of words that {@link Digits#foldHex} has folded
  * HEX         as PATTERN, of such words; varying bits that fit 8 nibbles are paired, as numbers are
  * AFFIXED     of strings: their prefix, then their suffix, each after its length: u8
@@ -46,6 +45,7 @@ public final class RowPacker {
   static final int HEX = 5;
   static final int INLINE_HEX = 6;
   static final int AFFIXED = 7;
+  static final int INLINE_FEW = 8;
   static final int MAX_AFFIX_BYTES = 255;
   static final int MAX_PATTERN_WORDS = 8;
   static final int MAX_PAIRED_NIBBLES = 8;
@@ -59,18 +59,16 @@ public final class RowPacker {
   /** Each column tries every form once in so many batches, and keeps to the best in between. */
   private static final int TRIAL_PERIOD = 64;
 
-  private static final byte[] INLINE_FORMS = {INLINE, INLINE_HEX};
+  private static final byte[] INLINE_FORMS = {INLINE, INLINE_HEX, INLINE_FEW};
   private static final byte[] OTHER_FORMS = {PLAIN, PATTERN, HEX, AFFIXED, DICTIONARY};
 
   private static final byte[] NO_PIECES = {};
 
   private final ByteWriter out = new ByteWriter(0);
   private final ByteWriter gathered = new ByteWriter(0);
-  private final ByteWriter distinct = new ByteWriter(0);
-  private final ByteWriter indexes = new ByteWriter(0);
+  private final PieceDictionary dictionary = new PieceDictionary();
   private final byte[] forms = new byte[RowLayout.MAX_COLUMNS];
   private final int[] twins = new int[RowLayout.MAX_COLUMNS];
-  private int[] slots = {};
   private byte[] pieces = NO_PIECES;
   private int untilTrial;
 
@@ -149,13 +147,13 @@ public final class RowPacker {
 
   /**
    * Writes nothing and returns false unless the form is for inline pieces, there are enough pieces,
-   * all are inline, and fewer than 64 of their bits vary.
+   * all are inline, and few of them are distinct or fewer than 64 of their bits vary.
    */
   private boolean inline(Stripe words, int form) {
     boolean hex = form == INLINE_HEX;
     int count = words.count();
     if (count < FEW || (form != INLINE && !hex)) {
-      return false;
+      return count >= FEW && form == INLINE_FEW && (inlineDictionary(words) || inline(words, INLINE));
     }
     byte[] from = words.array();
     long stride = words.stride();
@@ -281,11 +279,12 @@ public final class RowPacker {
     for (byte form : INLINE_FORMS) {
       out.size(start);
       int bytes = inline(words, form) ? out.size() - start + handicap(form, words) : fewest;
-      if (bytes <= 40) {
-        return form;
-      }
       best = bytes < fewest ? form : best;
       fewest = Math.min(bytes, fewest);
+    }
+    out.size(start);
+    if (fewest <= 40 && inline(words, best)) {
+      return best;
     }
     moveElsewhere(words, elsewhere);
     for (byte form : OTHER_FORMS) {
@@ -305,6 +304,7 @@ public final class RowPacker {
     return words.count()
         * switch (form) {
           case INLINE -> -5;
+          case INLINE_FEW -> -4;
           case INLINE_HEX -> -3;
           case AFFIXED, DICTIONARY -> 1;
           case HEX -> 2;
@@ -412,41 +412,28 @@ public final class RowPacker {
   }
 
   private void dictionary(Stripe words) {
-    int capacity = 4 * Integer.highestOneBit(words.count());
-    slots = slots.length < capacity ? new int[capacity] : slots;
-    Arrays.fill(slots, 0, capacity, 0);
-    distinct.clear();
-    indexes.clear();
-    for (long at = words.first(); at != words.end(); at += words.stride()) {
-      indexes.writeFixedLong(indexOf(Unchecked.getLong(words.array(), at), capacity - 1));
+    dictionary.index(words, pieces);
+    Stripe distinct = Stripe.of(dictionary.distinct);
+    out.writeVarint(distinct.count());
+    pieces(distinct, isEven(distinct) ? PATTERN : PLAIN);
+    numbers(Stripe.of(dictionary.indexes), -1);
+  }
+
+  /** Writes nothing and returns false unless all pieces are inline, and few are distinct. */
+  private boolean inlineDictionary(Stripe words) {
+    if (!dictionary.indexInline(words)) {
+      return false;
     }
-    out.writeVarint(distinct.size() / Long.BYTES);
-    pieces(Stripe.of(distinct), isEven(Stripe.of(distinct)) ? PATTERN : PLAIN);
-    numbers(Stripe.of(indexes), -1);
+    out.writeByte(INLINE_FEW);
+    out.writeByte(dictionary.distinct.size() / Column.PIECE.bytes());
+    out.write(dictionary.distinct.array(), 0, dictionary.distinct.size());
+    numbers(Stripe.of(dictionary.indexes), -1);
+    return true;
   }
 
   /** Whether the first and last pieces are as long, as all are where a pattern is likely to pay. */
   private static boolean isEven(Stripe words) {
     return Unchecked.getInt(words.array(), words.first())
         == Unchecked.getInt(words.array(), words.end() - words.stride());
-  }
-
-  private int indexOf(long piece, int mask) {
-    int from = InlineBytes.offset(piece);
-    int length = InlineBytes.length(piece);
-    int hash = (int) Keys.hash(pieces, from, length);
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-      if (slots[slot] == 0) {
-        distinct.writeFixedLong(piece);
-        slots[slot] = distinct.size() / Long.BYTES;
-        return slots[slot] - 1;
-      }
-      long other = Unchecked.getLong(distinct.array(), (slots[slot] - 1L) * Long.BYTES);
-      int otherFrom = InlineBytes.offset(other);
-      if (Arrays.equals(
-          pieces, from, from + length, pieces, otherFrom, otherFrom + InlineBytes.length(other))) {
-        return slots[slot] - 1;
-      }
-    }
   }
 }

@@ -91,6 +91,8 @@ final class RowUnpacker {
       numbers(to);
     } else if (form == RowPacker.INLINE || form == RowPacker.INLINE_HEX) {
       inline(to, form == RowPacker.INLINE_HEX);
+    } else if (form == RowPacker.INLINE_FEW) {
+      inlineDictionary(to);
     } else {
       if (form == RowPacker.DICTIONARY) {
         dictionary(to);
@@ -137,6 +139,24 @@ final class RowUnpacker {
       seconds |= high;
     }
     check(seconds >>> 60 == 0, "a length");
+  }
+
+  private void inlineDictionary(Stripe to) {
+    int count = in.readByte();
+    int first = in.position();
+    for (int piece = 0; piece < count; piece++) {
+      in.skip(Long.BYTES);
+      check(in.readFixedLong() >>> 60 == 0, "a length");
+    }
+    numbers(to);
+    byte[] from = in.array();
+    byte[] words = to.array();
+    for (long at = to.first(), end = to.end(); at != end; at += to.stride()) {
+      long index = Unchecked.getLong(words, at);
+      check(index >= 0 && index < count, "an index");
+      Unchecked.putLong(words, at, Unchecked.getLong(from, first + 16 * index));
+      Unchecked.putLong(words, at + 8, Unchecked.getLong(from, first + 16 * index + 8));
+    }
   }
 
   private static long unfold(long word, boolean hex) {

@@ -232,6 +232,21 @@ class RowsTest {
         .isLessThan(5);
   }
 
+  @Test
+  void aFewShortStringsTakeANibbleUntilTheyAreMany() {
+    var random = new Random(1);
+    List<String> devices = List.of("android", "iphone", "desktop", "television set", "");
+    assertThat(bytesEach(() -> devices.get(random.nextInt(5)))).isLessThan(1);
+
+    var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
+    List<String> names = new ArrayList<>(devices);
+    while (names.size() < 45) {
+      edge.send(
+          many(300, () -> new Scan(1, names.get(random.nextInt(names.size())), 2, "", true)), _ -> 0L);
+      names.add(names.size() == 43 ? "too long to be inline" : "televisi" + names.size());
+    }
+  }
+
   private static double bytesEach(Supplier<String> text) {
     var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
     return edge.send(many(400, () -> new Scan(1, text.get(), 2, "", true)), _ -> 0L).length / 400.0;
@@ -333,6 +348,8 @@ class RowsTest {
     List<byte[]> sound =
         List.of(
             scans.send(scans(20), i -> (long) i),
+            new Edge<>(Scan.class, String.class, it -> it.delivered ? "delivered" : "under way")
+                .send(scans(60), _ -> 0L),
             new Edge<>(Route.class, String.class, it -> "%011x".formatted(it.day >>> 20))
                 .send(
                     new Random(1)
