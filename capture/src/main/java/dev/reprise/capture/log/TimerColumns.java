@@ -25,6 +25,9 @@ final class TimerColumns {
   private static final int MOST_WORDS = 16;
   private static final int FOLDED = 128;
 
+  /** What folds to 0. */
+  private static final long ZEROS = '0' * LittleEndian.ONES;
+
   /** A timer as a record has, beside its key, two lengths and the time. */
   private static final int BESIDE_KEY = 10;
 
@@ -78,10 +81,11 @@ final class TimerColumns {
         Unchecked.putLong(
             cells,
             row + (word + 1L) * height,
-            LittleEndian.lowBytes(Digits.foldHex(bytes), Math.max(0, length - taken)));
+            LittleEndian.lowBytes(bytes ^ ZEROS, Math.max(0, length - taken)) ^ ZEROS);
       }
       at += length - 1 + BESIDE_KEY;
     }
+    Digits.foldHex(cells, height, words * count);
 
     out.writeVarint(count);
     out.writeByte(FOLDED + words);

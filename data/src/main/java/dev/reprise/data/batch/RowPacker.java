@@ -354,7 +354,11 @@ public final class RowPacker {
     byte[] column = gathered.reserve((words.count() + 1) * Long.BYTES);
     for (int offset = 0; offset < greatest; offset += Long.BYTES) {
       long used = LittleEndian.lowBytes(-1, (int) greatest - offset);
-      long varying = gather(words, offset, hex, column) & used;
+      gather(words, offset, hex ? '0' * LittleEndian.ONES : 0, column);
+      if (hex) {
+        Digits.foldHex(column, 0, words.count());
+      }
+      long varying = varying(column, words.count()) & used;
       int width = bits(varying, Unchecked.getLong(column, 0) & used);
       if (hex && isPaired(varying)) {
         pairedBits(words.count(), varying);
@@ -389,26 +393,32 @@ public final class RowPacker {
     out.size((int) next);
   }
 
-  /** Copies the word at an offset of each piece, and returns the bits in which they differ. */
-  private long gather(Stripe words, int offset, boolean hex, byte[] column) {
+  /** Copies the word at an offset of each piece, with the padding's bytes where it has ended. */
+  private void gather(Stripe words, int offset, long padding, byte[] column) {
     byte[] from = words.array();
     byte[] bytes = pieces;
     long stride = words.stride();
     long end = words.end();
     boolean ragged = least != greatest && least < offset + Long.BYTES;
-    long any = 0;
-    long all = -1;
     for (long at = words.first(), next = 0; at != end; at += stride, next += Long.BYTES) {
       long piece = Unchecked.getLong(from, at);
-      long word = fold(Unchecked.getLong(bytes, (piece >>> 32) + offset), hex);
+      long word = Unchecked.getLong(bytes, (piece >>> 32) + offset);
       if (ragged) {
-        word = LittleEndian.lowBytes(word, Math.max(0, InlineBytes.length(piece) - offset));
+        int left = Math.max(0, InlineBytes.length(piece) - offset);
+        word = LittleEndian.lowBytes(word ^ padding, left) ^ padding;
       }
       Unchecked.putLong(column, next, word);
-      any |= word;
-      all &= word;
     }
-    return any ^ all;
+  }
+
+  /** The bits in which so many words differ. */
+  private static long varying(byte[] column, int count) {
+    long first = Unchecked.getLong(column, 0);
+    long varying = 0;
+    for (int i = 0; i < count; i++) {
+      varying |= Unchecked.getLong(column, (long) i * Long.BYTES) ^ first;
+    }
+    return varying;
   }
 
   private void dictionary(Stripe words) {

@@ -275,6 +275,9 @@ final class RowUnpacker {
     for (int offset = 0; offset < room; offset += Long.BYTES) {
       bits(new Stripe(pieces, (long) first + offset, room, to.count()), hex);
     }
+    if (hex) {
+      Digits.unfoldHex(pieces, first, (int) bytes / Long.BYTES);
+    }
   }
 
   private void bits(Stripe to, boolean hex) {
@@ -290,8 +293,7 @@ final class RowUnpacker {
     long stride = to.stride();
     long next = in.skip((long) to.count() * width);
     for (long at = to.first(), end = to.end(); at != end; at += stride, next += width) {
-      long word = others | Long.expand(Unchecked.getLong(from, next), varying);
-      Unchecked.putLong(words, at, unfold(word, hex));
+      Unchecked.putLong(words, at, others | Long.expand(Unchecked.getLong(from, next), varying));
     }
   }
 
@@ -303,7 +305,7 @@ final class RowUnpacker {
     long nibble = 2L * in.skip((long) Math.ceilDiv(to.count(), 2) * nibbles);
     for (long at = to.first(), end = to.end(); at != end; at += stride, nibble += nibbles) {
       long bits = Unchecked.getLong(from, nibble >>> 1) >>> (4 * (nibble & 1));
-      Unchecked.putLong(words, at, Digits.unfoldHex(others | Long.expand(bits, varying)));
+      Unchecked.putLong(words, at, others | Long.expand(bits, varying));
     }
   }
 

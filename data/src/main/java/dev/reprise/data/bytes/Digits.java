@@ -46,7 +46,23 @@ public final class Digits {
     return flipHighNibbles(word, values) | values;
   }
 
-  /** Undoes {@link #foldHex}. */
+  /** Folds so many words in place, in a loop that the JIT turns into vector instructions. */
+  public static void foldHex(byte[] array, int from, int words) {
+    for (int i = 0; i < words; i++) {
+      long at = from + (long) i * Long.BYTES;
+      Unchecked.putLong(array, at, foldHex(Unchecked.getLong(array, at)));
+    }
+  }
+
+  /** Undoes {@link #foldHex(byte[], int, int)}. */
+  public static void unfoldHex(byte[] array, int from, int words) {
+    for (int i = 0; i < words; i++) {
+      long at = from + (long) i * Long.BYTES;
+      Unchecked.putLong(array, at, unfoldHex(Unchecked.getLong(array, at)));
+    }
+  }
+
+  /** Undoes {@link #foldHex(long)}. */
   public static long unfoldHex(long folded) {
     long values = folded & NIBBLES;
     long high = flipHighNibbles(folded, values);
