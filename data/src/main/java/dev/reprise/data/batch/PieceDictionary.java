@@ -67,7 +67,8 @@ final class PieceDictionary {
     for (long at = words.first(), end = words.end(), next = 0; at != end; at += stride, next += 8) {
       long first = Unchecked.getLong(from, at);
       long second = Unchecked.getLong(from, at + 8);
-      int slot = (int) (((first + second) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INLINE_SLOT_BITS));
+      int slot =
+          (int) (((first + second) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INLINE_SLOT_BITS));
       long index = slots[slot] - 1L;
       while (index >= 0
           && (Unchecked.getLong(seen, 16 * index) != first

@@ -153,7 +153,9 @@ public final class RowPacker {
     boolean hex = form == INLINE_HEX;
     int count = words.count();
     if (count < FEW || (form != INLINE && !hex)) {
-      return count >= FEW && form == INLINE_FEW && (inlineDictionary(words) || inline(words, INLINE));
+      return count >= FEW
+          && form == INLINE_FEW
+          && (inlineDictionary(words) || inline(words, INLINE));
     }
     byte[] from = words.array();
     long stride = words.stride();

@@ -242,7 +242,8 @@ class RowsTest {
     List<String> names = new ArrayList<>(devices);
     while (names.size() < 45) {
       edge.send(
-          many(300, () -> new Scan(1, names.get(random.nextInt(names.size())), 2, "", true)), _ -> 0L);
+          many(300, () -> new Scan(1, names.get(random.nextInt(names.size())), 2, "", true)),
+          _ -> 0L);
       names.add(names.size() == 43 ? "too long to be inline" : "televisi" + names.size());
     }
   }

@@ -4,7 +4,6 @@ import static dev.reprise.formats.fields.FieldPattern.STEP;
 
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
 import java.util.Arrays;

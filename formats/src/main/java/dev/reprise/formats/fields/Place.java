@@ -50,7 +50,8 @@ final class Place {
       return;
     }
     int to = from + (key & LENGTH);
-    inOrder.add(new FieldPattern(inOrder.size() + 1, key, isMostlyHex(field, from, to), field, from, to));
+    inOrder.add(
+        new FieldPattern(inOrder.size() + 1, key, isMostlyHex(field, from, to), field, from, to));
     byKey[key] = inOrder.getLast();
     numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(inOrder.size());
   }

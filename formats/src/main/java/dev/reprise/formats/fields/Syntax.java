@@ -54,7 +54,8 @@ sealed interface Syntax {
       int width = Varints.width(word);
       int size = shortVarint(word) >>> 1;
       int outOfRange = (size - 2) | (2 - width) | (end - at - width - size);
-      long against = (word & 1) | (outOfRange >> 31) | unprintable(getLong(record, (long) at + width), size);
+      long against =
+          (word & 1) | (outOfRange >> 31) | unprintable(getLong(record, (long) at + width), size);
       return against == 0 ? width + size : -width;
     }
   }

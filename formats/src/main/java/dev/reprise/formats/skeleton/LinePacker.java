@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gathers the rows of one task's lines, a read at a time, as {@link PackedLines} draws them. A
  * {@link SkeletonReader} packs the lines that fit as it parses them, and this packs what lies
- * between those. Lines in other formats have no such reader, and are packed when
- * their read ends.
+ * between those. Lines in other formats have no such reader, and are packed when their read ends.
  */
 public final class LinePacker {
   /** What the pieces that have started may yet write, beyond the bytes that they stand for. */
@@ -122,7 +121,9 @@ public final class LinePacker {
   public @Nullable Bytes finish(Bytes read, ByteWriter head) {
     boolean packed =
         read == lines
-            && (packedTo > read.from() || values.isOn() || MessageLines.isMessage(read.array(), read.from()));
+            && (packedTo > read.from()
+                || values.isOn()
+                || MessageLines.isMessage(read.array(), read.from()));
     lines = null;
     if (!packed) {
       return null;

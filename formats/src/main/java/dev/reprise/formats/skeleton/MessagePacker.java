@@ -12,8 +12,9 @@ import java.util.Base64;
 
 /**
  * Packs text that no skeleton has: a message's numbers as differences and its Base64 as bytes, a
- * value or a line by its fields where a {@link FieldPacker} takes it, and anything else as it is. A frame is packed as its line would be. See {@link MessageLines}, {@link
- * MessageFrame} and {@link PackedLines}.
+ * value or a line by its fields where a {@link FieldPacker} takes it, and anything else as it is. A
+ * frame is packed as its line would be. See {@link MessageLines}, {@link MessageFrame} and {@link
+ * PackedLines}.
  */
 final class MessagePacker {
   private static final int NO = -1;

@@ -125,7 +125,8 @@ class PackedFieldsTest {
   }
 
   private static byte[] anyRecord(Format<?> format, Random random) {
-    byte[] order = order(format, random, "é ok".substring(random.nextInt(4)).repeat(random.nextInt(60)));
+    byte[] order =
+        order(format, random, "é ok".substring(random.nextInt(4)).repeat(random.nextInt(60)));
     switch (random.nextInt(20)) {
       case 0 -> order[random.nextInt(order.length)] = (byte) random.nextInt();
       case 1 -> order = Arrays.copyOf(order, random.nextInt(order.length));
@@ -156,7 +157,10 @@ class PackedFieldsTest {
   void ordinaryRecordsTakeUnderHalfOfTheirBytes() {
     var random = new Random(1);
     for (Format<?> format : FORMATS.subList(0, 3)) {
-      for (Framing framing : format.equals(CSV) ? List.of(Framing.values()) : List.of(Framing.FRAMES, Framing.MESSAGE_LINES)) {
+      for (Framing framing :
+          format.equals(CSV)
+              ? List.of(Framing.values())
+              : List.of(Framing.FRAMES, Framing.MESSAGE_LINES)) {
         assertThat(new Log(format).read(framing, 2000, () -> order(format, random, "fragile")))
             .as("%s in %s", format, framing)
             .isLessThan(0.5);
