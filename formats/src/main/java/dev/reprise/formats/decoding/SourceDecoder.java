@@ -1,5 +1,7 @@
 package dev.reprise.formats.decoding;
 
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.json.BadLine;
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.JsonLines;
@@ -48,8 +50,21 @@ public final class SourceDecoder<T> {
     SkeletonReader<?> made = json;
     if (decoder instanceof JsonDecoder) {
       plain = made == null ? JsonLines.reader(type, rules) : JsonLines.converting(type, _ -> made);
+    } else if (decoder instanceof MendingDecoder && made != null) {
+      LineReader<T> strict = JsonLines.converting(type, _ -> made);
+      plain = line -> readOrMend(strict, line);
     } else {
       plain = any;
+    }
+  }
+
+  private @Nullable T readOrMend(LineReader<T> strict, ByteReader line) {
+    int start = line.position();
+    try {
+      return strict.read(line);
+    } catch (BadLine _) {
+      line.position(start);
+      return any.read(line);
     }
   }
 

@@ -351,6 +351,10 @@ final class Translator implements Translation {
 
     public final class Script implements PipelineDefinition, Scripted {
       public void define(Pipeline pipeline) {
+            new Script().build(pipeline); // So that no two tasks share its fields.
+          }
+
+          private void build(Pipeline pipeline) {
     %s  }
 
       public List<Scripted.Part> parts() {

@@ -30,8 +30,8 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
         switch (type.getSqlTypeName()) {
           case DATE -> "TimeObjects.from(LocalDate.parse(%s))";
           case TIME -> "TimeObjects.from(LocalTime.parse(%s))";
-          case TIMESTAMP -> "WireTimes.readTimestamp(%s)";
-          case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> "WireTimes.readInstant(%s)";
+          case TIMESTAMP -> timestamps() + ".timestamp(%s)";
+          case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> timestamps() + ".instant(%s)";
           case BINARY, VARBINARY -> "Base64.getDecoder().decode(%s)";
           default ->
               "(("
@@ -41,6 +41,10 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
                   + ".valueOf(%s))";
         };
     return JavaValue.notNull(template.formatted(text + ".trim()"), type);
+  }
+
+  private String timestamps() {
+    return translation.source().member("timestamps", "private final TimestampReader # = new TimestampReader();");
   }
 
   JavaValue write(JavaValue value) {
