@@ -64,8 +64,8 @@ The SQL of each of the 35 pages of `ververica/flink-sql-cookbook` was run as one
 ## Left to try
 
 - Null masks with primitives, in place of boxes. The prototype gained a quarter on Nexmark's q5 without nullable columns.
-- Timestamps in the skeleton parser. They are read as strings, and a watermark's column is parsed twice.
-- A kind of JSON hole that takes any value as text. A table with a STRING column over nested JSON now sends every line through an exception and the mender.
+- Timestamps in the skeleton parser. They are read as strings. Remembering the last one and its hour took their share of the samples in a profile of Nexmark's q1 from about a fifth to an eighth. The process's CPU for 24 million events, old and new in turn on a loaded machine, was 22.1 and 19.5 s, 20.4 and 20.8 s, and 24.6 and 17.3 s.
+- A kind of JSON hole that takes any value as text. A table with a STRING column over nested JSON now sends every line through exceptions and the mender. A million such lines first took 55 s of CPU, against under 1 s for tidy ones. The printer has since been rewritten without streams.
 - `PARTITIONED BY` needs the folder sink to take a subfolder for each record, and a watermark for `_SUCCESS` files.
 - `Message` lacks Kafka's partition and offset, and the registry's schemas reach the decoder only for values.
 - `table.exec.state.ttl`, by the recorded clock, with all of a key's state expiring together.

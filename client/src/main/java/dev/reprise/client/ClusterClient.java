@@ -267,6 +267,19 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Switch(name, false, history(name).switches()));
   }
 
+  /** The names of a pipeline's inputs. */
+  public Set<String> inputs(String name) throws IOException {
+    return history(name).version().submission().inputs().keySet();
+  }
+
+  /** The present URL of each output that would go to another place under these URLs. */
+  public Map<String, String> outputsMovedBy(String name, Map<String, String> urls) throws IOException {
+    Map<String, String> wanted = Urls.forNodes("output", urls);
+    Map<String, String> moved = new TreeMap<>(history(name).version().submission().outputs());
+    moved.entrySet().removeIf(it -> OutputPlaces.areSame(it.getValue(), wanted.getOrDefault(it.getKey(), it.getValue())));
+    return moved;
+  }
+
   History history(String name) throws IOException {
     status(name); // Refuses a name that is unknown, or a cluster that is down.
     return new Manifest(store, name).read();

@@ -1,5 +1,6 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
@@ -36,6 +37,8 @@ public final class ForkCommand extends ControlCommand {
 
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    return options.send(jar, change -> client.fork(name, fork, change));
+    // The script's URL would give the fork the consumer group of the pipeline that it comes from.
+    PipelineFile code = jar == null ? null : PipelineFile.of(jar).withoutInputs(client.inputs(name));
+    return options.send(code, change -> client.fork(name, fork, change));
   }
 }

@@ -1,5 +1,9 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.cli.terminal.Pairs;
+import dev.reprise.cli.sql.PipelineFile;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
@@ -52,10 +56,23 @@ public final class UpgradeCommand extends ControlCommand {
       description = "Carry on with the code and the corrected state that `reprise repair` wrote.")
   @Nullable Path repair;
 
+  /** An earlier --out may have overruled the script, or the script may have been edited. */
+  private void refuseUnaskedMoves(ClusterClient client, PipelineFile script) throws IOException {
+    Map<String, String> unasked = new TreeMap<>(script.outputs());
+    unasked.keySet().removeAll(Pairs.of("--out", options.outputs).keySet());
+    client.outputsMovedBy(name, unasked).forEach((output, url) -> {
+      throw new IllegalArgumentException("%s is written to %s, but the script says %s. Choose with --out %1$s=URL".formatted(output, url, unasked.get(output)));
+    });
+  }
+
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
+    PipelineFile code = jar == null ? null : PipelineFile.of(jar);
+    if (code != null && !code.outputs().isEmpty()) {
+      refuseUnaskedMoves(client, code);
+    }
     return options.send(
-        jar,
+        code,
         change ->
             repair == null
                 ? client.upgrade(name, change.redirecting(redirected))

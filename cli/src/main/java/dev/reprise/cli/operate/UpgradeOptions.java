@@ -82,8 +82,7 @@ final class UpgradeOptions {
   }
 
   /** Sends the change, and then says what in a new jar could keep it from replaying. */
-  PipelineStatus send(@Nullable Path file, Request request) throws IOException {
-    PipelineFile code = file == null ? null : PipelineFile.of(file);
+  PipelineStatus send(@Nullable PipelineFile code, Request request) throws IOException {
     PipelineStatus status = request.send(change(code));
     if (code != null) {
       CheckCommand.warn(code.jar());

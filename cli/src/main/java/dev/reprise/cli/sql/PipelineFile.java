@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,12 @@ public record PipelineFile(
   /** The jar for an option that may have been left out. */
   public static @Nullable Path jarOf(@Nullable Path file) throws IOException {
     return file == null ? null : of(file).jar;
+  }
+
+  public PipelineFile withoutInputs(Set<String> names) {
+    Map<String, String> others = new TreeMap<>(inputs);
+    others.keySet().removeAll(names);
+    return new PipelineFile(jar, others, outputs, parallelism, epoch);
   }
 
   /** A script's URLs, with those from the command line in their place. */

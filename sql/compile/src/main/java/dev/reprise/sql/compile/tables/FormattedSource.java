@@ -62,7 +62,11 @@ final class FormattedSource implements RecordSource {
             TableFormats.ofValues(options, translation),
             layout.value(),
             NeededFields.by(scans));
-    keys = layout.keyRecord(options, translation);
+    boolean needsKeys = table.changes() == Table.Changes.UPSERTS || !layout.value().containsAll(layout.key());
+    keys = needsKeys ? layout.keyRecord(options, translation) : null;
+    if (!needsKeys && !layout.key().isEmpty()) {
+      options.ignore("key.");
+    }
     envelope =
         table.changes() == Table.Changes.RETRACTIONS
             ? new DebeziumEnvelope(rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata))

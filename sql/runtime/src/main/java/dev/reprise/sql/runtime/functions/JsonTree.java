@@ -47,26 +47,48 @@ public final class JsonTree {
   }
 
   public static String print(@Nullable Object value) {
-    return switch (value) {
-      case null -> "null";
-      case Atom atom -> atom.text;
-      case List<?> array -> array.stream().map(JsonTree::print).collect(joining(",", "[", "]"));
-      case Map<?, ?> object ->
-          object.entrySet().stream()
-              .map(it -> print(it.getKey()) + ":" + print(it.getValue()))
-              .collect(joining(",", "{", "}"));
-      default ->
-          value.toString().chars().mapToObj(JsonTree::escaped).collect(joining("", "\"", "\""));
-    };
+    return print(value, new StringBuilder()).toString();
   }
 
-  private static String escaped(int c) {
-    int special = ESCAPED.indexOf(c);
-    return special >= 0
-        ? "\\" + ESCAPES.charAt(special)
-        : c < ' '
-            ? "\\u" + HexFormat.of().withUpperCase().toHexDigits((char) c)
-            : String.valueOf((char) c);
+  private static StringBuilder print(@Nullable Object value, StringBuilder out) {
+    String comma = "";
+    switch (value) {
+      case null -> out.append("null");
+      case Atom atom -> out.append(atom.text);
+      case List<?> array -> {
+        out.append('[');
+        for (Object element : array) {
+          print(element, out.append(comma));
+          comma = ",";
+        }
+        out.append(']');
+      }
+      case Map<?, ?> object -> {
+        out.append('{');
+        for (Map.Entry<?, ?> member : object.entrySet()) {
+          print(member.getValue(), print(member.getKey(), out.append(comma)).append(':'));
+          comma = ",";
+        }
+        out.append('}');
+      }
+      default -> printString(value.toString(), out);
+    }
+    return out;
+  }
+
+  private static void printString(String text, StringBuilder out) {
+    out.append('"');
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c >= ' ' && c != '"' && c != '\\') {
+        out.append(c);
+      } else if (ESCAPED.indexOf(c) >= 0) {
+        out.append('\\').append(ESCAPES.charAt(ESCAPED.indexOf(c)));
+      } else {
+        out.append("\\u").append(HexFormat.of().withUpperCase().toHexDigits(c));
+      }
+    }
+    out.append('"');
   }
 
   private @Nullable Object value(int depth) {
