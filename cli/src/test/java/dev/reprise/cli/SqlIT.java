@@ -111,8 +111,23 @@ class SqlIT {
     }
     assertThat(shell.run("upgrade", "revenue", "revenue.sql", followed).exitedWith(2).err())
         .contains("another meaning", "COALESCE(discount, 0)");
-    shell.ok("upgrade", "revenue", "revenue.sql", followed, "--keep-state", "revenue-window", "--out=revenue=elsewhere");
-    assertThat(shell.run("upgrade", "revenue", "revenue.sql", followed).exitedWith(2).err()).contains("Choose with --out revenue=URL");
-    shell.ok("fork", "revenue", "copy", "revenue.sql", "--keep-state", "revenue-window", "--out=revenue=copy");
+    shell.ok(
+        "upgrade",
+        "revenue",
+        "revenue.sql",
+        followed,
+        "--keep-state",
+        "revenue-window",
+        "--out=revenue=elsewhere");
+    assertThat(shell.run("upgrade", "revenue", "revenue.sql", followed).exitedWith(2).err())
+        .contains("Choose with --out revenue=URL");
+    shell.ok(
+        "fork",
+        "revenue",
+        "copy",
+        "revenue.sql",
+        "--keep-state",
+        "revenue-window",
+        "--out=revenue=copy");
   }
 }

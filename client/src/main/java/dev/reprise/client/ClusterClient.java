@@ -273,10 +273,14 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** The present URL of each output that would go to another place under these URLs. */
-  public Map<String, String> outputsMovedBy(String name, Map<String, String> urls) throws IOException {
+  public Map<String, String> outputsMovedBy(String name, Map<String, String> urls)
+      throws IOException {
     Map<String, String> wanted = Urls.forNodes("output", urls);
     Map<String, String> moved = new TreeMap<>(history(name).version().submission().outputs());
-    moved.entrySet().removeIf(it -> OutputPlaces.areSame(it.getValue(), wanted.getOrDefault(it.getKey(), it.getValue())));
+    moved
+        .entrySet()
+        .removeIf(it ->
+            OutputPlaces.areSame(it.getValue(), wanted.getOrDefault(it.getKey(), it.getValue())));
     return moved;
   }
 

@@ -1,15 +1,15 @@
 package dev.reprise.cli.operate;
 
-import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.sql.PipelineFile;
-import java.util.TreeMap;
-import java.util.Map;
+import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,9 +60,13 @@ public final class UpgradeCommand extends ControlCommand {
   private void refuseUnaskedMoves(ClusterClient client, PipelineFile script) throws IOException {
     Map<String, String> unasked = new TreeMap<>(script.outputs());
     unasked.keySet().removeAll(Pairs.of("--out", options.outputs).keySet());
-    client.outputsMovedBy(name, unasked).forEach((output, url) -> {
-      throw new IllegalArgumentException("%s is written to %s, but the script says %s. Choose with --out %1$s=URL".formatted(output, url, unasked.get(output)));
-    });
+    client
+        .outputsMovedBy(name, unasked)
+        .forEach((output, url) -> {
+          throw new IllegalArgumentException(
+              "%s is written to %s, but the script says %s. Choose with --out %1$s=URL"
+                  .formatted(output, url, unasked.get(output)));
+        });
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.client.Upgrade;
 import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.reprise.cli.sql;
 
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

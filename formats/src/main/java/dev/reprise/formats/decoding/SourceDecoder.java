@@ -1,9 +1,9 @@
 package dev.reprise.formats.decoding;
 
-import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.json.BadLine;
 import dev.reprise.api.Format;
+import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.Rule;

@@ -3,6 +3,7 @@ package dev.reprise.sql.compile.stateful;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
@@ -27,7 +28,9 @@ final class CountedRows {
     Map<List<Integer>, List<Integer>> sharing = new LinkedHashMap<>();
     for (PlanStep.Call call : calls) {
       List<Integer> columns = List.copyOf(Rex.used(call.arguments()));
-      boolean takesNulls = TAKING_NULLS.contains(call.function()) && !call.ignoreNulls();
+      boolean takesNulls =
+          (TAKING_NULLS.contains(call.function()) || call.operator() instanceof UserAggregate)
+              && !call.ignoreNulls();
       List<String> terms = new ArrayList<>();
       if (call.filter() >= 0) {
         terms.add("Boolean.TRUE.equals(" + row.get("r", call.filter()) + ")");

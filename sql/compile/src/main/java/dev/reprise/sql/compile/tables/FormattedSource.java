@@ -62,7 +62,8 @@ final class FormattedSource implements RecordSource {
             TableFormats.ofValues(options, translation),
             layout.value(),
             NeededFields.by(scans));
-    boolean needsKeys = table.changes() == Table.Changes.UPSERTS || !layout.value().containsAll(layout.key());
+    boolean needsKeys =
+        table.changes() == Table.Changes.UPSERTS || !layout.value().containsAll(layout.key());
     keys = needsKeys ? layout.keyRecord(options, translation) : null;
     if (!needsKeys && !layout.key().isEmpty()) {
       options.ignore("key.");

@@ -44,7 +44,9 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
   }
 
   private String timestamps() {
-    return translation.source().member("timestamps", "private final TimestampReader # = new TimestampReader();");
+    return translation
+        .source()
+        .member("timestamps", "private final TimestampReader # = new TimestampReader();");
   }
 
   JavaValue write(JavaValue value) {

@@ -1,7 +1,5 @@
 package dev.reprise.sql.runtime.functions;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;

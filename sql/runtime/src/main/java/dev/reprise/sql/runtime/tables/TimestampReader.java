@@ -1,9 +1,11 @@
 package dev.reprise.sql.runtime.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.api.Replayable;
 import dev.reprise.sql.runtime.functions.Micros;
 import java.time.LocalDateTime;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * Reads timestamps as Flink's JSON and CSV have them. Most are in the same hour as the one before,
  * so it remembers that hour. One task owns each instance.
@@ -16,7 +18,24 @@ public final class TimestampReader {
   private static final int SECOND_END = SHAPE.indexOf('.');
 
   /** The microseconds that a digit in each place is worth, from the end of the hour on. */
-  private static final int[] WORTH = {0, 600_000_000, 60_000_000, 0, 10_000_000, 1_000_000, 0, 100_000, 10_000, 1000, 100, 10, 1, 0, 0, 0};
+  private static final int[] WORTH = {
+    0,
+    600_000_000,
+    60_000_000,
+    0,
+    10_000_000,
+    1_000_000,
+    0,
+    100_000,
+    10_000,
+    1000,
+    100,
+    10,
+    1,
+    0,
+    0,
+    0
+  };
 
   private static final byte[] LOWEST = SHAPE.substring(HOUR_END).getBytes(UTF_8);
   private static final byte[] HIGHEST = ":59:59.999999999".getBytes(UTF_8);
@@ -26,7 +45,9 @@ public final class TimestampReader {
   private long lastHour;
   private long lastMicros;
 
-  /** Reads {@code 2027-01-31 03:00:00.25}, with a space or a T. Digits past the sixth are dropped. */
+  /**
+   * Reads {@code 2027-01-31 03:00:00.25}, with a space or a T. Digits past the sixth are dropped.
+   */
   public long timestamp(String text) {
     return read(text, text.length(), "");
   }
@@ -63,11 +84,15 @@ public final class TimestampReader {
     for (int i = 0; i < HOUR_END; i++) {
       char found = text.charAt(i);
       char wanted = SHAPE.charAt(i);
-      if (wanted == '0' ? (found < '0' || found > '9') : (found != wanted && (wanted != ' ' || found != 'T'))) {
+      if (wanted == '0'
+          ? (found < '0' || found > '9')
+          : (found != wanted && (wanted != ' ' || found != 'T'))) {
         throw refusal(text, ending);
       }
     }
-    return Micros.of(LocalDateTime.of(pair(text, 0) * 100 + pair(text, 2), pair(text, 5), pair(text, 8), pair(text, 11), 0));
+    return Micros.of(
+        LocalDateTime.of(
+            pair(text, 0) * 100 + pair(text, 2), pair(text, 5), pair(text, 8), pair(text, 11), 0));
   }
 
   private static int pair(String text, int at) {
@@ -75,6 +100,7 @@ public final class TimestampReader {
   }
 
   private static IllegalArgumentException refusal(String text, String ending) {
-    return new IllegalArgumentException("'" + text + "' is not a timestamp such as 2027-01-31 03:00:00.25" + ending);
+    return new IllegalArgumentException(
+        "'" + text + "' is not a timestamp such as 2027-01-31 03:00:00.25" + ending);
   }
 }

@@ -2,8 +2,6 @@ package dev.reprise.sql.runtime.tables;
 
 import dev.reprise.sql.runtime.functions.Micros;
 import dev.reprise.sql.runtime.functions.TimeText;
-import java.time.LocalDate;
-import java.time.LocalTime;
 
 /** Times as Flink's JSON and CSV write them. */
 public final class WireTimes {

@@ -1,12 +1,14 @@
 package dev.reprise.sql.runtime.tables;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.reprise.sql.runtime.functions.Micros;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class TimestampReaderTest {
   @Test
   void itAgreesWithTheJdkWhateverCameBefore() {
@@ -15,7 +17,8 @@ class TimestampReaderTest {
     long micros = 0;
     for (int i = 0; i < 20_000; i++) {
       micros += random.nextLong() >> random.nextInt(16, 64);
-      char[] chars = WireTimes.writeTimestamp(micros, random.nextBoolean() ? ' ' : 'T').toCharArray();
+      char[] chars =
+          WireTimes.writeTimestamp(micros, random.nextBoolean() ? ' ' : 'T').toCharArray();
       assertThat(reader.instant(new String(chars) + "Z")).isEqualTo(micros);
       chars[random.nextInt(chars.length)] = "01369:-.x".charAt(random.nextInt(9));
       String damaged = new String(chars);

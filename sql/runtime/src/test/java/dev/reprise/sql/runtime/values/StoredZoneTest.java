@@ -1,12 +1,14 @@
 package dev.reprise.sql.runtime.values;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import java.util.Random;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StoredZoneTest {
   @Test
   void everyZoneComesBackWithItsOffsets() {
