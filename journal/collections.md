@@ -1,5 +1,7 @@
 # Lists, maps and many panes: one tree, stored as ordinary cells
 
+This is the first design. [maps.md](maps.md) has the later packed nodes, which are edited in place.
+
 ## The problem
 
 Appending to a huge list, or changing one entry of a huge map, must not rewrite it. A window of 3,600 panes must not

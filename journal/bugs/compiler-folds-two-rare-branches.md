@@ -17,4 +17,4 @@ Any code of this shape can go the same way, also a pipeline's own.
 **What failed.** We first suspected a shared buffer, and then the hash of a value near the end of its array. All three divergences were at a root with one new link, which pointed to the rare branch.
 Two small programs did not show it. It also needs `isEmpty` to be true elsewhere, but seldom. `CompiledTreeTest` has a sequence that failed in both of its runs with `-Xbatch`.
 
-**Fix.** The launcher passes `-XX:-SplitIfBlocks`, with which the old code was right too. `PartTree` also compares the length directly, since users' tests run it in JVMs of their own.
+**Fix.** The launcher passes `-XX:-SplitIfBlocks`, with which the old code was right too. `PartTree` also no longer has that shape, since users' tests run it in JVMs of their own.
