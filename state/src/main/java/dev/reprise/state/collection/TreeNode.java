@@ -271,7 +271,8 @@ final class TreeNode {
 
   /** Moves to the entry that ends at an offset, and puts its key together. */
   private ByteWriter readKeysUpTo(int offset) {
-    ByteWriter whole = key = key == null ? new ByteWriter() : key;
+    ByteWriter whole = key == null ? new ByteWriter() : key;
+    key = whole;
     end = keyUpTo < offset ? keyUpTo : first;
     if (end == first) {
       whole.clear();

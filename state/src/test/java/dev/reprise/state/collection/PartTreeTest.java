@@ -55,9 +55,8 @@ class PartTreeTest {
       }
       Written before = model.get(key);
       assertArrayEquals(before == null ? null : before.value, rest(tree.get(key)));
-      assertArrayEquals(
-          model.lowerKey(key),
-          tree.lower(PartTree.key(key), false) instanceof TreeNode at ? at.key() : null);
+      TreeNode lower = tree.lower(PartTree.key(key), false);
+      assertArrayEquals(model.lowerKey(key), lower == null ? null : lower.key());
       int choice = random.nextInt(20_000);
       if (choice < (step / 10_000 % 2 == 0 ? 14_000 : 4_000)) {
         var value = new byte[random.nextInt(valueBytes + 1)];
