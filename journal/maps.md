@@ -7,7 +7,7 @@ SQL also needed a map in the natural order of its keys. The plan was to give eac
 
 ## Method
 
-A scratch program drove one `KeyedTask` with 1 to 3 million events, with tracing on and two snapshots. Figures are CPU nanoseconds an event of the task's thread in the last warm pass, including the
+A scratch program drove one `KeyedTask` with 1 to 5 million events, with tracing on and two snapshots. Figures are CPU nanoseconds an event of the task's thread in the last warm pass, including the
 pipeline's own code. Builds that are compared ran at the same time on the same three cores. **The machine was overloaded,** with a load average of 24 to 100 on 32 cores. A lone cache miss took about 300 ns,
 and one build's passes differed by 10% or more. So only figures within one row compare. Every build gave the same sum of its results.
 
@@ -43,6 +43,7 @@ Cells won only where random writes to one huge map spill, since there a whole le
 | 1. An event copies a node into a buffer that is used again, edits it there, and writes back the changed range. A put after a get does not search. | 7,600 to 4,500 | | | Garbage fell from 9,100 to 700 bytes. No stored byte or hash changed. |
 | 2. Packed nodes of about 512 bytes, and no change for a timer that is set as it was | 3,430 to 3,020 | 1,540 to 1,420 | No gain | topn's memory fell from 50 to 17 MB, and its snapshot from 22 to 8 MB. |
 | 3. `PartPlaces`, which finds a part and touches all its lines without the index | 3,020 to 2,680 | 1,420 to 1,120 | 6,160 to 5,480 | |
+| 3a. Near places. A key's ids rise as its leaves come and go, so after some minutes its places were no longer the ones that its batch touched. Short runs had hidden that. | 2,600 to 2,400, on 5 million events | | | |
 | 4. A key's value is written only if it changed, a new key is added in one step, and longer values are touched ahead | No clear gain | | | Nor on join or on deduplication. |
 
 Editing the table's memory directly would spare the copy, which is under 1% of topn. But a failed event must leave no trace, and a part may be evicted in the middle of an event, so it would need an undo log.
@@ -63,6 +64,8 @@ A scan or an expiry that meets a cold leaf now fetches its siblings with it. In 
 |---|---|
 | Plain leaves of 512 bytes | topn went from 4,150 to 4,630, as its trees gained a level. Packing is what makes small leaves pay. |
 | [Touching a part's last address](paths/hints-of-parts.patch), and then using the index | No clear gain. The index's miss did not overlap the others, which is why `PartPlaces` checks its own guess and skips the index. |
+| Touching all of a small key's leaves at once | topn went from 2,400 to 2,550. |
+| Keeping 18 more methods from being inlined | Compiling took 3 to 18% less, and topn went from 1,990 to 2,280. |
 | CRC32 and CRC32C in place of wyhash for changed parts, in the same patch | No clear gain. |
 
 Step 1 also met [a bug in the JVM](bugs/compiler-folds-two-rare-branches.md). Its workaround cost nothing that could be seen: topn took 3,630 ns without it and 3,760 with it, sessions 370 and 370, and join 1,050 and 1,040.

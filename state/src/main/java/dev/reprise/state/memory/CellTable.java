@@ -37,6 +37,7 @@ public final class CellTable {
   /** The place of a key that may be in the overflow. It matches no key, and denies none. */
   private static final long UNKNOWN = MemoryEntry.nobody(Arena.global().allocate(64, 8).address());
 
+  private final MemoryBudget.Account account;
   private final SlotIndex index;
   private final Overflow overflow = new Overflow();
   private final EntryLog log;
@@ -54,6 +55,7 @@ public final class CellTable {
   private long touched;
 
   public CellTable(MemoryBudget.Account account) {
+    this.account = account;
     index = new SlotIndex(account);
     log = new EntryLog(account);
     partPlaces = new PartPlaces(log);
@@ -168,7 +170,7 @@ public final class CellTable {
   }
 
   public void notePart(long ownerHash, long id, int reference) {
-    partPlaces.note(ownerHash, id, reference, index.size());
+    partPlaces.note(ownerHash, id, reference, account.bytes());
   }
 
   /** Of the entries with this hash, the first to wake, or the lowest key among those. */

@@ -35,6 +35,7 @@ final class EntryLog {
   /** For each page number, how many pages with that number have been released. */
   private long[] serials = new long[4];
 
+  private long releases;
   private int deathCount;
   private int nextNumber = 1;
   private @Nullable Page dirtyTail;
@@ -70,6 +71,11 @@ final class EntryLog {
   /** While this stays the same, a reference that was an entry's still is. */
   long serial(int reference) {
     return serials[Page.number(reference)];
+  }
+
+  /** The sum of all serials. */
+  long releases() {
+    return releases;
   }
 
   Page page(int reference) {
@@ -183,6 +189,7 @@ final class EntryLog {
     cleanTail = page == cleanTail ? null : cleanTail;
     page.phase = Phase.RELEASED;
     serials[page.number]++;
+    releases++;
     freeNumbers.push(page.number);
     account.giveBack(page.address, page.size);
   }
