@@ -30,7 +30,7 @@ final class TraceCodec {
   private static final int OF_TIMERS = 10;
 
   /** The bit that marks an event's end, in each of four symbols. */
-  private static final long ENDS = Trace.END * 0x0001000100010001L;
+  private static final long ENDS = 0x8000_8000_8000_8000L;
 
   private final VaryingBits[] columns = {
     new VaryingBits(), new VaryingBits(), new VaryingBits(), new VaryingBits()
