@@ -25,8 +25,8 @@ final class Corpus {
 
   private static final String UNTIDY =
       """
-      CREATE TABLE untidy_%s (id INT, n INT, s STRING, p DECIMAL(4, 1), b BOOLEAN, ts TIMESTAMP(3), d DATE)
-        WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = '%1$s', '%1$s.ignore-parse-errors' = 'true')
+      CREATE TABLE untidy_FORMAT (id INT, n INT, s STRING, p DECIMAL(4, 1), b BOOLEAN, ts TIMESTAMP(3), d DATE)
+        WITH ('connector' = 'filesystem', 'path' = 'FOLDER', 'format' = 'FORMAT', 'FORMAT.ignore-parse-errors' = 'true')
       """;
 
   private Corpus() {}
@@ -48,7 +48,7 @@ final class Corpus {
     for (String format : List.of("json", "csv")) {
       Path folder =
           SampleTables.folderOf(dir.resolve(format), read("untidy." + format).lines().toList());
-      tables.add(UNTIDY.formatted(format, folder));
+      tables.add(UNTIDY.replace("FORMAT", format).replace("FOLDER", folder.toString()));
     }
     blocks("queries.sql")
         .forEach((name, text) -> {
