@@ -29,7 +29,7 @@ public final class TemporalJoins {
 
   /**
    * Gives each record with its key's latest version at or before its own time, once the watermark
-   * has reached that time. A {@link Weighted} version of weight -1 deletes the key from its time
+   * has reached that time. A {@code Weighted} version of weight -1 deletes the key from its time
    * on. A late record is counted, and is joined at once with the versions that are still kept.
    */
   public static <K, L, R, O> Flow<O> asOf(
