@@ -316,6 +316,9 @@ final class TreeNode {
   }
 
   long child() {
+    if (!hasEntry()) {
+      throw new Malformed("a collection has a node with no children");
+    }
     return value().readVarint();
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -140,6 +141,35 @@ class PartTreeTest {
     assertThat(tree.isAsLoaded()).isTrue();
     tree.remove(new byte[] {100});
     assertThat(tree.isAsLoaded()).isFalse();
+  }
+
+  @Test
+  void aDamagedNodeIsReportedOrReadWithinItsBounds() {
+    var random = new Random(1);
+    int reported = 0;
+    for (int round = 0; round < 4000; round++) {
+      var own = new CountedParts();
+      own.packs = round % 4 > 0;
+      var damaged = new PartTree(own);
+      for (int i = 0; i < 80; i++) {
+        damaged.put(new byte[] {1, 2, (byte) (7 * i)}, i, new byte[i % 20 == 0 ? 200 : 9]);
+      }
+      long id = random.nextLong(own.nextId);
+      byte[] part = own.parts.get(id);
+      part[random.nextInt(Math.min(40, part.length))] = (byte) random.nextInt();
+      own.parts.put(id, Arrays.copyOf(part, random.nextBoolean() ? part.length : round % 40));
+      try {
+        for (int i = 0; i < 256; i += 5) {
+          damaged.lower(PartTree.key(new byte[] {1, 2, (byte) i}), false);
+          damaged.remove(new byte[] {1, 2, (byte) i});
+          damaged.put(new byte[] {1, 2, (byte) i, 3}, i, new byte[40]);
+        }
+        damaged.expire(100);
+      } catch (Malformed _) {
+        reported++;
+      }
+    }
+    assertThat(reported).isGreaterThan(1000);
   }
 
   @Test
