@@ -63,6 +63,7 @@
       </plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.1</version>
         <executions>
           <execution>
             <phase>package</phase>
@@ -71,6 +72,7 @@
             </goals>
             <configuration>
               <outputFile>${project.build.directory}/ordinary-with-libraries.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
             </configuration>
           </execution>
         </executions>

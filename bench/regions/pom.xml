@@ -38,6 +38,7 @@
             </goals>
             <configuration>
               <outputFile>${project.build.directory}/parcel-eta-regions.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
               <artifactSet>
                 <includes>
                   <include>dev.reprise:parcel-eta</include>
