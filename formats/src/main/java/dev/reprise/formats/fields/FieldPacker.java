@@ -21,7 +21,7 @@ public final class FieldPacker {
   private static final int TRIAL_BYTES = 256 << 10;
 
   private static final int REST_BYTES = 64 * TRIAL_BYTES;
-  private static final Place[] NO_PLACES = {};
+  private static final FieldPlace[] NO_PLACES = {};
 
   private final @Nullable Syntax syntax;
 
@@ -29,7 +29,7 @@ public final class FieldPacker {
   private final int headerBytes;
 
   private final ByteWriter keys = new ByteWriter();
-  private @Nullable Place[] places = NO_PLACES;
+  private @Nullable FieldPlace[] places = NO_PLACES;
   private boolean on;
   private long restBytes;
   private long triedBytes;
@@ -95,13 +95,13 @@ public final class FieldPacker {
     pending = places.length == 0 ? 1 : 0;
     pendingBits = 1;
     if (places.length == 0) {
-      places = new Place[Place.COUNT];
+      places = new FieldPlace[FieldPlace.COUNT];
     }
     for (int field = 0, at = from, place = 0; field < count; field++) {
       int key = Unchecked.getByte(keys.array(), field) & 0xFF;
-      write(Place.of(places, place), key, record, at);
-      place = Place.after(place, key);
-      at += key & Place.LENGTH;
+      write(FieldPlace.of(places, place), key, record, at);
+      place = FieldPlace.after(place, key);
+      at += key & FieldPlace.LENGTH;
     }
     int end = (int) next + (pendingBits + 7) / 8;
     triedFields += count;
@@ -119,9 +119,9 @@ public final class FieldPacker {
     for (int at = from; at < to; ) {
       field = field == 0 ? fields.field(record, at, to) : field;
       int length = Math.abs(field);
-      int text = ~(field >> 31) & Place.TEXT;
-      if (length > Place.MAX_FIELD_BYTES || length > to - at) {
-        length = Math.min(Place.MAX_FIELD_BYTES, to - at);
+      int text = ~(field >> 31) & FieldPlace.TEXT;
+      if (length > FieldPlace.MAX_FIELD_BYTES || length > to - at) {
+        length = Math.min(FieldPlace.MAX_FIELD_BYTES, to - at);
         field -= Integer.signum(field) * length;
       } else {
         field = 0;
@@ -129,12 +129,12 @@ public final class FieldPacker {
       Unchecked.putByte(found, count++, length | text);
       at += length;
     }
-    found[(int) count - 1] |= (byte) Place.LAST;
+    found[(int) count - 1] |= (byte) FieldPlace.LAST;
     return (int) count;
   }
 
   /** Most fields fit their pattern, so each is written in that hope while it is compared. */
-  private void write(Place place, int key, byte[] record, int from) {
+  private void write(FieldPlace place, int key, byte[] record, int from) {
     FieldPattern pattern = place.byKey[key];
     if (pattern != null) {
       byte[] to = packed;
@@ -165,9 +165,9 @@ public final class FieldPacker {
     writeMisfit(place, key, record, from);
   }
 
-  private void writeMisfit(Place place, int key, byte[] record, int from) {
+  private void writeMisfit(FieldPlace place, int key, byte[] record, int from) {
     put((long) key << place.numberBits, place.numberBits + Byte.SIZE);
-    for (int at = 0, length = key & Place.LENGTH; at < length; at += STEP) {
+    for (int at = 0, length = key & FieldPlace.LENGTH; at < length; at += STEP) {
       int bytes = Math.min(STEP, length - at);
       put(LittleEndian.getPartialLong(record, from + at, bytes), Byte.SIZE * bytes);
     }

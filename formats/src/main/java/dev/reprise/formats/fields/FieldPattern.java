@@ -46,7 +46,7 @@ final class FieldPattern {
   /** Makes a field fit. A digit that has varied is expected to take every value. */
   void widen(byte[] field, int from) {
     long differing = (word(field, from) & constant) ^ values;
-    if (Place.isText(key)) {
+    if (FieldPlace.isText(key)) {
       differing |= ((((differing & NIBBLES) + NIBBLES) >>> 4) & ONES) * 0x0F;
     }
     varying |= differing;

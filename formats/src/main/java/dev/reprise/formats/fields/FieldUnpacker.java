@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives back the exact bytes of the records that a {@link FieldPacker} packed, in order. */
 public final class FieldUnpacker {
   private final ByteWriter record = new ByteWriter();
-  private @Nullable Place[] places = {};
+  private @Nullable FieldPlace[] places = {};
   private byte[] packed = {};
   private long bit;
   private long lastBit;
@@ -28,21 +28,24 @@ public final class FieldUnpacker {
     bit = 8L * in.position();
     lastBit = 8L * in.limit();
     if (take(1) == 1) {
-      places = new Place[Place.COUNT];
+      places = new FieldPlace[FieldPlace.COUNT];
     }
     check(places.length > 0);
     record.clear();
-    for (int place = 0, key = 0; key < Place.LAST; place = Place.after(place, key)) {
+    for (int place = 0, key = 0; key < FieldPlace.LAST; place = FieldPlace.after(place, key)) {
       check(record.size() < FieldPacker.MAX_RECORD_BYTES);
-      key = field(Place.of(places, place), record.reserve(Place.MAX_FIELD_BYTES + Long.BYTES));
-      record.size(record.size() + (key & Place.LENGTH));
+      key =
+          field(
+              FieldPlace.of(places, place),
+              record.reserve(FieldPlace.MAX_FIELD_BYTES + Long.BYTES));
+      record.size(record.size() + (key & FieldPlace.LENGTH));
     }
     in.position((int) Math.ceilDiv(bit, 8));
     return Bytes.of(record);
   }
 
   /** Puts a field after the record's end, and returns its key. */
-  private int field(Place place, byte[] to) {
+  private int field(FieldPlace place, byte[] to) {
     int number = (int) take(place.numberBits);
     if (number == 0) {
       return misfit(place, to);
@@ -57,9 +60,9 @@ public final class FieldUnpacker {
     return pattern.key;
   }
 
-  private int misfit(Place place, byte[] to) {
+  private int misfit(FieldPlace place, byte[] to) {
     int key = (int) take(Byte.SIZE);
-    for (int at = 0, length = key & Place.LENGTH; at < length; at += STEP) {
+    for (int at = 0, length = key & FieldPlace.LENGTH; at < length; at += STEP) {
       LittleEndian.putLong(to, record.size() + at, take(Byte.SIZE * Math.min(STEP, length - at)));
     }
     place.learn(key, to, record.size());

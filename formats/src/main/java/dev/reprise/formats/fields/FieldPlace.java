@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The patterns of the fields that have had one place in their records. */
-final class Place {
+final class FieldPlace {
   static final int COUNT = 256;
 
   /** A longer field is taken as several. */
@@ -33,10 +33,10 @@ final class Place {
     return ((place | ((key & TEXT) / TEXT * 7)) + 1) & (COUNT - 1);
   }
 
-  static Place of(@Nullable Place[] places, int index) {
-    Place place = places[index];
+  static FieldPlace of(@Nullable FieldPlace[] places, int index) {
+    FieldPlace place = places[index];
     if (place == null) {
-      place = new Place();
+      place = new FieldPlace();
       places[index] = place;
     }
     return place;
