@@ -63,8 +63,9 @@ final class CsvColumn {
 
   /** The same for a cell without quotes, of which the commonest need no string to be made. */
   void parse(byte[] array, int from, int to, ByteWriter out) {
-    Kind kind = field.shape().kind();
-    if (kind == Kind.STRING) {
+    Kind kind = held.kind();
+    if (kind == Kind.STRING && to > from) {
+      writePresent(out);
       Scalars.writeIndex(to - from, out);
       out.write(array, from, to - from);
       return;
@@ -76,6 +77,7 @@ final class CsvColumn {
       number = number * 10 + (array[at] - '0');
     }
     if (at == to && to > from) {
+      writePresent(out);
       out.writeZigzag(number);
     } else {
       parse(from == to ? null : Utf8.decode(array, from, to - from), out);
@@ -94,9 +96,7 @@ final class CsvColumn {
     if (value.isEmpty() && !hasEmptyValue) {
       throw new BadLine("it is empty; if it may be, declare it @Nullable or Optional");
     }
-    if (nullable() && field.shape().nullBranch() == 0) {
-      Scalars.writeIndex(1, out);
-    }
+    writePresent(out);
     switch (held.kind()) {
       case STRING -> Scalars.write(Kind.STRING, value, out);
       case LONG -> out.writeZigzag(whole(value, Long.MIN_VALUE, Long.MAX_VALUE));
@@ -120,6 +120,12 @@ final class CsvColumn {
         }
       }
       default -> text.parse(value, out);
+    }
+  }
+
+  private void writePresent(ByteWriter out) {
+    if (nullable() && field.shape().nullBranch() == 0) {
+      Scalars.writeIndex(1, out);
     }
   }
 

@@ -92,10 +92,13 @@ public final class ByteWriter {
       array[at] = (byte) value;
       return;
     }
-    byte[] rest = Arrays.copyOfRange(array, at + 1, size);
-    size = at;
-    writeVarint(value);
-    write(rest);
+    int more = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value)) / 7;
+    byte[] to = reserve(more);
+    System.arraycopy(to, at + 1, to, at + 1 + more, size - at - 1);
+    size += more;
+    for (int i = 0; i <= more; i++) {
+      to[at + i] = (byte) (value >>> (7 * i) | (i < more ? 0x80 : 0));
+    }
   }
 
   /** Writes a signed number as Avro does. */
