@@ -36,9 +36,28 @@ public final class ProtobufScreen {
   /** The parser refuses what is deeper. */
   private static final int MAX_DEPTH = 100;
 
-  private record Type(String name, Map<Integer, Field> fields, boolean isTime) {
-    Type(String name, Map<Integer, Field> fields) {
-      this(name, fields, name.equals("google.protobuf.Timestamp"));
+  private static final class Type {
+    final String name;
+    final boolean isTime;
+    final Map<Integer, Field> fields = new HashMap<>();
+
+    /** The same, for the low numbers that most fields have. */
+    private final @Nullable Field[] low = new Field[64];
+
+    Type(String name) {
+      this.name = name;
+      this.isTime = name.equals("google.protobuf.Timestamp");
+    }
+
+    void add(int number, Field field) {
+      fields.put(number, field);
+      if (number < low.length) {
+        low[number] = field;
+      }
+    }
+
+    @Nullable Field field(int number) {
+      return number < low.length ? low[number] : fields.get(number);
     }
   }
 
@@ -51,7 +70,7 @@ public final class ProtobufScreen {
       @Nullable Set<Integer> constants,
       boolean closed) {}
 
-  private static final Type UNKNOWN_GROUP = new Type("", Map.of());
+  private static final Type UNKNOWN_GROUP = new Type("");
 
   private final Map<String, Type> types = new HashMap<>();
   private final Type root;
@@ -84,7 +103,7 @@ public final class ProtobufScreen {
   }
 
   private Type type(Reflected descriptor) {
-    var type = new Type(descriptor.text("getFullName"), new HashMap<>());
+    var type = new Type(descriptor.text("getFullName"));
     Type known = types.putIfAbsent(type.name, type);
     if (known != null) {
       return known;
@@ -97,7 +116,7 @@ public final class ProtobufScreen {
                   .map(it -> it.number("getNumber"))
                   .collect(Collectors.toSet())
               : null;
-      type.fields.put(
+      type.add(
           field.number("getNumber"),
           new Field(
               field.text("getName"),
@@ -159,7 +178,7 @@ public final class ProtobufScreen {
       } else if (number == 0) {
         throw new Malformed("no field has the number 0");
       }
-      Field field = type.fields.get(number);
+      Field field = type.field(number);
       if (field != null && (field.wireType == wireType || isPacked(field, wireType))) {
         try {
           value(type, number, field, wireType, end, depth);
