@@ -18,7 +18,7 @@ public final class DecimalText {
     if (value <= 0) {
       return Long.toString(value).length();
     }
-    int least = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 >>> 12; // Times log 2.
+    int least = ((Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233) >>> 12; // Times log 2.
     return value < JsonOutput.POWERS[least] ? least : least + 1;
   }
 
