@@ -28,7 +28,7 @@ class FlatWitnessTest {
     Flat changed(Random random) {
       switch (random.nextInt(12)) {
         case 0 -> inherited++;
-        case 1 -> text = text == null ? "ab" : new StringBuilder(text).toString();
+        case 1 -> text = text == null ? "ab" : String.valueOf(text.toCharArray());
         case 2 -> hidden += 1L << 40;
         case 3 -> fraction = random.nextBoolean() ? -fraction : Double.NaN;
         case 4 -> small = random.nextBoolean() ? -small : Float.NaN;
