@@ -57,11 +57,13 @@ record PlaceSurvey(
     for (Epoch epoch : history.epochs()) {
       if (epoch.number() > history.published()) {
         for (String output : history.version(epoch.attempt()).submission().outputs().keySet()) {
-          places.add(
-              new Place(
-                  output,
-                  history.placeOf(epoch, output),
-                  history.destination(epoch, output).submission().code()));
+          if (epoch.number() > history.published(output)) {
+            places.add(
+                new Place(
+                    output,
+                    history.placeOf(epoch, output),
+                    history.destination(epoch, output).submission().code()));
+          }
         }
       }
     }

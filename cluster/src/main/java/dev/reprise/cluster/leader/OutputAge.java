@@ -137,6 +137,8 @@ final class OutputAge {
     String missed = null;
     if (behind != null) {
       missed = "the pipeline is behind its input";
+    } else if (awaited <= publisher.publishedPromptly(history) && age > targetMillis) {
+      missed = "an output has fallen behind the others";
     } else if (slowest != null && shortestEpochMillis() + slowest.delayMillis() > targetMillis) {
       missed =
           "an epoch takes up to %d ms to commit, and %d ms more to publish"

@@ -154,8 +154,13 @@ final class Publisher {
   Map<String, Long> lagging(History history) {
     Map<String, Long> found = new TreeMap<>();
     for (OutputPublisher each : outputs.values()) {
-      if (lag(history, each)
-          > (each.problem() == null && each.delay() == null ? EPOCHS_IN_FLIGHT : 0)) {
+      if (each.isGathering() && each.idle()) {
+        continue;
+      }
+      if (position(each.output) < history.lastEpoch()
+          && urls(history, position(each.output) + 1).containsKey(each.output)
+          && lag(history, each)
+              > (each.problem() == null && each.delay() == null ? EPOCHS_IN_FLIGHT : 0)) {
         found.put(each.output, position(each.output));
       }
     }

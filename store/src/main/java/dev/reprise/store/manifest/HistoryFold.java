@@ -4,7 +4,6 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch.Status;
 import dev.reprise.store.manifest.History.State;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -121,7 +120,7 @@ final class HistoryFold {
         snapshots,
         lateRecords,
         published,
-        Collections.unmodifiableList(epochs),
+        epochs,
         List.copyOf(holds),
         List.copyOf(crashes),
         lastEviction,

@@ -29,7 +29,7 @@ class EpochTableTest {
     EpochTable table = EpochTable.from(List.of());
     long last = 0;
     for (int round = 0; round < 16; round++) {
-      Status status = Status.values()[random.nextInt(4)];
+      Status status = List.of(Status.values()).get(random.nextInt(4));
       for (int i = random.nextInt(1, random.nextBoolean() ? 20 : 2_000); i > 0; i--) {
         plain.add(row(++last, status, random));
         table = table.plus(plain.getLast());

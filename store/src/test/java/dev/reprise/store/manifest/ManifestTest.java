@@ -327,6 +327,14 @@ class ManifestTest {
     }
   }
 
+  @Test
+  void aChangeThatTouchesNoEpochCopiesNone() throws IOException {
+    append(commit(1, 1), list(1));
+    List<Epoch> before = history.epochs();
+    append(new Entry.Published(1));
+    assertThat(history.epochs()).isSameAs(before);
+  }
+
   private Store counting(AtomicInteger reads) {
     return intercepted((method, _) -> {
       reads.addAndGet(method.getName().equals("read") ? 1 : 0);
