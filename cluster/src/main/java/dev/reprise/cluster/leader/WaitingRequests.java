@@ -14,7 +14,9 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Version;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,12 @@ final class WaitingRequests {
   private final MovePolicy moves;
   private final Supplier<@Nullable Attempt> attempt;
   private final List<OpenRequest> waiting = new ArrayList<>();
+
+  /**
+   * By the change that was proposed for each. Until that is decided it may land, even if the hold
+   * has meanwhile run out.
+   */
+  private final Map<Hold, Long> proposedHolds = new HashMap<>();
 
   WaitingRequests(
       Context context,
@@ -81,6 +89,7 @@ final class WaitingRequests {
   /** Only one at a time gets an entry, so that two that conflict take effect in turn. */
   void propose(ChangeDraft draft) {
     History history = draft.history();
+    proposedHolds.values().removeIf(change -> change <= history.change());
     for (OpenRequest question : waiting) {
       if (history.change() == 0
           && question.request() instanceof Request.Submit submit
@@ -93,6 +102,9 @@ final class WaitingRequests {
           && !(question.request() instanceof Request.Upgrade upgrade
               && moves.postpones(upgrade, attempt.get(), history))) {
         entries.forEach(draft::add);
+        if (question.request() instanceof Request.Keep keep) {
+          proposedHolds.put(keep.hold(), history.change() + 1);
+        }
         return;
       }
     }
@@ -292,7 +304,8 @@ final class WaitingRequests {
   private boolean keeps(History history, Hold hold) {
     return hold.untilMillis() > context.env.wallMillis()
         ? history.holds().contains(hold)
-        : history.holds().stream().noneMatch(hold::sameRange);
+        : history.holds().stream().noneMatch(hold::sameRange)
+            && proposedHolds.getOrDefault(hold, 0L) <= history.change();
   }
 
   /** Whether no epoch of the range is still to commit. */

@@ -16,6 +16,7 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class LifecycleTest {
@@ -189,6 +190,21 @@ class LifecycleTest {
     assertThat(rig.world.shared.has(told)).isTrue();
     // The last sweep may wait until the leader has had a rest.
     assertThat(rig.time.runUntil(() -> !rig.world.shared.has(told), 7_200_000)).isTrue();
+  }
+
+  @Test
+  void aHoldThatRunsOutAsItIsWrittenIsAnsweredOnlyAfterThat() {
+    Ledger ledger = rig.start("p", 2);
+    var orders = new Orders(rig.world, "p");
+    for (long millis = 1; millis <= 60; millis++) {
+      var answered = new AtomicBoolean();
+      orders.ask(
+          new Request.Keep("p", new Hold(0, 1, rig.wall() + millis), ledger.history().change()),
+          _ -> answered.set(true));
+      rig.timeUntil(answered::get);
+      rig.time.run(100);
+    }
+    assertThat(ledger.history().lastHold()).isPositive();
   }
 
   @Test
