@@ -14,7 +14,6 @@ import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.replay.verify.Verdict.Outcome;
 import java.io.ByteArrayOutputStream;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -81,7 +80,7 @@ class LargeStateTest {
     assertThat(entries)
         .hasSizeGreaterThan(100)
         .allMatch(it ->
-            it.get("key").decimalValue().equals(BigDecimal.valueOf(-it.get("value").asLong(), 2)))
+            it.get("key").decimalValue().unscaledValue().longValue() == -it.get("value").asLong())
         .isSortedAccordingTo(Comparator.comparing(it -> it.get("key").decimalValue()));
   }
 
