@@ -71,4 +71,5 @@ The SQL of each of the 35 pages of `ververica/flink-sql-cookbook` was run as one
 - `table.exec.state.ttl`, by the recorded clock, with all of a key's state expiring together.
 - Aggregates that are removed or reordered could keep their state, if each total were named by its own digest.
 - A user's accumulator is decoded and encoded as JSON for each row. A generated copy would be quicker.
-- A lookup join needs a connector that can be asked, such as JDBC.
+- Columns are pruned before steps are shared, so a view with a join runs once for each set of columns that is read from it. Pruning a shared step to the union would save that state, but an edit to one INSERT could then refuse the state of another.
+- A lookup in a database needs a connector that can be asked, such as JDBC.

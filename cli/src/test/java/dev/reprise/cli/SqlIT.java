@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,33 @@ class SqlIT {
         .content()
         .contains("SqlScript.read(\"revenue.sql\").type()");
     shell.ok("audit", "revenue");
+  }
+
+  /** There are enough lines for the source to learn their skeleton, and to log them by it. */
+  @Test
+  void linesThatNeedMendingAreCountedOnceAndReplay() throws Exception {
+    List<String> forms =
+        List.of(
+            "{\"n\":1,\"s\":\"a\"}",
+            "{\"n\":1.5,\"s\":{\"x\":1}}",
+            "{\"n\":99999999999,\"s\":\"a\"}",
+            "{\"n\":");
+    Files.write(
+        Files.createDirectory(dir.resolve("t")).resolve("lines"),
+        IntStream.range(0, 200_000).mapToObj(i -> forms.get(i % 100 < 4 ? i % 100 : 0)).toList());
+    Files.writeString(
+        dir.resolve("t.sql"),
+        """
+        CREATE TABLE t (n INT, s STRING, ts AS TO_TIMESTAMP_LTZ(0, 3), WATERMARK FOR ts AS ts)
+          WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json', 'json.ignore-parse-errors' = 'true');
+        CREATE TABLE o WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json')
+          AS SELECT COUNT(s) AS texts, SUM(n) AS total FROM t GROUP BY TUMBLE(ts, INTERVAL '1' DAY);
+        """);
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
+    shell.ok("submit", "t.sql", "--name", "t", "--wait");
+    assertThat(shell.ok("find", "t", "--match", "total").out())
+        .contains("{\"texts\":198000,\"total\":196000}");
+    shell.ok("audit", "t");
   }
 
   @Test

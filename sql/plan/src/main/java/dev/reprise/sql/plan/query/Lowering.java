@@ -73,7 +73,8 @@ final class Lowering {
       case LogicalSort it -> limit(it, origin);
       case Uncollect it when it.getInput() instanceof LogicalProject _ ->
           LateralLowering.alone(it, of(it.getInput(), origin), origin);
-      case SetOp it -> throw SqlRefused.unsupported(origin.place(), it.kind.sql);
+      case SetOp it ->
+          throw SqlRefused.unsupported(origin.place(), it.kind.sql + (it.all ? " ALL" : ""));
       default ->
           throw SqlRefused.unsupported(
               origin.place(),

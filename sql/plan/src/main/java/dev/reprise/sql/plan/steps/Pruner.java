@@ -37,8 +37,13 @@ public final class Pruner {
      * Names each expression that is aggregated after its result, so that a fix to it keeps its
      * name.
      */
-    PlanStep namedFor(List<PlanStep.Call> old) {
+    PlanStep namedFor(List<Integer> keys, List<PlanStep.Call> old) {
       List<String> names = new ArrayList<>(Calcs.names(step));
+      for (int i = 0; i < keys.size(); i++) {
+        if (Calcs.isGenerated(names.get(at(keys.get(i))))) {
+          names.set(at(keys.get(i)), "key_" + (i + 1));
+        }
+      }
       for (PlanStep.Call call : calls(old)) {
         String result =
             Calcs.isGenerated(call.result().name())
@@ -156,7 +161,7 @@ public final class Pruner {
         Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()));
         yield new Pruned(
             new PlanStep.Aggregate(
-                origin, in.namedFor(it.calls()), in.at(it.keys()), in.calls(it.calls())),
+                origin, in.namedFor(it.keys(), it.calls()), in.at(it.keys()), in.calls(it.calls())),
             Rex.range(0, width));
       }
       case PlanStep.WindowAggregate it -> {
@@ -164,7 +169,7 @@ public final class Pruner {
         yield new Pruned(
             new PlanStep.WindowAggregate(
                 origin,
-                in.namedFor(it.calls()),
+                in.namedFor(it.keys(), it.calls()),
                 it.window(),
                 in.at(it.time()),
                 in.at(it.keys()),
