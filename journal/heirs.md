@@ -1,0 +1,46 @@
+# Heirs, prepared moves and scaling
+
+## The problem
+
+At 60% of peak with 4 GB of state, release 0.4.0's output was stale for 18 s after a kill, 31 s after a silence, 12 s after an upgrade, 25 s after a drain, 48 s after a rescale and 67 s after a join (`bench/disturb.py`, one run each,
+on a quiet machine). A task that landed without its runs stopped the pipeline while two threads fetched them.
+
+## What was chosen
+
+| Question | Options | Choice |
+|---|---|---|
+| Who owns a task | A formula over seats and vacancies, as before; or a stored table | A table. A formula can't express uneven shares or heirs, and a new leader must find both. |
+| Neighbouring tasks on one node | All operators; or only keyed ones | Only keyed ones. With fewer partitions than tasks, neighbouring sources would put all reading on one node. |
+| How an heir learns its runs | It polls the manifest, as the experiment did; or the leader sends changes | Changes. Polling costs requests for every heir, and every heir would read every run's name. |
+| How an heir lets go | A message; or a lease | A lease. It also covers a dead leader and a restored store, with no more code. |
+| Keeping memory | Tell the node that the last barrier committed; or compare runs | Compare runs. A table that has not changed since a snapshot equals that snapshot, so no message can make it wrong. |
+| Keeping classes at a clean switch | | Not built. Replays load a pipeline's classes once for each attempt, so static constants that outlived an attempt would diverge. |
+| Silence | One shorter limit; or one that depends on the evidence | 1.5 s only for a busy live pipeline whose nodes have all been prompt, and only once for each process. |
+| A task's cost | `busy`; or time on a carrier | Time on a carrier. `busy` includes waiting for a core, so every task of a full node looks alike. |
+
+## Figures
+
+These are single runs on a shared machine whose other cores were fully loaded. They show the size of the gain, and no more. They include the short epochs after a restart, so the changes' gains were not measured apart.
+
+FIGURES
+
+Heirs' fetching took 2.5 of 79 processor seconds in the steady state, or 3%. That pipeline writes state unusually fast.
+
+## What went wrong
+
+- The controller at first always appointed the lost leader's heir. For small state that only spoils the balance, so it now does so above 32 MB.
+- Ties among heirs went to the first node, which in a wide pipeline would have been everyone's heir. Ties now go round, and a node inherits at most twice its own tasks.
+- Other random draws in the simulation showed an old bug. An election on a full store spent the manifest's reserve while no upload was failing, so the leader never put it back, and later could not write the change that frees space.
+- The balancer could move a pipeline just as its load soared, which delayed its spreading. Such a pipeline now does not count as measured.
+- Shrinking went in two steps, since the first readings of a calm spell had some of the load before it.
+
+## Left to try
+
+1. **Compiled code is now the stall.** After any switch, the first second runs at a fifth of the load or less, and a new process is worse. Keep the generated codecs and loops across attempts, by giving them a loader
+   with no static state. Or load the next attempt's classes while its nodes warm, and run a capture through them, which needs their static initializers' readings to be recorded for that attempt.
+2. Write the last commit and `AttemptStarted` as one change, and deploy while the old attempt runs. That is about 0.3 s on S3.
+3. Keep a survivor's clean pages across a rollback, and at a rescale keep a table whose range overlaps.
+4. A silent leader or controller still takes 4.5 s. Workers of a pressed attempt could tell the controller that they have stopped hearing the leader.
+5. With no heir, a task looks only 256 keys ahead, so few cold reads overlap where cold keys are rare. Gather up to a number of misses instead.
+6. Broadcast tables, followed folders' ledgers, and state that an upgrade rewrites are read from the store, and not from an heir.
+7. Let folders count their backlog, scale each operator by itself, and scale for tasks that wait on lookups.
