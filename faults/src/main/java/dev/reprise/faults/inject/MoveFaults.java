@@ -55,7 +55,6 @@ final class MoveFaults {
     int next = stage.otherParallelism();
     var manifest = new Manifest(stage.cluster.store(), stage.ledger.name());
     History known = manifest.read();
-    stage.strike(List.of());
     var rescale =
         new FutureTask<>(() -> {
           stage.rescale(next);
