@@ -35,7 +35,9 @@ final class ScalePolicy {
   /** Until its code has been compiled, any attempt looks strained. */
   private static final long WARM_UP_MILLIS = 8_000;
 
-  private static final long BEHIND_MILLIS = 2_000;
+  /** Any sooner, the workload would still have some of the calm before the backlog. */
+  private static final long BEHIND_MILLIS = 5_000;
+
   private static final long STRAINED_MILLIS = 30_000;
 
   /** A pipeline that has to grow again after shrinking waits twice as long the next time. */
@@ -160,7 +162,7 @@ final class ScalePolicy {
       choose(width, Math.clamp(width, least, most), "its bounds say");
     } else if (now - startedAt < WARM_UP_MILLIS) {
       calmSince = now;
-    } else if (now - easyAt >= (behind ? BEHIND_MILLIS : STRAINED_MILLIS)) {
+    } else if (strained && (now - keptUpAt >= BEHIND_MILLIS || now - easyAt >= STRAINED_MILLIS)) {
       calmSince = now;
       String load =
           "its input needs %d%% of what its tasks can do"
@@ -185,7 +187,10 @@ final class ScalePolicy {
       decision = hot + " has a hot key or partition, which more tasks would not share";
     } else if (width >= most) {
       decision = load + ", but it may have no more";
-    } else if (next <= width || (width >= nodes.size() && busiestNode(work) > STRAINED)) {
+    } else if (next <= width
+        || (width >= nodes.size()
+            && busiestNode(work) > STRAINED
+            && busiestOperator(work) <= STRAINED)) {
       decision = load + ", but the cluster has no more cores";
     } else {
       regrets = context.now() - shrunkAt < calmMillis() ? regrets + 1 : 0;
