@@ -96,6 +96,15 @@ public final class Placement {
     }
   }
 
+  /**
+   * As {@link #suspect}, for a node that was given up early. If the controller still hears it after
+   * the full wait, it was only paused, and may have its work back.
+   */
+  public void setAside(Member member, long now) {
+    letDown.add(member);
+    bans.putIfAbsent(member, new Ban(now + Context.SILENCE_MILLIS, 0));
+  }
+
   public void suspect(Member member, long now) {
     letDown.add(member);
     bans.values().removeIf(ban -> now > ban.until + LONGEST_BAN_MILLIS);
@@ -145,11 +154,6 @@ public final class Placement {
         .limit(most)
         .map(Map.Entry::getValue)
         .toList();
-  }
-
-  /** The other nodes that have joined in the last minute. */
-  public List<Member> newcomers(long now) {
-    return others(now).filter(node -> now - joinedAt.getOrDefault(node, now) < 60_000).toList();
   }
 
   /** All the nodes that take work. */

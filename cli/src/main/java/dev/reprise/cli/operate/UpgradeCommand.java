@@ -20,8 +20,8 @@ import picocli.CommandLine.Parameters;
     name = "upgrade",
     description = {
       "Run new code or settings on a pipeline's state.",
-      "The old code commits nothing more. A change that the state would not survive is refused,"
-          + " and the pipeline carries on."
+      "The old code has 5 s to commit a last epoch. A change that the state would not survive is"
+          + " refused, and the pipeline carries on."
     },
     sortOptions = false,
     footer = {

@@ -112,7 +112,6 @@ final class Attempt {
 
   private boolean hurried;
   private boolean overloaded;
-  private boolean pressed;
   private long stopBy = Long.MAX_VALUE;
 
   /** The epoch that a purge waits for, and when it is rolled back instead. */
@@ -408,10 +407,11 @@ final class Attempt {
         gauges(),
         context.env.monotonicMillis());
     weighedAt = now;
-    pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
+    boolean pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
     Member stopped = pressed ? liveness.stopped() : null;
-    if (stopped != null) {
-      giveUp(stopped);
+    if (stopped != null && phase != Phase.OVER) {
+      context.placement.setAside(stopped, now);
+      fail(stopped + " has gone silent");
     }
     if (phase != Phase.OVER && (pressed || now - steeredAt >= BEAT_MILLIS)) {
       steer();
@@ -598,11 +598,6 @@ final class Attempt {
     } else {
       context.placement.suspect(member, context.now());
     }
-  }
-
-  /** Whether it is so busy with live input that any stall takes long to work off. */
-  boolean isPressed() {
-    return pressed;
   }
 
   /** Whether it failed because its nodes were too busy to answer. */

@@ -62,8 +62,6 @@ public final class MovePolicy {
   /** After so many attempts that committed nothing, capacity matters more than warm disks. */
   private static final int FRUITLESS_ATTEMPTS = 2;
 
-  private static final String MORE_NODES = "more nodes became available";
-
   private enum Haste {
     /** Nobody waits for it. */
     LEISURELY,
@@ -295,12 +293,6 @@ public final class MovePolicy {
       preparation.tick(history, target);
     } else if (seater.anyFit(history)) {
       targetRoster = context.roster().version();
-      if (reason.why.equals(MORE_NODES) && attempt.isPressed()) {
-        speeds.begin(
-            context.placement.newcomers(context.now()).stream()
-                .filter(it -> !attempt.members().contains(it))
-                .toList());
-      }
       Seating seating =
           switch (reason.way) {
             case INHERITED -> seater.warmest(history, plan, width(plan));
@@ -334,9 +326,7 @@ public final class MovePolicy {
     } else if (context.placement.couldSpread(pipeline, width(plan), nodes.size(), now)) {
       return outgrownAttempt == attempt.number()
           ? new Reason("it outgrew one node", Haste.AWAITED, Way.BEST)
-          : new Reason(MORE_NODES, Haste.LEISURELY, Way.BEST);
-    } else if (speeds.endsBeginning(nodes, now)) {
-      return new Reason("its new nodes were ready for a full share", Haste.LEISURELY, Way.BEST);
+          : new Reason("more nodes became available", Haste.LEISURELY, Way.BEST);
     } else if (measured() && !nodes.contains(context.self)) {
       return new Reason("its leader's node had none of its tasks", Haste.LEISURELY, Way.BEST);
     }

@@ -4,11 +4,9 @@ import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,42 +30,19 @@ final class SpeedPolicy {
   private static final long FIRST_REST_MILLIS = 15_000;
   private static final long LONGEST_REST_MILLIS = 600_000;
 
-  /** A process that has compiled nothing yet would hold the whole pipeline to its pace. */
-  private static final double BEGINNERS_SPEED = 0.1;
-
-  private static final long BEGINNING_MILLIS = 25_000;
-
   /** A better seating, and the node that it relieves. */
   record Shift(Seating seating, Member relieved) {}
 
   private final Map<Member, Double> speeds = new HashMap<>();
   private long number;
-  private Set<Member> beginners = Set.of();
-  private long startedAt;
   private long evenAt;
   private long restUntil;
   private int shifts;
-  private long beganIn;
   private @Nullable Shift shift;
 
   /** The cores of average speed that a node is worth, as of the last shift. */
   double capacity(Member node) {
-    return node.cores()
-        * (beginners.contains(node) ? BEGINNERS_SPEED : speeds.getOrDefault(node, 1.0));
-  }
-
-  /** Gives these nodes the least share that there is, until {@link #endsBeginning}. */
-  void begin(Collection<Member> cold) {
-    beginners = Set.copyOf(cold);
-  }
-
-  /** Whether some of an attempt's nodes were beginners, and are now ready for a full share. */
-  boolean endsBeginning(List<Member> nodes, long now) {
-    if (now - startedAt >= BEGINNING_MILLIS && nodes.stream().anyMatch(beginners::contains)) {
-      beginners = Set.of();
-      beganIn = number;
-    }
-    return beganIn == number;
+    return node.cores() * speeds.getOrDefault(node, 1.0);
   }
 
   /** Once there is one, it stands until the attempt ends. */
@@ -78,12 +53,8 @@ final class SpeedPolicy {
   void observe(long attempt, @Nullable Workload work, long now) {
     if (attempt != number) {
       number = attempt;
-      startedAt = now;
       shift = null;
       evenAt = now + WARM_UP_MILLIS;
-    }
-    if (work != null && work.seating().nodes().stream().anyMatch(beginners::contains)) {
-      evenAt = now;
     }
     if (shift != null || now < evenAt) {
       return;

@@ -149,19 +149,6 @@ class AdaptingTest {
   }
 
   @Test
-  void aNewProcessJoinsABusyPipelineWithASmallShareFirst() {
-    start(1, 8, 0.6);
-
-    rig.world.addNode();
-
-    rig.timeUntil(() -> ledger.history().attempt() == 2);
-    assertThat(ledger.history().seats().owners().get("count")).containsOnlyOnce(1);
-    assertThat(rig.timeUntil(() -> input.peak() > 1.9)).isBetween(20_000L, 30_000L);
-    rig.time.run(100_000);
-    assertThat(ledger.history().attempt()).isEqualTo(3);
-  }
-
-  @Test
   void aSickNodeThatIsOnlySlowCausesNoRollback() {
     start(4, 4, 0.4);
     worker().illness = Illness.SLOW_PROCESSOR;
@@ -179,7 +166,7 @@ class AdaptingTest {
     node.pause();
     assertThat(rig.timeUntil(() -> ledger.history().attempt() == 2)).isLessThan(2_000);
     node.resume();
-    rig.timeUntil(() -> ledger.history().nodes().size() == 4);
+    assertThat(rig.timeUntil(() -> ledger.history().nodes().size() == 4)).isLessThan(6_000);
     long attempt = ledger.history().attempt();
     rig.time.run(100_000);
 
