@@ -18,6 +18,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.state.SnapshotReader;
 import dev.reprise.store.Json;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -261,7 +262,10 @@ class FieldsTest {
     refuses(flow -> flow.expireAfter(Duration.ZERO), "can't expire");
     refuses(
         flow -> flow.keeping(StateField.sortedMap("m", Period.class, Long.class)),
-        "sorted map m: period can't be sorted");
+        "sorted map m are of Period: this type can't be sorted");
+    refuses(
+        flow -> flow.keeping(StateField.sortedMap("m", URI.class, Long.class)),
+        "URI has a compareTo");
     refuses(
         flow -> flow.keeping(StateField.sortedMap("m", Backwards.class, Long.class)),
         "Backwards has a compareTo");

@@ -30,7 +30,7 @@ public final class SortKeys {
   private SortKeys(Shape shape) {
     this.shape = shape;
     var parts = new HashSet<Shape>();
-    check(shape, shape.toString(), parts);
+    check(shape, "this type", parts);
     hasScales = parts.stream().anyMatch(part -> part.kind() == Kind.DECIMAL);
   }
 

@@ -32,6 +32,8 @@ public enum Rule {
   SPREAD_IN_LINE(5),
   /** A record that is still needed is made again, where release 0.4.0 copied it by reflection. */
   REMAKING(5),
+  /** An iterator of a list or a map can remove an entry, and a map's entry can be set. */
+  ITERATOR_EDITS(5),
   /** A new list, map or other tree has packed nodes. Only the bytes of state show it. */
   PACKED_TREES(5),
   /** All that a task writes to one output takes one route, and so stays in order. */

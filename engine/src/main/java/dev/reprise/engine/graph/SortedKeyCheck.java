@@ -2,6 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.StateField;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.SortKeys;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -20,7 +21,9 @@ final class SortedKeyCheck {
       refuseOwnOrder(map.keyType(), new HashSet<>());
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "in the keys of the sorted map " + map.name() + ": " + e.getMessage(), e);
+          "the keys of the sorted map %s are of %s: %s"
+              .formatted(map.name(), map.keyType().getSimpleName(), e.getMessage()),
+          e);
     }
   }
 
@@ -33,7 +36,7 @@ final class SortedKeyCheck {
     } else if (type instanceof Class<?> array && array.isArray()) {
       refuseOwnOrder(array.componentType(), seen);
     } else if (type instanceof Class<?> own
-        && !own.getPackageName().startsWith("java.")
+        && Kind.ofScalar(own) == null
         && !own.isEnum()
         && seen.add(own)) {
       if (Comparable.class.isAssignableFrom(own)) {
@@ -42,7 +45,9 @@ final class SortedKeyCheck {
                 + " has a compareTo, which state can't call. Use a record without one, whose"
                 + " components are what it compares, in that order");
       }
-      for (Class<?> at = own; at != null; at = at.getSuperclass()) {
+      for (Class<?> at = own;
+          at != null && !at.getPackageName().startsWith("java.");
+          at = at.getSuperclass()) {
         for (Field field : at.getDeclaredFields()) {
           if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0) {
             refuseOwnOrder(field.getGenericType(), seen);

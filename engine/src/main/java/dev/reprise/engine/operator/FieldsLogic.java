@@ -111,6 +111,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
             .add(timers);
       } else {
         collections.add(trees.getLast());
+        if (!slot.follows(Rule.ITERATOR_EDITS)) {
+          trees.getLast().makeIteratorsReadOnly();
+        }
         if (slot.follows(Rule.EMPTIED_LISTS)) {
           trees.getLast().keepCountUntilLoaded();
         }

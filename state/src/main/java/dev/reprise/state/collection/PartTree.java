@@ -48,6 +48,7 @@ public final class PartTree {
   private int nodeBytes = NODE_BYTES;
   private boolean byTime;
   private boolean keepsCount;
+  private boolean iteratorsEdit = true;
   private int mostValueBytes = MAX_ENTRY_BYTES;
   private long size;
   private long appended;
@@ -88,6 +89,15 @@ public final class PartTree {
   /** Has appends go on counting if it is emptied, so that an open cursor sees them. */
   public void keepCountUntilLoaded() {
     keepsCount = true;
+  }
+
+  /** Has its iterators and their entries refuse changes, as those of release 0.4.0 did. */
+  public void makeIteratorsReadOnly() {
+    iteratorsEdit = false;
+  }
+
+  boolean iteratorsEdit() {
+    return iteratorsEdit;
   }
 
   /**

@@ -76,14 +76,17 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
   }
 
   private Map.Entry<K, V> entry(TreeNode found) {
-    return entry(found.keyReader(), found.value());
+    return Map.entry(decodeKey(found.keyReader()), values.decode(found.value()));
   }
 
-  private Map.Entry<K, V> entry(ByteReader sortKey, ByteReader value) {
+  private Map.Entry<K, V> iterated(ByteReader sortKey, ByteReader value) {
+    return IteratedEntry.of(this, tree, decodeKey(sortKey), values.decode(value));
+  }
+
+  private K decodeKey(ByteReader sortKey) {
     bytes.clear();
     sortKeys.decode(sortKey, bytes);
-    K key = keys.decode(new ByteReader().reset(bytes.array(), 0, bytes.size()));
-    return Map.entry(key, values.decode(value));
+    return keys.decode(new ByteReader().reset(bytes.array(), 0, bytes.size()));
   }
 
   private Map.@Nullable Entry<K, V> entryOrNull(@Nullable TreeNode found) {
@@ -207,7 +210,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
-      return new TreeCursor<>(tree, from, to, backwards, SortedMapView.this::entry);
+      return new TreeCursor<>(tree, from, to, backwards, SortedMapView.this::iterated);
     }
 
     @Override

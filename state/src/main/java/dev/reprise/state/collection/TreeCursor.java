@@ -20,6 +20,10 @@ final class TreeCursor<T> implements Iterator<T> {
   private final ByteWriter key = new ByteWriter();
   private final ByteWriter value = new ByteWriter();
 
+  /** The key of the entry that was last taken. */
+  private final ByteWriter taken = new ByteWriter();
+
+  private boolean removable;
   private boolean started;
   private boolean waiting;
   private @Nullable TreeNode leaf;
@@ -66,7 +70,21 @@ final class TreeCursor<T> implements Iterator<T> {
       throw new NoSuchElementException();
     }
     waiting = false;
+    removable = true;
+    copy(reader(key), taken);
     return decoder.apply(reader(key), reader(value));
+  }
+
+  @Override
+  public void remove() {
+    if (!tree.iteratorsEdit()) {
+      Iterator.super.remove();
+    }
+    if (!removable) {
+      throw new IllegalStateException("call next before each remove");
+    }
+    removable = false;
+    tree.remove(taken);
   }
 
   private static ByteReader reader(ByteWriter bytes) {

@@ -128,7 +128,8 @@ public final class Views {
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
       return new TreeCursor<>(
-          tree, (key, value) -> Map.entry(keys.decode(key), values.decode(value)));
+          tree,
+          (key, value) -> IteratedEntry.of(this, tree, keys.decode(key), values.decode(value)));
     }
   }
 

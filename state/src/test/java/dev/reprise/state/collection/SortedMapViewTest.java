@@ -3,10 +3,16 @@ package dev.reprise.state.collection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.reprise.api.ListState;
+import dev.reprise.api.MapState;
 import dev.reprise.api.SortedMapState;
+import dev.reprise.api.StateField;
 import dev.reprise.data.codec.Codecs;
 import java.math.BigDecimal;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -35,6 +41,34 @@ class SortedMapViewTest {
             BigDecimal.class,
             () -> BigDecimal.valueOf(random.nextInt(-900, 900), 1).setScale(random.nextInt(1, 4)))
         .run();
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void iteratorsOfOtherCollectionsEditThemUnlessAnOldReleaseIsReplayed() {
+    var list =
+        (ListState<Long>) Views.of(StateField.list("l", Long.class), new PartTree(parts), () -> 0);
+    var tree = new PartTree(parts);
+    var map =
+        (MapState<Long, Long>) Views.of(StateField.map("m", Long.class, Long.class), tree, () -> 0);
+    for (long i = 0; i < 3; i++) {
+      list.add(i);
+      map.put(i, i);
+    }
+    for (Iterator<?> each : List.of(list.iterator(), map.iterator())) {
+      each.next();
+      each.next();
+      each.remove();
+    }
+    map.iterator().next().setValue(9L);
+    assertThat(list).containsExactly(0L, 2L);
+    assertThat(map).containsExactly(Map.entry(0L, 9L), Map.entry(2L, 2L));
+
+    tree.makeIteratorsReadOnly();
+    var old = map.iterator();
+    Map.Entry<Long, Long> entry = old.next();
+    assertThrows(UnsupportedOperationException.class, () -> entry.setValue(1L));
+    assertThrows(UnsupportedOperationException.class, old::remove);
   }
 
   private final class Trial<K extends Comparable<K>> {
@@ -111,9 +145,18 @@ class SortedMapViewTest {
       for (var next = expected.firstEntry();
           next != null;
           next = expected.higherEntry(next.getKey())) {
-        assertEquals(next, actual.next());
-        if (random.nextInt(20) == 0) {
-          change();
+        Map.Entry<K, Integer> entry = actual.next();
+        assertEquals(next, entry);
+        switch (random.nextInt(40)) {
+          case 0, 1 -> change();
+          case 2 -> assertEquals(model.put(next.getKey(), 7), entry.setValue(7));
+          case 3 -> {
+            assertEquals(expected.higherKey(next.getKey()) != null, actual.hasNext());
+            actual.remove();
+            model.remove(next.getKey());
+            assertThrows(IllegalStateException.class, actual::remove);
+          }
+          default -> {}
         }
       }
       assertFalse(actual.hasNext());
