@@ -1,5 +1,6 @@
 package dev.reprise.sql.oracle;
 
+import java.util.regex.Pattern;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -10,7 +11,14 @@ import java.util.List;
  * @param forFlink the query that Flink is asked, which differs only where Flink can't run ours
  */
 record Question(String name, List<String> before, String query, String forFlink) {
-  Question(String name, List<String> before, String query) {
+  /** Leaves out the tables that nothing mentions, since Flink is slow to create each. */
+Question {
+  String all = String.join(" ", before) + " " + query + " " + forFlink;
+  before = before.stream().filter(it -> !it.startsWith("CREATE TABLE ")
+      || Pattern.compile("(FROM|JOIN|TABLE|LIKE|,)\\s+" + it.split(" ", 4)[2] + "\\b").matcher(all.replace(it, "")).find()).toList();
+}
+
+Question(String name, List<String> before, String query) {
     this(name, before, query, query);
   }
 
