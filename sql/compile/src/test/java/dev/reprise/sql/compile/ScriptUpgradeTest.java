@@ -61,7 +61,16 @@ class ScriptUpgradeTest {
   }
 
   @Test
-  void stateOutlivesNewNamesFiltersAndResults() {
+void totalsOutliveAColumnsNotNull() {
+  String script = BIDS + "SELECT COUNT(price), AVG(price) FROM bid";
+  try (var test = TestPipeline.of(SqlScript.of(script.replace("price INT", "price INT NOT NULL")))) {
+    test.sendLines("bid", BID).upgrade(SqlScript.of(script));
+    assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[2, 30]");
+  }
+}
+
+@Test
+void stateOutlivesNewNamesFiltersAndResults() {
     try (var test =
         running(
             "SELECT item, SUM(price) AS total, COUNT(DISTINCT bidder) FROM bid GROUP BY item")) {

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
@@ -111,8 +112,9 @@ final class TemporalJoinTranslator {
   }
 
   private static String timed(String keyed, RowFlow flow, int time, long delay) {
-    return "new TemporalJoins.Timed<>(%s, %s, r -> Micros.toMillis(%s) + %dL)"
-        .formatted(keyed, flow.row().token(), flow.row().get("r", time), delay);
+    String why = "a deletion in a versioned table has no time; for upsert-kafka, put the WATERMARK on a column that is METADATA FROM 'timestamp'";
+return "new TemporalJoins.Timed<>(%s, %s, r -> Micros.toMillis(Objects.requireNonNull(%s, %s)) + %dL)"
+        .formatted(keyed, flow.row().token(), flow.row().get("r", time), JavaSource.quote(why), delay);
   }
 
   private static SqlRefused notVersioned() {
