@@ -220,6 +220,8 @@ s LIKE '%o%'
 s LIKE '___ß%'
 s NOT LIKE 'a%,'
 s LIKE w
+s LIKE '%\_x%'
+s LIKE '%x\%y_z'
 num SIMILAR TO '(3|4)[0-9]%'
 s NOT SIMILAR TO '[[:upper:]]_l+o.%'
 s LIKE '%!%%' ESCAPE '!'
