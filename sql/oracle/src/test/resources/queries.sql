@@ -213,8 +213,10 @@ ON a.k = b.k AND a.window_start = b.window_start AND a.window_end = b.window_end
 SELECT t.id, r.p FROM t LEFT JOIN r FOR SYSTEM_TIME AS OF t.ts ON t.k = r.k
 
 -- temporal-join-with-a-view
-CREATE VIEW latest AS SELECT k, n, ts FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts DESC) AS r FROM u) WHERE r = 1;
-SELECT t.id, l.n FROM t JOIN latest FOR SYSTEM_TIME AS OF t.ts AS l ON t.k = l.k AND t.n + t.k < l.n
+CREATE VIEW latest AS SELECT k, n, ts FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts DESC) AS place FROM r) WHERE place = 1;
+SELECT t.id, l.n FROM t JOIN latest FOR SYSTEM_TIME AS OF t.ts AS l ON t.k = l.k AND t.n <> l.n
+-- Flink is asked:
+SELECT t.id, l.n FROM t JOIN r FOR SYSTEM_TIME AS OF t.ts AS l ON t.k = l.k AND t.n <> l.n
 
 -- lookup-join
 SELECT a.id, f.id FROM clocked a LEFT JOIN f FOR SYSTEM_TIME AS OF a.pt ON MOD(a.id, 5) = f.k AND a.s = f.s

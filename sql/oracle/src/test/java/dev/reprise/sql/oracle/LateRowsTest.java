@@ -21,6 +21,7 @@ class LateRowsTest {
       CREATE TABLE t (k INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts - INTERVAL '1' HOUR)
         WITH ('connector' = 'filesystem', 'path' = 'in', 'format' = 'csv');
       CREATE TABLE u LIKE t;
+      CREATE VIEW latest AS SELECT * FROM u QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts DESC) = 1;
       CREATE TABLE versions (PRIMARY KEY (k) NOT ENFORCED) LIKE t;
       CREATE TABLE answer (a BIGINT, b BIGINT) WITH ('connector' = 'filesystem', 'path' = 'out', 'format' = 'csv');
       INSERT INTO answer
@@ -108,7 +109,18 @@ class LateRowsTest {
     }
   }
 
-  private static TestPipeline start(String query) {
+  @Test
+void aViewOfLatestRowsKeepsAVersionThatANewerOneOvertook() {
+  String query = """
+      SELECT t.ms, v.ms FROM t JOIN latest FOR SYSTEM_TIME AS OF t.ts AS v ON t.k = v.k
+      """;
+  try (var test = start(query)) {
+    send(test, "u", 9000, 2000, 1000);
+    assertThat(send(test, "t", 9000, 1500)).containsExactly("1500,1000");
+  }
+}
+
+private static TestPipeline start(String query) {
     return TestPipeline.of(SqlScript.of(TABLES + query));
   }
 

@@ -1,5 +1,9 @@
 package dev.reprise.sql.compile.stateful;
 
+import java.math.BigDecimal;
+import dev.reprise.sql.plan.steps.Calcs;
+import org.apache.calcite.rex.RexNode;
+import dev.reprise.sql.plan.types.SqlTypes;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -37,7 +41,7 @@ final class TemporalJoinTranslator {
     if (key == null) {
       throw notVersioned();
     }
-    RowFlow right = t.upserts(step.right(), key);
+    RowFlow right = versions(step.right(), key, t);
     int rightTime =
         Rex.range(0, right.row().fields().size()).stream()
             .filter(it -> right.has(it, TimeRole.EVENT_TIME))
@@ -84,7 +88,27 @@ final class TemporalJoinTranslator {
         .withRoles(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0)), null);
   }
 
-  private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
+  /**
+ * A view of each key's last row is replaced by all the rows beneath it. The deduplication would drop
+ * a version that is on time, if a newer one happened to arrive first.
+ */
+private static RowFlow versions(PlanStep table, Set<Integer> key, Translation t) {
+  PlanStep.Calc calc = table instanceof PlanStep.Calc it ? it : new PlanStep.Calc(table.origin(), table, Rex.TRUE, Rex.columns(table.fields()), Calcs.names(table));
+  if (!(calc.input() instanceof PlanStep.Rank rank) || rank.last() != 1 || rank.order().size() != 1 || !rank.order().getFirst().descending()
+      || !rank.partition().containsAll(Rex.used(List.of(calc.condition())))) {
+    return t.upserts(table, key);
+  }
+  List<RexNode> columns = PlanStep.concat(Rex.columns(rank.input().fields()), List.of(SqlTypes.REX.makeBigintLiteral(BigDecimal.ONE)));
+  PlanStep ranked = Calcs.project(rank.origin(), rank.input(), columns, Calcs.names(rank));
+  RowFlow all = t.translate(Calcs.of(calc.origin(), ranked, calc.condition(), calc.values(), calc.names()));
+  int time = calc.values().stream().map(Rex::column).toList().indexOf(rank.order().getFirst().column());
+  if (all.updates() || !all.has(time, TimeRole.EVENT_TIME)) {
+    throw notVersioned();
+  }
+  return all.withRoles(Map.of(time, all.role(time)), null);
+}
+
+private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
     if (!isFixed(step.right())) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
