@@ -33,6 +33,9 @@ In Flink 2.3, where its batch mode or a count of the input agrees with Reprise:
 - A top-N with an offset, on updating input, retracts rows that it never gave.
 - A window whose argument is a `UNION ALL` reads one branch, in both modes.
 
+Testing on a cluster found two faults that the oracle could not. An upgrade that dropped a `NOT NULL` added a count to the totals, which began at zero, so their layout no longer depends on that.
+A temporal join with a deduplicating view lost versions that arrived out of order, just as Flink's does, so it now takes the rows beneath the view.
+
 A wrong guess: that Flink and Calcite 1.42 could not share a JVM. Flink's planner has a class loader of its own, and only Janino clashed.
 
 ## Speed

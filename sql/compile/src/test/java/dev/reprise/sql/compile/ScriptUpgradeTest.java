@@ -62,10 +62,10 @@ class ScriptUpgradeTest {
 
   @Test
 void totalsOutliveAColumnsNotNull() {
-  String script = BIDS + "SELECT COUNT(price), AVG(price) FROM bid";
+  String script = BIDS + "SELECT SUM(price), AVG(price) FROM bid";
   try (var test = TestPipeline.of(SqlScript.of(script.replace("price INT", "price INT NOT NULL")))) {
     test.sendLines("bid", BID).upgrade(SqlScript.of(script));
-    assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[2, 30]");
+    assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[60, 30]");
   }
 }
 

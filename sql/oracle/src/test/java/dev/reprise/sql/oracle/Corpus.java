@@ -33,6 +33,10 @@ final class Corpus {
 
   /** Writes the tables into a folder, and returns the questions about them. */
   static List<Question> questions(Path dir) throws IOException {
+return Stream.concat(expressions(dir).stream(), queries(dir).stream()).toList();
+}
+
+static List<Question> expressions(Path dir) throws IOException {
     List<Question> questions = new ArrayList<>();
     Path values = SampleTables.folderOf(dir.resolve("v"), read("values.jsonl").lines().toList());
     List<String> setup =
@@ -44,7 +48,12 @@ final class Corpus {
                 new Question(
                     name, setup, text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v")))));
 
-    List<String> tables = new ArrayList<>(SampleTables.write(dir, 1));
+    return questions;
+}
+
+static List<Question> queries(Path dir) throws IOException {
+List<Question> questions = new ArrayList<>();
+List<String> tables = new ArrayList<>(SampleTables.write(dir, 1));
     for (String format : List.of("json", "csv")) {
       Path folder =
           SampleTables.folderOf(dir.resolve(format), read("untidy." + format).lines().toList());

@@ -1,0 +1,15 @@
+package dev.reprise.sql.oracle;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Named;
+
+class FlinkExpressionsTest extends FlinkComparison {
+  @TempDir static Path tables;
+
+  static Stream<Named<Question>> questions() throws IOException {
+    return named(Corpus.expressions(tables));
+  }
+}
