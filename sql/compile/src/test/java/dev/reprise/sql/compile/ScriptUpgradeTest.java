@@ -61,16 +61,17 @@ class ScriptUpgradeTest {
   }
 
   @Test
-void totalsOutliveAColumnsNotNull() {
-  String script = BIDS + "SELECT SUM(price), AVG(price) FROM bid";
-  try (var test = TestPipeline.of(SqlScript.of(script.replace("price INT", "price INT NOT NULL")))) {
-    test.sendLines("bid", BID).upgrade(SqlScript.of(script));
-    assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[60, 30]");
+  void totalsOutliveAColumnsNotNull() {
+    String script = BIDS + "SELECT SUM(price), AVG(price) FROM bid";
+    try (var test =
+        TestPipeline.of(SqlScript.of(script.replace("price INT", "price INT NOT NULL")))) {
+      test.sendLines("bid", BID).upgrade(SqlScript.of(script));
+      assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[60, 30]");
+    }
   }
-}
 
-@Test
-void stateOutlivesNewNamesFiltersAndResults() {
+  @Test
+  void stateOutlivesNewNamesFiltersAndResults() {
     try (var test =
         running(
             "SELECT item, SUM(price) AS total, COUNT(DISTINCT bidder) FROM bid GROUP BY item")) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The written queries and expressions. In both files, a block begins with a comment that names it.
@@ -33,10 +34,10 @@ final class Corpus {
 
   /** Writes the tables into a folder, and returns the questions about them. */
   static List<Question> questions(Path dir) throws IOException {
-return Stream.concat(expressions(dir).stream(), queries(dir).stream()).toList();
-}
+    return Stream.concat(expressions(dir).stream(), queries(dir).stream()).toList();
+  }
 
-static List<Question> expressions(Path dir) throws IOException {
+  static List<Question> expressions(Path dir) throws IOException {
     List<Question> questions = new ArrayList<>();
     Path values = SampleTables.folderOf(dir.resolve("v"), read("values.jsonl").lines().toList());
     List<String> setup =
@@ -49,11 +50,11 @@ static List<Question> expressions(Path dir) throws IOException {
                     name, setup, text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v")))));
 
     return questions;
-}
+  }
 
-static List<Question> queries(Path dir) throws IOException {
-List<Question> questions = new ArrayList<>();
-List<String> tables = new ArrayList<>(SampleTables.write(dir, 1));
+  static List<Question> queries(Path dir) throws IOException {
+    List<Question> questions = new ArrayList<>();
+    List<String> tables = new ArrayList<>(SampleTables.write(dir, 1));
     for (String format : List.of("json", "csv")) {
       Path folder =
           SampleTables.folderOf(dir.resolve(format), read("untidy." + format).lines().toList());

@@ -3,8 +3,8 @@ package dev.reprise.sql.oracle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.io.TempDir;
 
 class FlinkExpressionsTest extends FlinkComparison {
   @TempDir static Path tables;

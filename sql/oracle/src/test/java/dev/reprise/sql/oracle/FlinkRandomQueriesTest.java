@@ -1,12 +1,12 @@
 package dev.reprise.sql.oracle;
 
-import java.util.ArrayList;
 import java.io.IOException;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.io.TempDir;
 
 class FlinkRandomQueriesTest extends FlinkComparison {
   @TempDir static Path tables;

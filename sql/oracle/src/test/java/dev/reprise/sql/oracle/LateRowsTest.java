@@ -110,17 +110,18 @@ class LateRowsTest {
   }
 
   @Test
-void aViewOfLatestRowsKeepsAVersionThatANewerOneOvertook() {
-  String query = """
-      SELECT t.ms, v.ms FROM t JOIN latest FOR SYSTEM_TIME AS OF t.ts AS v ON t.k = v.k
-      """;
-  try (var test = start(query)) {
-    send(test, "u", 9000, 2000, 1000);
-    assertThat(send(test, "t", 9000, 1500)).containsExactly("1500,1000");
+  void aViewOfLatestRowsKeepsAVersionThatANewerOneOvertook() {
+    String query =
+        """
+        SELECT t.ms, v.ms FROM t JOIN latest FOR SYSTEM_TIME AS OF t.ts AS v ON t.k = v.k
+        """;
+    try (var test = start(query)) {
+      send(test, "u", 9000, 2000, 1000);
+      assertThat(send(test, "t", 9000, 1500)).containsExactly("1500,1000");
+    }
   }
-}
 
-private static TestPipeline start(String query) {
+  private static TestPipeline start(String query) {
     return TestPipeline.of(SqlScript.of(TABLES + query));
   }
 

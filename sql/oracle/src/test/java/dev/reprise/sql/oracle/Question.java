@@ -1,8 +1,8 @@
 package dev.reprise.sql.oracle;
 
-import java.util.regex.Pattern;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One query for both engines.
@@ -12,13 +12,19 @@ import java.util.List;
  */
 record Question(String name, List<String> before, String query, String forFlink) {
   /** Leaves out the tables that nothing mentions, since Flink is slow to create each. */
-Question {
-  String all = String.join(" ", before) + " " + query + " " + forFlink;
-  before = before.stream().filter(it -> !it.startsWith("CREATE TABLE ")
-      || Pattern.compile("(FROM|JOIN|TABLE|LIKE|,)\\s+" + it.split(" ", 4)[2] + "\\b").matcher(all.replace(it, "")).find()).toList();
-}
+  Question {
+    String all = String.join(" ", before) + " " + query + " " + forFlink;
+    before =
+        before.stream()
+            .filter(it ->
+                !it.startsWith("CREATE TABLE ")
+                    || Pattern.compile("(FROM|JOIN|TABLE|LIKE|,)\\s+" + it.split(" ", 4)[2] + "\\b")
+                        .matcher(all.replace(it, ""))
+                        .find())
+            .toList();
+  }
 
-Question(String name, List<String> before, String query) {
+  Question(String name, List<String> before, String query) {
     this(name, before, query, query);
   }
 

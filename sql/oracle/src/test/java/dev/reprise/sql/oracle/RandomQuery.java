@@ -25,7 +25,8 @@ final class RandomQuery {
   static Question draw(Path dir, long seed) throws IOException {
     RandomQuery drawing = new RandomQuery(seed);
     String query = drawing.any(2 + drawing.random.nextInt(2));
-    // Flink's streaming top 1 fails to retract the rows that it replaces. Only its batch mode takes this form.
+    // Flink's streaming top 1 fails to retract the rows that it replaces. Only its batch mode takes
+    // this form.
     String forFlink = query.replace("place <= 1", "place <= 2 AND MOD(place, 2) = 1");
     return new Question(
         "seed-" + seed, SampleTables.write(dir.resolve("tables-" + seed), seed), query, forFlink);

@@ -66,8 +66,13 @@ record AggregateFunctions(
     };
   }
 
-  /** What is kept must not depend on whether a column is NOT NULL, since an upgrade may change that. */
-private Slot count() { return arguments.isEmpty() && call.filter() < 0 ? totals.rows() : totals.counter("count_" + number, counts);
+  /**
+   * What is kept must not depend on whether a column is NOT NULL, since an upgrade may change that.
+   */
+  private Slot count() {
+    return arguments.isEmpty() && call.filter() < 0
+        ? totals.rows()
+        : totals.counter("count_" + number, counts);
   }
 
   private Function<RowClass, JavaValue> sum() {

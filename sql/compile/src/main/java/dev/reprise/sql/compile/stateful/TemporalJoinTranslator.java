@@ -1,23 +1,23 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.math.BigDecimal;
-import dev.reprise.sql.plan.steps.Calcs;
-import org.apache.calcite.rex.RexNode;
-import dev.reprise.sql.plan.types.SqlTypes;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.calcite.rex.RexNode;
 
 /**
  * Translates a join FOR SYSTEM_TIME AS OF: by event time with versions, and by processing time with
@@ -89,26 +89,38 @@ final class TemporalJoinTranslator {
   }
 
   /**
- * A view of each key's last row is replaced by all the rows beneath it. The deduplication would drop
- * a version that is on time, if a newer one happened to arrive first.
- */
-private static RowFlow versions(PlanStep table, Set<Integer> key, Translation t) {
-  PlanStep.Calc calc = table instanceof PlanStep.Calc it ? it : new PlanStep.Calc(table.origin(), table, Rex.TRUE, Rex.columns(table.fields()), Calcs.names(table));
-  if (!(calc.input() instanceof PlanStep.Rank rank) || rank.last() != 1 || rank.order().size() != 1 || !rank.order().getFirst().descending()
-      || !rank.partition().containsAll(Rex.used(List.of(calc.condition())))) {
-    return t.upserts(table, key);
+   * A view of each key's last row is replaced by all the rows beneath it. The deduplication would
+   * drop a version that is on time, if a newer one happened to arrive first.
+   */
+  private static RowFlow versions(PlanStep table, Set<Integer> key, Translation t) {
+    PlanStep.Calc calc =
+        table instanceof PlanStep.Calc it
+            ? it
+            : new PlanStep.Calc(
+                table.origin(), table, Rex.TRUE, Rex.columns(table.fields()), Calcs.names(table));
+    if (!(calc.input() instanceof PlanStep.Rank rank)
+        || rank.last() != 1
+        || rank.order().size() != 1
+        || !rank.order().getFirst().descending()
+        || !rank.partition().containsAll(Rex.used(List.of(calc.condition())))) {
+      return t.upserts(table, key);
+    }
+    List<RexNode> columns =
+        PlanStep.concat(
+            Rex.columns(rank.input().fields()),
+            List.of(SqlTypes.REX.makeBigintLiteral(BigDecimal.ONE)));
+    PlanStep ranked = Calcs.project(rank.origin(), rank.input(), columns, Calcs.names(rank));
+    RowFlow all =
+        t.translate(Calcs.of(calc.origin(), ranked, calc.condition(), calc.values(), calc.names()));
+    int time =
+        calc.values().stream().map(Rex::column).toList().indexOf(rank.order().getFirst().column());
+    if (all.updates() || !all.has(time, TimeRole.EVENT_TIME)) {
+      throw notVersioned();
+    }
+    return all.withRoles(Map.of(time, all.role(time)), null);
   }
-  List<RexNode> columns = PlanStep.concat(Rex.columns(rank.input().fields()), List.of(SqlTypes.REX.makeBigintLiteral(BigDecimal.ONE)));
-  PlanStep ranked = Calcs.project(rank.origin(), rank.input(), columns, Calcs.names(rank));
-  RowFlow all = t.translate(Calcs.of(calc.origin(), ranked, calc.condition(), calc.values(), calc.names()));
-  int time = calc.values().stream().map(Rex::column).toList().indexOf(rank.order().getFirst().column());
-  if (all.updates() || !all.has(time, TimeRole.EVENT_TIME)) {
-    throw notVersioned();
-  }
-  return all.withRoles(Map.of(time, all.role(time)), null);
-}
 
-private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
+  private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
     if (!isFixed(step.right())) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
@@ -136,9 +148,12 @@ private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translat
   }
 
   private static String timed(String keyed, RowFlow flow, int time, long delay) {
-    String why = "a deletion in a versioned table has no time; for upsert-kafka, put the WATERMARK on a column that is METADATA FROM 'timestamp'";
-return "new TemporalJoins.Timed<>(%s, %s, r -> Micros.toMillis(Objects.requireNonNull(%s, %s)) + %dL)"
-        .formatted(keyed, flow.row().token(), flow.row().get("r", time), JavaSource.quote(why), delay);
+    String why =
+        "a deletion in a versioned table has no time; for upsert-kafka, put the WATERMARK on a"
+            + " column that is METADATA FROM 'timestamp'";
+    return "new TemporalJoins.Timed<>(%s, %s, r -> Micros.toMillis(Objects.requireNonNull(%s, %s)) + %dL)"
+        .formatted(
+            keyed, flow.row().token(), flow.row().get("r", time), JavaSource.quote(why), delay);
   }
 
   private static SqlRefused notVersioned() {
