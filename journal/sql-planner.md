@@ -42,6 +42,8 @@ The first version had two holes, which its own tests found:
 - An operator with no state yet was not checked. With its filter loosened, it would have been sent a retraction of a row that it never had. Retractions are now checked against the sender's state.
 - Stored rows are matched by their fields' names. Swapping two aliases kept the meaning, and would have swapped the stored values. A column that is only passed on now keeps its source's name, and the names of computed ones are part of the digest.
 
+Another model's testing found a third. Dropping NOT NULL from a summed column kept the meaning, but gave the total a count that started at zero. So the fields of the stored state must now be the same too, which also guards against a later release's layout.
+
 Anonymous columns were first shown in `trace` as their expression's text. A fix then renamed the field that it fixed, and `replay` showed one field gone and another added. They are now named after the aggregate that takes them.
 
 ## Start-up

@@ -1,7 +1,12 @@
 package dev.reprise.runtime.planning;
 
 import dev.reprise.api.internal.Scripted;
+import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String> kept) {
   /** Why the new version can't carry on from the old one, or null if it can. */
-  @Nullable String refusal() {
+  @Nullable String refusal(Plan before, Plan after) {
     for (Scripted.Part part : is.parts()) {
       Scripted.Part old =
           was.parts().stream()
@@ -21,7 +26,11 @@ record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String>
               .findAny()
               .orElse(null);
       String updater = part.updatedBy().stream().filter(atRisk::contains).findFirst().orElse(null);
-      if (old != null && !old.meaning().equals(part.meaning()) && atRisk.contains(part.name())) {
+      if (old != null
+          && !part.output()
+          && atRisk.contains(part.name())
+          && !(old.meaning().equals(part.meaning())
+              && storedFields(before, part).equals(storedFields(after, part)))) {
         return ("%1$s can't carry on from its snapshot, since it or its input has another"
                 + " meaning.\n"
                 + "  was: %2$s\n"
@@ -43,5 +52,27 @@ record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String>
       }
     }
     return null;
+  }
+
+  /**
+   * One meaning can be stored in several ways, and a field that only the new way has would start
+   * empty.
+   */
+  private static List<String> storedFields(Plan plan, Scripted.Part operator) {
+    return paths(StateUpgrade.parse(plan.operator(operator.name()).stateSchema())).toList();
+  }
+
+  /** No type of a script is recursive. */
+  private static Stream<String> paths(Schema schema) {
+    return switch (schema.getType()) {
+      case RECORD ->
+          schema.getFields().stream()
+              .flatMap(field -> paths(field.schema()).map(rest -> "." + field.name() + rest));
+      case UNION -> schema.getTypes().stream().flatMap(ScriptMeanings::paths);
+      case ARRAY -> paths(schema.getElementType());
+      case MAP -> paths(schema.getValueType());
+      case NULL -> Stream.empty();
+      default -> Stream.of("");
+    };
   }
 }

@@ -130,7 +130,7 @@ public final class StateMeaningCheck {
   /** What the records show against the new version's taking over the snapshots, or null. */
   public @Nullable String refusal() throws IOException {
     if (scripts != null) {
-      return scripts.refusal();
+      return scripts.refusal(was.plan, is.plan);
     }
     for (Plan.Operator operator : was.plan.operators()) {
       String refusal = atRisk.contains(operator.name()) ? unfit(operator) : null;

@@ -3,8 +3,11 @@ package dev.reprise.sql.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.junit.TestPipeline;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +108,37 @@ class ScriptUpgradeTest {
     try (var test = running(query.formatted("a", "b"))) {
       assertThatThrownBy(() -> test.upgrade(SqlScript.of(BIDS + query.formatted("b", "a"))))
           .hasMessageContaining("can't carry on");
+    }
+  }
+
+  record Sum(long sum) {}
+
+  record CountedSum(long count, long sum) {}
+
+  /** Stands for one script, as two releases may compile it. */
+  record Stored<S>(Class<S> type, S value) implements PipelineDefinition, Scripted {
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline
+          .read("in", String.class)
+          .untimed()
+          .keyBy(it -> it)
+          .process("total", type, String.class, (_, state, _) -> state.set(value));
+    }
+
+    @Override
+    public List<Part> parts() {
+      return List.of(new Part("total", false, "SUM", "the same", List.of(), ""));
+    }
+  }
+
+  @Test
+  void oneMeaningThatIsStoredInAnotherWayIsRefused() {
+    try (var test = TestPipeline.of(() -> new Stored<>(Sum.class, new Sum(1)))) {
+      test.send("in", "a");
+      assertThatThrownBy(
+              () -> test.upgrade(() -> new Stored<>(CountedSum.class, new CountedSum(1, 1))))
+          .hasMessageContaining("another meaning");
     }
   }
 

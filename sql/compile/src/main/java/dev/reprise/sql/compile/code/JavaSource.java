@@ -1,7 +1,9 @@
 package dev.reprise.sql.compile.code;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.hash.Hashing;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -70,7 +72,15 @@ public final class JavaSource {
    * one.
    */
   public String member(String prefix, String text) {
-    return members.computeIfAbsent(text, _ -> prefix + members.size());
+    return members.computeIfAbsent(text, _ -> prefix + digest(text));
+  }
+
+  /**
+   * A name that follows from the text outlives edits elsewhere, so that an upgrade need not rewrite
+   * state.
+   */
+  private static String digest(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 12);
   }
 
   /** Adds a static field, and returns its name. Tasks share it, so its value must never change. */
