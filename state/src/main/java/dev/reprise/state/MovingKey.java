@@ -14,6 +14,9 @@ final class MovingKey implements CellRewrite.PartMap {
 
   private final KeyedState state;
   private Cell head;
+  private boolean cameWithParts;
+
+  // Of every part that has been set, some more than once.
   private long[] ids = NONE;
   private int count;
 
@@ -25,8 +28,7 @@ final class MovingKey implements CellRewrite.PartMap {
   /** Takes the key's own cell, or one of its parts. */
   void add(StoredCell cell) {
     if (PartKeys.isPart(cell)) {
-      ids = count < ids.length ? ids : Arrays.copyOf(ids, 2 * count + 1);
-      ids[count++] = PartKeys.id(cell);
+      cameWithParts = true;
       select();
       set(PartKeys.id(cell), cell.value());
     } else {
@@ -35,9 +37,7 @@ final class MovingKey implements CellRewrite.PartMap {
   }
 
   void finish(CellRewrite rewrite) {
-    if (count > 0) {
-      select();
-    }
+    select();
     state.put(rewrite.apply(head, this));
   }
 
@@ -47,16 +47,20 @@ final class MovingKey implements CellRewrite.PartMap {
 
   @Override
   public byte @Nullable [] get(long id) {
-    return count == 0 ? null : state.readPart(id);
+    return state.readPart(id);
   }
 
   @Override
   public boolean isEmpty() {
-    return count == 0;
+    return !cameWithParts;
   }
 
   @Override
   public void set(long id, byte @Nullable [] bytes) {
+    if (bytes != null) {
+      ids = count < ids.length ? ids : Arrays.copyOf(ids, 2 * count + 1);
+      ids[count++] = id;
+    }
     state.writePart(id, bytes);
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.manifest.Run;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -21,6 +23,40 @@ class SnapshotCopyTest {
     var bytes = new byte[1_500];
     new Random(2 * id + version).nextBytes(bytes);
     return bytes;
+  }
+
+  /** A replay rewrites whole cells, so it must come to the same. */
+  @Test
+  void aRewriteMayAddPartsEvenToAKeyThatHadNone(@TempDir Path cache) throws Exception {
+    CellRewrite rewrite =
+        (head, parts) -> {
+          var random = new Random(31L * head.key()[0] << 20);
+          int seen = Boolean.hashCode(parts.isEmpty());
+          for (int i = 0; i < 4; i++) {
+            long id = random.nextInt(6);
+            parts.set(id, random.nextInt(4) == 0 ? null : part(id, head.key()[0]));
+            seen = 31 * seen + Arrays.hashCode(parts.get(random.nextInt(6)));
+          }
+          parts.retain(random.longs(5, 0, 6).sorted().toArray());
+          return new Cell(head.key(), new byte[] {(byte) seen}, head.wake());
+        };
+    var store = new MemoryStore();
+    try (var engine = new StateEngine(store, cache, 4 * MIB, 64 * MIB);
+        KeyedState before = StateRig.open(engine, List.of());
+        KeyedState after = StateRig.open(engine, List.of())) {
+      for (byte key = 0; key < 100; key++) {
+        before.put(new Cell(new byte[] {key}, new byte[] {8}, 7));
+        LongStream.range(0, key % 3).forEach(id -> before.writePart(id, part(id, 0)));
+      }
+      var old = new SnapshotReader(store, StateRig.KEY_GROUPS, before.snapshot(1).get());
+      List<Cell> expected = new ArrayList<>();
+      old.forEach(cell -> expected.add(rewrite.apply(cell)));
+
+      old.copyTo(after, rewrite);
+
+      assertThat(new SnapshotReader(store, StateRig.KEY_GROUPS, after.snapshot(2).get()))
+          .containsExactlyElementsOf(expected);
+    }
   }
 
   /** The key is larger than the state's memory, and is never joined into one cell. */
