@@ -34,8 +34,10 @@ record Token(String lead, String name, Sort sort, String text, List<Token> insid
 
   /** Null unless the line has its line feed, and is an object with nothing before it. */
   static @Nullable Token of(byte[] text, LineCursor cursor) {
-    byte[] line = Arrays.copyOf(text, text.length + 1 + LineCursor.PADDING);
-    line[text.length] = '\n';
+    if (text.length == 0 || text[text.length - 1] != '\n') {
+      return null;
+    }
+    byte[] line = Arrays.copyOf(text, text.length + LineCursor.PADDING);
     try {
       if (line[0] != '{' || skipSpace(line, cursor.matchAny(line, 0)) != text.length - 1) {
         return null;

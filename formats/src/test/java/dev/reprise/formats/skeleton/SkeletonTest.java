@@ -275,6 +275,34 @@ class SkeletonTest {
     assertThat(rigs.getFirst().packedBytes).isLessThan(rigs.getLast().packedBytes);
   }
 
+  @Test
+  void nothingIsLearnedFromWhatFollowsAValue() {
+    for (int stray : new int[] {0, 1, 2, '\t', '\r', '7', 'x', '}', 0xFF}) {
+      var random = new Random(stray);
+      var rig = new Rig<>(Format.json(), Flat.class, true);
+      for (int read = 0; read < 1000; read++) {
+        var text = new ByteWriter();
+        boolean messages = random.nextBoolean();
+        for (int i = 0; i < 4; i++) {
+          var value = new ByteWriter();
+          value.write(scan(4 * read + i).getBytes(UTF_8));
+          if (random.nextInt(3) == 0) {
+            value.writeByte(random.nextBoolean() ? stray : '8');
+          }
+          if (messages) {
+            MessageFrame.write(i, Message.of(value.toArray()), text);
+          } else {
+            text.write(value.toArray());
+            text.writeByte('\n');
+          }
+        }
+        text.size(text.size() - (messages ? 0 : 1)); // A file's last line may lack its line feed.
+        rig.read(text.toArray(), 80);
+      }
+      assertThat(rig.learner.skeleton()).isNotNull();
+    }
+  }
+
   private static Message message(byte[] value, Random random) {
     byte[] key = new byte[random.nextInt(5)];
     random.nextBytes(key);
