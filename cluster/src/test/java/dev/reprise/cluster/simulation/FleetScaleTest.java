@@ -40,11 +40,12 @@ class FleetScaleTest {
   void everyPipelineCommitsAgainAfterATenthOfTheNodesAreLost(boolean silently) {
     rig.time.run(12_000);
     for (int i = 0; i < 4 * NODES; i++) {
-      names.add("p" + i);
-      world.loads.put("p" + i, width(i) > 4 ? 0.03 : 0.02);
+      String name = World.OWN_FOLDER + i;
+      names.add(name);
+      world.loads.put(name, width(i) > 4 ? 0.03 : 0.02);
       world.ask(
           World.submission(
-              "p" + i, width(i), Rig.ENDLESS, EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT),
+              name, width(i), Rig.ENDLESS, EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT),
           _ -> {});
     }
     Load starting = measure(EPOCH_MILLIS + 5_000);

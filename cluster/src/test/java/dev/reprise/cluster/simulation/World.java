@@ -55,7 +55,10 @@ final class World {
   /** Pipelines whose names start so publish through a {@link ModelSink}. */
   static final String TO_A_SINK = "sunk";
 
-  /** Whether such a sink keeps each epoch's time, by which it notices a restore. */
+  /** Pipelines whose names start so each have an output folder, and the others share one. */
+  static final String OWN_FOLDER = "apart";
+
+  /** Whether a sink keeps each epoch's time, by which it notices a restore. */
   boolean sinksCheck;
 
   /** Whether sinks are {@link IntentSink}s. */
@@ -123,6 +126,7 @@ final class World {
   BiPredicate<Host, String> ambush;
 
   private final Map<String, Ledger> ledgers = new TreeMap<>();
+  private final Map<String, Bucket> ownFolders = new TreeMap<>();
   private final Set<String> deleted = new HashSet<>();
   private int processes;
 
@@ -240,11 +244,15 @@ final class World {
             new StoredObject(Layout.code(name, "0"), 0, 0),
             Map.of("lines", Long.toString(millis)),
             name.endsWith(FROM_A_QUEUE) ? Map.of("read", "simulated://") : Map.of(),
-            Map.of("out", name.startsWith(TO_A_SINK) ? "simulated://" : "simulated:"),
+            Map.of("out", name.startsWith(TO_A_SINK) ? "simulated://" : folderOf(name)),
             epochMillis,
             capture,
             retention);
     return new Request.Submit("submit-" + name, submission, plan);
+  }
+
+  private static String folderOf(String pipeline) {
+    return "simulated:" + (pipeline.startsWith(OWN_FOLDER) ? pipeline : "");
   }
 
   Ledger ledger(String pipeline) {
@@ -255,7 +263,16 @@ final class World {
     return ledgers.keySet();
   }
 
+  private Bucket ownFolder(String url) {
+    var folder = new Bucket(url);
+    folder.written = output.written;
+    return folder;
+  }
+
   Bucket place(String url) {
+    if (url.startsWith(output.url + OWN_FOLDER)) {
+      return ownFolders.computeIfAbsent(url, this::ownFolder);
+    }
     return url.startsWith(elsewhere.url) ? elsewhere : url.startsWith(side.url) ? side : output;
   }
 
