@@ -68,6 +68,14 @@ The guess errs when a small number stands before a string of 16 bytes or more, w
 **One digest for each batch was not built.** A key's replay has no other key's events, so such a digest can't check it, and [a key's verdict](bugs/identical-on-one-byte.md) would get weaker again.
 A digest for each key of a batch would help only hot keys, and would no longer name the first event that differs.
 
+## What recording costs now
+
+It is not known. On the overloaded machine, two unrecorded runs of 9.6M scans on MinIO took 12.7 and 18.2 s, and three recorded ones 19.6 to 21.4 s. That series was cut short, and resolves nothing.
+
+One short profile of each gave the recorder's own methods these shares of a node's samples, without the compilers and the uploads: 7.8% of topn, 9.2% of the join, 9.9% of visits and 14.2% of parcel-eta.
+A third of parcel-eta's was the copy into the recorder's memory, perhaps its first touch. So expect a miss on parcel-eta, and on the others as the rest of the engine gets faster.
+The time to fetch was not measured again. Filters, marks and anchors are as they were.
+
 ## Left to try
 
 1. **List no timer that emits nothing and leaves nothing.** That is 15 bytes of the join's and of visits', 12 of order-ledger's, and about 1.5% of samples. The slice would have their count and one digest
