@@ -102,7 +102,8 @@ public final class Placement {
    */
   public void setAside(Member member, long now) {
     letDown.add(member);
-    bans.putIfAbsent(member, new Ban(now + Context.SILENCE_MILLIS, 0));
+    int offences = bans.getOrDefault(member, new Ban(0, 0)).offences;
+    bans.put(member, new Ban(now + Context.SILENCE_MILLIS, offences));
   }
 
   public void suspect(Member member, long now) {
