@@ -22,17 +22,21 @@ on a quiet machine). A task that landed without its runs stopped the pipeline wh
 
 These are single runs on a shared machine whose other cores were fully loaded. They show the size of the gain, and no more. They include the short epochs after a restart, so the changes' gains were not measured apart.
 
-| Seconds until fresh (`bench/disturb.py`) | First run | Second run, on a busier machine |
-|---|---|---|
-| Kill | 6.1 | |
-| Kill of the leader's node | | 18.0 |
-| Silence | 8.5, noticed after 1.7 | |
-| Upgrade | 2.6 | |
-| Rescale from 12 to 16 | 8.8 | |
-| Drain | | 19.7 |
-| Join | 18.9 | 24.4, with a small first share |
+| Seconds until fresh (`bench/disturb.py`) | First run | Second | Third |
+|---|---|---|---|
+| Kill | 6.1 | | 25.9 |
+| Kill of the leader's node | | 18.0 | |
+| Silence | 8.5, noticed after 1.7 | | |
+| Upgrade | 2.6 | | |
+| Rescale from 12 to 16 | 8.8 | | |
+| Drain | | 19.7 | |
+| Join | 18.9 | 24.4, with a small first share | 10.3 |
 
-Only the silence and the upgrade meet their gates. No start waited for downloads, so what remains is compiling and catching up. In the second run the nodes barely outran the load.
+Only the silence and the upgrade meet their gates. No start waited for downloads, so what remains is compiling and catching up. In the second and third runs the machine's load average was 60 to 90 on 32 cores, and the nodes barely
+outran their input. That probably explains the spread, but it was not shown. The third run was cut off before its output was checked. Release 0.4.0 was not run beside them, and nor was four times the state.
+
+With `bench/uneven.py mode=swing auto=1`, a fivefold load grew the pipeline from 2 tasks to 4 and then 8, but the machine could not carry that load, so output was not fresh in 30 s. With `mode=slow` it shifted tasks twice, once off a
+node of full speed, and no gain in the peak was shown. Both targets need a quiet machine.
 
 Heirs' fetching took 2.5 of 79 processor seconds in the steady state, or 3%. That pipeline writes state unusually fast.
 
@@ -42,7 +46,7 @@ Heirs' fetching took 2.5 of 79 processor seconds in the steady state, or 3%. Tha
 - Ties among heirs went to the first node, which in a wide pipeline would have been everyone's heir. Ties now go round, and a node inherits at most twice its own tasks.
 - Other random draws in the simulation showed an old bug. An election on a full store spent the manifest's reserve while no upload was failing, so the leader never put it back, and later could not write the change that frees space.
 - The balancer could move a pipeline just as its load soared, which delayed its spreading. Such a pipeline now does not count as measured.
-- A new process got one task of each operator for 25 s, so as to compile before it took a full share. Its first seconds were as slow as before, and it cost a second switch. It is in `paths/small-first-share.patch`.
+- In one run, a new process got one task of each operator for 25 s, so as to compile before it took a full share. Its first seconds were as slow as before, and it cost a second switch. It is in `paths/small-first-share.patch`.
 - On real nodes, a fivefold load grew a pipeline from 2 tasks to only 4, as its measure still had some of the calm in it. It then refused to grow again, since its nodes looked full. The simulation's one-core nodes had shown neither.
 - A node that was given up after 1.5 s was banned for 30 s like any other, so a short pause cost its cores for that long. It now returns after 4.5 s if the controller still hears it.
 - Shrinking went in two steps, since the first readings of a calm spell had some of the load before it.
