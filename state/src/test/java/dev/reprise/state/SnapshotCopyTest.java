@@ -30,7 +30,7 @@ class SnapshotCopyTest {
   void aRewriteMayAddPartsEvenToAKeyThatHadNone(@TempDir Path cache) throws Exception {
     CellRewrite rewrite =
         (head, parts) -> {
-          var random = new Random(31L * head.key()[0] << 20);
+          var random = new Random((31L * head.key()[0]) << 20);
           int seen = Boolean.hashCode(parts.isEmpty());
           for (int i = 0; i < 4; i++) {
             long id = random.nextInt(6);
