@@ -123,3 +123,9 @@ CREATE FUNCTION f AS 'com.example.Missing';
 
 SELECT DATE_FORMAT(ts, 'é bad') FROM orders;
 --> line 2, column 8: Unknown pattern letter: b
+
+SELECT FLOOR(ts TO DOW) FROM orders;
+--> line 2, column 8: FLOOR to DOW is not supported
+
+SELECT CEIL(ts TO MICROSECOND) FROM orders;
+--> line 2, column 8: CEIL to MICROSECOND is not supported

@@ -11,6 +11,7 @@ import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;
 import dev.reprise.sql.plan.types.SqlTypes;
+import dev.reprise.sql.runtime.functions.TimePart;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
@@ -47,6 +48,11 @@ record CallCode(JavaSource source, CastCode casts) {
                         .formatted(
                             name, types.stream().map(SqlTypes::text).collect(joining(", ")))));
     JavaValue result = invoke(fit, arguments);
+    if ((name.equals("FLOOR") || name.equals("CEIL"))
+        && isSymbol(arguments.getLast())
+        && !TimePart.valueOf(arguments.getLast().code()).isRoundingUnit()) {
+      throw SqlRefused.unsupported(Place.UNKNOWN, name + " to " + arguments.getLast());
+    }
     if (SqlTypeUtil.isDecimal(result.type()) && SqlTypeUtil.isDecimal(type)) {
       return CastCode.fitted(result, type);
     }

@@ -20,5 +20,13 @@ public enum TimePart {
   MILLISECOND,
   MICROSECOND,
   NANOSECOND,
-  EPOCH
+  EPOCH;
+
+  /** Whether FLOOR and CEIL take it. */
+  public boolean isRoundingUnit() {
+    return switch (this) {
+      case ISOYEAR, DOY, DOW, ISODOW, MICROSECOND, NANOSECOND, EPOCH -> false;
+      default -> true;
+    };
+  }
 }
