@@ -61,3 +61,9 @@ Heirs' fetching took 2.5 of 79 processor seconds in the steady state, or 3%. Tha
 5. With no heir, a task looks only 256 keys ahead, so few cold reads overlap where cold keys are rare. Gather up to a number of misses instead.
 6. Broadcast tables, followed folders' ledgers, and state that an upgrade rewrites are read from the store, and not from an heir.
 7. Let folders count their backlog, scale each operator by itself, and scale for tasks that wait on lookups.
+
+## Three rounds of faults
+
+`faults/run --rounds 3` ran 48 faults at `496ed0fd`, on nine cores that the whole test suite was also using. Two rounds kept every promise, and 2,332 captures replayed identically. The third was cut short at its third fault:
+`upgrade` took 33 s, and refused since no listed capture had a record of an operator. That round keeps captures for 20 s, so they had probably expired between the command's reading of the manifest and its trial.
+Reading the manifest again when its captures have gone would mend that. Why the command is so slow on starved cores is not known.
