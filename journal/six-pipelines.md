@@ -22,8 +22,18 @@ These are medians of three rounds, in CPU nanoseconds an event, on two cores at 
 | join | 4,801 | 9,539 | 2.0 | 4,938 | 9,439 | 1.9 |
 | topn | 6,399 | 4,007 | 0.6 | 6,917 | 4,115 | 0.6 |
 
-Between them came the [changes of form](changes-of-form.md), the [smaller logs](log-bytes-of-ordinary-pipelines.md), [packed maps](maps.md) and [channels by node](costs-by-node.md). Their gains in warm profiles do not show in whole runs:
-the geometric mean went from 1.6 to 1.5.
+Between them came the [changes of form](changes-of-form.md), the [smaller logs](log-bytes-of-ordinary-pipelines.md), [packed maps](maps.md) and [channels by node](costs-by-node.md). Yet the geometric mean went from 1.6 to 1.5.
+
+So `496ed0fd` also ran in turn with `aef2fc73`, an earlier commit still, on one machine at `--scale 0.2`. The four with Kafka gained in every round. The two with files lost one round of three, so their gain is within the noise.
+
+| Pipeline | `aef2fc73` | `496ed0fd` | Gain by the medians |
+|---|---|---|---|
+| parcel-eta | 3,542, 2,558, 2,666 | 2,347, 2,778, 2,491 | 1.07 |
+| order-ledger | 9,760, 8,043, 8,215 | 7,283, 8,428, 7,167 | 1.13 |
+| visits | 6,818, 6,046, 6,243 | 4,878, 5,074, 4,641 | 1.28 |
+| enrich | 6,428, 5,303, 5,537 | 4,496, 4,861, 4,593 | 1.21 |
+| join | 6,678, 5,809, 6,337 | 4,954, 5,336, 4,573 | 1.28 |
+| topn | 8,343, 8,051, 8,040 | 7,108, 6,970, 7,167 | 1.13 |
 
 In three runs of `bench/width.py widths=1024` at `0a796c75`, the p99 was 25.2, 25.8 and 26.7 s, and the pipeline did not keep up.
 
