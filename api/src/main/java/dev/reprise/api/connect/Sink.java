@@ -96,6 +96,19 @@ public interface Sink extends Closeable {
     void readInto(Receiver receiver) throws IOException;
 
     /**
+     * The columns of its records, which an upgrade may change between two epochs. It is null if the
+     * records are not rows, as text and messages are not.
+     */
+    default @Nullable RowSchema schema() {
+      return null;
+    }
+
+    /** Gives the same records as {@link #readInto}, as rows of its {@link #schema}. */
+    default void readRows(Row.Receiver receiver) throws IOException {
+      throw new IOException("the records of " + name() + " are not rows");
+    }
+
+    /**
      * Notes in Reprise's store, until the epoch is published, that the sink is about to write it to
      * a place which may forget that. The sink chooses the place's name.
      */
@@ -152,6 +165,15 @@ public interface Sink extends Closeable {
 
   /** Refuses, as the pipeline is submitted, an output that could not be published. */
   default void check() throws IOException {}
+
+  /**
+   * The same for a sink that reads rows. It is also called for an upgrade.
+   *
+   * @param schema as in {@link Part#schema}
+   */
+  default void check(@Nullable RowSchema schema) throws IOException {
+    check();
+  }
 
   /**
    * Returns once the output is durable. Epochs come in order, but after a failure one may come
