@@ -1,8 +1,13 @@
 package dev.reprise.api;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +86,19 @@ public sealed interface Format<T> {
   }
 
   /**
+   * For an output that is a table. Its columns are the record's fields, under their JSON names. A
+   * folder or a topic gets each row as JSON.
+   */
+  static <T> TableRows<T> rows() {
+    return new TableRows<>(json(), List.of(), null, Map.of());
+  }
+
+  /** The same, with another value as each record's row. */
+  static <T, V> TableRows<T> rows(Class<V> rowType, Function<T, V> toRow) {
+    return new TableRows<>(converted(rowType, toRow, json()), List.of(), null, Map.of());
+  }
+
+  /**
    * For an output that writes another value in each record's place. An envelope around it still
    * sees the record.
    */
@@ -117,6 +135,44 @@ public sealed interface Format<T> {
 
   record Enveloped<T>(Format<? super T> value, BiConsumer<T, Envelope> address)
       implements Format<T> {}
+
+  /** Rows are only added, unless they have a {@link #key(String...) key}. */
+  record TableRows<T>(
+      Format<? super T> value,
+      List<String> keyColumns,
+      @Nullable Predicate<? super T> deleted,
+      Map<String, Decimal> decimals)
+      implements Format<T> {
+    public record Decimal(int precision, int scale) {}
+
+    /** Has each row replace the one that has the same values in these columns. */
+    public TableRows<T> key(String... columns) {
+      if (Set.copyOf(List.of(columns)).size() < columns.length) {
+        throw new IllegalArgumentException("the key " + List.of(columns) + " has a column twice");
+      }
+      return new TableRows<>(value, List.of(columns), deleted, decimals);
+    }
+
+    /** Has each record that passes the test delete its key's row. */
+    public TableRows<T> deletedIf(Predicate<? super T> test) {
+      return new TableRows<>(value, keyColumns, test, decimals);
+    }
+
+    /**
+     * Declares a decimal's digits, for a sink that must know them. It gets values rounded half up.
+     *
+     * @param column a name, or a path such as {@code lines.element.price}
+     */
+    public TableRows<T> decimal(String column, int precision, int scale) {
+      if (scale < 0 || precision < Math.max(scale, 1)) {
+        throw new IllegalArgumentException(
+            "%s can't have the precision %s and the scale %s".formatted(column, precision, scale));
+      }
+      Map<String, Decimal> all = new TreeMap<>(decimals);
+      all.put(column, new Decimal(precision, scale));
+      return new TableRows<>(value, keyColumns, deleted, all);
+    }
+  }
 
   record Json() implements Format<Object> {}
 

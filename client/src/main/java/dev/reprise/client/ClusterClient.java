@@ -496,10 +496,16 @@ public final class ClusterClient implements AutoCloseable {
                       ? known.get(name)
                       : Connectors.isFolder(url)
                           ? Planner.partitions(here, name, url)
-                          : new EndpointSurvey(job.name(), jar.get(), true, name, url).ask(this));
+                          : EndpointSurvey.ofInput(job.name(), jar.get(), name, url).ask(this));
       for (var output : job.outputs().entrySet()) {
         if (!Connectors.isFolder(output.getValue())) {
-          new EndpointSurvey(job.name(), jar.get(), false, output.getKey(), output.getValue())
+          new EndpointSurvey(
+                  job.name(),
+                  jar.get(),
+                  false,
+                  output.getKey(),
+                  output.getValue(),
+                  plan.rowsOf(output.getKey()))
               .ask(this);
         }
       }

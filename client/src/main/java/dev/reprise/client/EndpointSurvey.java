@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.Arrays;
@@ -11,14 +12,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has a node open an input or output that is being submitted. Only nodes need reach its servers, or
  * hold its secrets.
+ *
+ * @param rows an output's, if its records are rows
  */
 public record EndpointSurvey(
-    String pipeline, StoredObject jar, boolean input, String name, String url) {
+    String pipeline,
+    StoredObject jar,
+    boolean input,
+    String name,
+    String url,
+    @Nullable OutputRows rows) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '?';
 
   /** An input's partitions, or why the URL can't be used. */
   public record Answer(List<Plan.Partition> partitions, @Nullable String refusal) {}
+
+  static EndpointSurvey ofInput(String pipeline, StoredObject jar, String name, String url) {
+    return new EndpointSurvey(pipeline, jar, true, name, url, null);
+  }
 
   /** The survey that a query is, or null. */
   public static @Nullable EndpointSurvey in(byte[] query) throws IOException {

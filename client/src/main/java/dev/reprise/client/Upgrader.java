@@ -383,8 +383,7 @@ final class Upgrader {
         was = Objects.requireNonNull(start.version().submission().inputs().get(of));
       }
       new KafkaInputChange(of, was, is)
-          .check(
-              input.getValue(), url -> new EndpointSurvey(name, code, true, of, url).ask(client));
+          .check(input.getValue(), url -> EndpointSurvey.ofInput(name, code, of, url).ask(client));
     }
     return known;
   }

@@ -4,6 +4,7 @@ import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.host.Secrets;
@@ -40,7 +41,9 @@ final class ConnectorGuard {
   }
 
   Sink around(Sink sink) {
-    if (sink instanceof BatchSink) {
+    if (sink instanceof PreparingSink) {
+      return around(PreparingSink.class, sink);
+    } else if (sink instanceof BatchSink) {
       return around(BatchSink.class, sink);
     }
     return sink instanceof ParallelSink

@@ -15,8 +15,9 @@ import java.util.Locale;
  *     files smaller; neither that gain nor its cost in CPU was measured. It is off so that any
  *     reader can open the files. Turn it on where their room or transfer is the limit. No journal
  *     entry has its figures; journal/compressing-logs.md has zstd's on logs.
+ * @param lostUntil {@code lost-until=N}: go on although the place has lost epochs up to N
  */
-public record OutputUrl(String url, boolean atOnce, Compression compression) {
+public record OutputUrl(String url, boolean atOnce, Compression compression, long lostUntil) {
   public static OutputUrl parse(String url) {
     var options = new Options(url);
     String delivery =
@@ -25,11 +26,13 @@ public record OutputUrl(String url, boolean atOnce, Compression compression) {
         Connectors.isFolder(url)
             ? options.take("compression", "none|zstd|gzip", "none, zstd or gzip")
             : null;
+    String lost = options.take("lost-until", "\\d{1,18}", "an epoch's number");
     return new OutputUrl(
         options.rest(),
         "at-least-once".equals(delivery),
         compression == null
             ? Compression.NONE
-            : Compression.valueOf(compression.toUpperCase(Locale.ROOT)));
+            : Compression.valueOf(compression.toUpperCase(Locale.ROOT)),
+        lost == null ? 0 : Long.parseLong(lost));
   }
 }

@@ -93,6 +93,7 @@ public final class ForeignAnnotations {
     switch (format) {
       case Format.Messages<?, ?> it -> visit(it.value(), it.valueType());
       case Format.Enveloped<?> it -> visit(it.value(), type);
+      case Format.TableRows<?> it -> visit(it.value(), type);
       case Format.Mended<?> it -> visit(it.format(), type);
       case Format.Converted<?, ?> it -> visit(it.value(), it.valueType());
       case Format.Text _, Format.Protobuf _, Format.RegistryProtobuf _, Format.Custom<?> _ -> {}

@@ -3,11 +3,14 @@ package dev.reprise.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.Format;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.data.record.Records;
@@ -17,10 +20,17 @@ import dev.reprise.formats.decoding.Decoders;
 import dev.reprise.formats.protobuf.InputUse;
 import dev.reprise.formats.protobuf.ProtobufLayout;
 import dev.reprise.formats.protobuf.WholeMessages;
+import dev.reprise.formats.table.KeyedRowWriter;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.types.AvroClasses;
 import dev.reprise.types.StandIn;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the code for each {@link Format}. A type that a format can't hold is refused at once. */
@@ -91,6 +101,8 @@ public final class Formats {
             var values = encoder(converted.value(), converted.valueType(), rules, toFile);
             yield (value, out) -> values.encode(converted.toValue().apply(value), out);
           }
+          case Format.TableRows<?> _ ->
+              throw new IllegalArgumentException("Format.rows can't be inside another format");
           case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
               throw new IllegalArgumentException(
                   "an output takes one Format.envelope, and no Format.messages");
@@ -115,6 +127,9 @@ public final class Formats {
     if (isStagedAsJson(format) && unsigned(format, type) == null) {
       return asJson(format, type, rules);
     }
+    if (format instanceof Format.TableRows<? super T> rows) {
+      return rowWriter(rows, type, writer(rows.value(), type, rules, toFile));
+    }
     if (format instanceof Format.Enveloped<? super T> enveloped) {
       return new EnvelopeWriter<>(
           enveloped, encoder(enveloped.value(), type, rules, toFile), rules);
@@ -128,6 +143,49 @@ public final class Formats {
         checkSize(bytes.size());
       }
       TextLines.writeLine(bytes.array(), 0, bytes.size(), out);
+    };
+  }
+
+  private static <T> LineWriter<T> rowWriter(
+      Format.TableRows<? super T> format, Class<T> type, LineWriter<T> json) {
+    RowSchema schema = StagedRows.schemaOf(rows(format, type));
+    Predicate<? super T> deleted = format.deleted();
+    if (schema == null) {
+      throw new IllegalArgumentException("a row must be a record, or a class with fields");
+    } else if (schema.key().isEmpty() && deleted != null) {
+      throw new IllegalArgumentException("only rows that have a key can be deleted");
+    } else if (schema.key().isEmpty()) {
+      return json;
+    }
+    var keyed = new KeyedRowWriter<T>(json, schema, deleted == null ? _ -> false : deleted);
+    return (record, out) -> {
+      int start = out.size();
+      keyed.write(record, out);
+      checkSize(out.size() - start);
+    };
+  }
+
+  /** What sinks need to read an output's records as rows, or null if they are not rows. */
+  public static @Nullable OutputRows rows(Format<?> format, Class<?> type) {
+    return switch (format) {
+      case Format.Json _ -> {
+        StandIn unsigned = unsigned(format, type);
+        Class<?> written = unsigned == null ? type : unsigned.type();
+        var schema = Codecs.of(written).schema();
+        yield Shape.of(schema).kind() == Kind.RECORD
+            ? new OutputRows(schema.toString(), List.of(), Map.of())
+            : null;
+      }
+      case Format.Converted<?, ?> it -> rows(it.value(), it.valueType());
+      case Format.TableRows<?> it -> {
+        OutputRows plain = rows(it.value(), type);
+        Map<String, OutputRows.Precision> decimals = new TreeMap<>();
+        it.decimals()
+            .forEach((path, its) ->
+                decimals.put(path, new OutputRows.Precision(its.precision(), its.scale())));
+        yield plain == null ? null : new OutputRows(plain.schema(), it.keyColumns(), decimals);
+      }
+      default -> null;
     };
   }
 
@@ -226,6 +284,7 @@ public final class Formats {
       case Format.Custom<?> custom ->
           custom.isLines() ? new Encoding.Lines() : new Encoding.Delimited();
       case Format.Messages<?, ?> messages -> describe(messages.value(), messages.valueType(), name);
+      case Format.TableRows<?> it -> describe(it.value(), type, name);
       case Format.Mended<?> it -> describe(it.format(), type, name);
       case Format.Converted<?, ?> it -> describe(it.value(), it.valueType(), name);
       case Format.Enveloped<?> enveloped -> describe(enveloped.value(), type, name);

@@ -35,6 +35,8 @@ record InputFormats(int rules, InputUse use) implements Decoders {
           throw new AssertionError(format);
       case Format.Converted<?, ?> _ ->
           throw new IllegalArgumentException("only an output takes Format.converted");
+      case Format.TableRows<?> _ ->
+          throw new IllegalArgumentException("only an output takes Format.rows");
       case Format.Enveloped<?> _ ->
           throw new IllegalArgumentException("an input takes Format.messages, not Format.envelope");
     };

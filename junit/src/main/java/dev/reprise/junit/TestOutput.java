@@ -34,7 +34,11 @@ final class TestOutput {
 
   <T> List<T> records(Class<T> type, Format<? super T> format) {
     Decoder<T> decoder =
-        Formats.decoder(Formats.isStagedAsJson(format) ? Format.json() : format, type);
+        Formats.decoder(
+            Formats.isStagedAsJson(format) || format instanceof Format.TableRows
+                ? Format.json()
+                : format,
+            type);
     return values().map(value -> Objects.requireNonNull(decoder.decode(Bytes.of(value)))).toList();
   }
 

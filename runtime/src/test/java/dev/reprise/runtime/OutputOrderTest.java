@@ -144,7 +144,7 @@ class OutputOrderTest {
     var to = new Destination("test", "out", url);
     var given =
         new CommittedParts(
-            to, "test-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts, false);
+            to, "test-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts, null, false);
     try (var node = new NodeOutputs(run.store, Stores::open, () -> 0);
         var sink =
             new ConnectorSink(

@@ -124,7 +124,7 @@ final class EpochDelivery {
         given.add(
             given.isEmpty()
                 ? partsFor(history, target, epoch, before, parts, noted)
-                : given.getFirst().followedBy(epoch.number(), parts));
+                : given.getFirst().followedBy(history, epoch, parts));
       }
       after =
           after.after(
@@ -153,7 +153,7 @@ final class EpochDelivery {
           if (sink.batchInterval() == null) {
             sink.publish(given.getFirst(), footprint, publishers);
           } else {
-            sink.publishAll(given, footprint);
+            sink.publishAll(given, footprint, publishers);
           }
         });
     return new Delivered(after, true, batchInterval(history, target, sinks));

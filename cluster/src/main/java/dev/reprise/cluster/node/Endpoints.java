@@ -159,7 +159,7 @@ final class Endpoints {
             Planner.partitions(connectors, survey.name(), survey.url()), null);
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
-        sink.check();
+        ConnectorSink.check(sink, survey.rows());
         if (OutputUrl.parse(survey.url()).atOnce()) {
           sink.writer();
         }

@@ -7,6 +7,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param commits when each epoch committed, for this one, all after it and a few before
  * @param earlier what the outputs were given before this epoch
  * @param lastGiven the last earlier epoch that this output's sink can have
+ * @param rows null if its records are not rows
  * @param vouched whether marks show that no other history has used the place, so that the sink may
  *     skip what it likes
  */
@@ -33,6 +35,7 @@ public record CommittedParts(
     Deliveries earlier,
     long lastGiven,
     List<OutgoingPart> parts,
+    @Nullable OutputRows rows,
     boolean vouched) {
   private static final int EARLIER_EPOCHS = 32;
 
@@ -52,20 +55,38 @@ public record CommittedParts(
     Submission submission = history.version(given.attempt()).submission();
     String publisher = to.ownVariantOf(submission.uniqueName(store));
     long lastGiven = earlier.lastFor(to.output(), submission.outputs().keySet());
-    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, parts, false);
+    return new CommittedParts(
+        to,
+        publisher,
+        epoch,
+        commits,
+        earlier,
+        lastGiven,
+        parts,
+        history.version(given.attempt()).plan().rowsOf(to.output()),
+        false);
   }
 
   public CommittedParts vouchedFor() {
-    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, parts, true);
+    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, parts, rows, true);
   }
 
   /** A later epoch's parts, which the same call gives to the same sink. */
-  public CommittedParts followedBy(long later, List<OutgoingPart> its) {
-    return new CommittedParts(to, publisher, later, commits, earlier, lastGiven, its, vouched);
+  public CommittedParts followedBy(History history, Epoch later, List<OutgoingPart> its) {
+    OutputRows itsRows = history.version(later.attempt()).plan().rowsOf(to.output());
+    return new CommittedParts(
+        to, publisher, later.number(), commits, earlier, lastGiven, its, itsRows, vouched);
   }
 
   CommittedParts only(List<OutgoingPart> some) {
-    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, some, vouched);
+    return new CommittedParts(
+        to, publisher, epoch, commits, earlier, lastGiven, some, rows, vouched);
+  }
+
+  /** For a message that has many epochs, each of which would otherwise list the commits of all. */
+  CommittedParts withOnlyItsCommit() {
+    var own = Map.of(epoch, committed().toEpochMilli());
+    return new CommittedParts(to, publisher, epoch, own, earlier, lastGiven, parts, rows, vouched);
   }
 
   Instant committed() {

@@ -1,19 +1,24 @@
 package dev.reprise.connect.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,6 +65,11 @@ public final class ConnectorSink implements PartSink {
     return footprints(marks, family);
   }
 
+  /** Has a sink refuse an output that it could not publish. */
+  public static void check(Sink sink, @Nullable OutputRows rows) throws IOException {
+    sink.check(StagedRows.schemaOf(rows));
+  }
+
   /** What a connector's marks say, if it has any. */
   public static List<Footprint> footprints(Sink.@Nullable Marks marks, String family)
       throws IOException {
@@ -101,24 +111,72 @@ public final class ConnectorSink implements PartSink {
   }
 
   @Override
-  public void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
+  public void publishAll(List<CommittedParts> epochs, Footprint commit, PublishingNodes publishers)
+      throws IOException {
     var sink = (BatchSink) loaded.sink();
     CommittedParts first = epochs.getFirst();
     BatchSink.PublishedEpoch last = sink.lastPublished(first.publisher());
     if (last != null) {
       first.checkOwn(last.epoch(), last.committed());
     }
-    var bytes = new FetchedParts(here.store, here.kept);
-    List<Sink.Output> lacking =
-        epochs.stream()
-            .filter(it -> last == null || it.epoch() > last.epoch())
-            .map(CommittedParts::vouchedFor)
-            .map(it -> it.forSink(bytes, new Receipt(here.store, it), () -> {}))
-            .toList();
-    if (!lacking.isEmpty()) {
-      mark(first, commit.stamp());
-      sink.publishAll(last, lacking);
+    refuseIfBehind(first, last == null ? 0 : last.epoch());
+    List<CommittedParts> lacking =
+        epochs.stream().filter(it -> last == null || it.epoch() > last.epoch()).toList();
+    if (lacking.isEmpty()) {
+      return;
     }
+    mark(first, commit.stamp());
+    List<Sink.Output> outputs = here.forBatch(lacking, () -> {});
+    if (sink instanceof PreparingSink preparing && preparing.preparesInParallel(outputs)) {
+      preparing.commit(last, outputs, prepare(lacking, publishers));
+    } else {
+      sink.publishAll(last, outputs);
+    }
+  }
+
+  /**
+   * A place may lose what it had confirmed, as a database does that fails over to a late replica.
+   */
+  private static void refuseIfBehind(CommittedParts next, long has) throws IOException {
+    Destination to = next.to();
+    long given = next.earlier().of(to.output()).epochAt(to.url());
+    if (has < given && OutputUrl.parse(to.url()).lostUntil() < given) {
+      throw new IOException(
+          "the output '%s' had confirmed epoch %d, but now has %s, as after a failover or a restore there. Bring its data back, or go on without those epochs: add lost-until=%2$d to its URL with `reprise upgrade %s --out %1$s=URL --redirect %1$s`"
+              .formatted(
+                  to.output(), given, has == 0 ? "none" : "only epoch " + has, to.pipeline()));
+    }
+  }
+
+  /** Has each task's node prepare its parts, and stands in for those that don't. */
+  private List<byte[]> prepare(List<CommittedParts> epochs, PublishingNodes publishers)
+      throws IOException {
+    Map<Integer, Integer> placeOfTask = new TreeMap<>();
+    Map<Integer, List<CommittedParts>> byPlace = new TreeMap<>();
+    for (CommittedParts epoch : epochs.reversed()) { // Only the last one's places are known.
+      epoch.parts().stream()
+          .collect(
+              groupingBy(
+                  part -> placeOfTask.computeIfAbsent(part.task(), _ -> publishers.placeOf(part))))
+          .forEach((place, own) ->
+              byPlace
+                  .computeIfAbsent(place, _ -> new ArrayList<>())
+                  .addFirst(epoch.only(own).withOnlyItsCommit()));
+    }
+    Map<Integer, PublishingErrand> errands = new TreeMap<>();
+    byPlace.forEach(
+        (place, own) -> errands.put(place, new PublishingErrand.Prepare(submission, own)));
+    Map<Integer, Map<String, String>> done = publishers.run(errands);
+    List<byte[]> prepared = new ArrayList<>();
+    for (var errand : errands.entrySet()) {
+      Map<String, String> tickets = done.get(errand.getKey());
+      if (tickets == null) {
+        tickets = here.run(errand.getValue(), opener, threads, () -> {});
+      }
+      prepared.add(
+          Base64.getDecoder().decode(requireNonNull(tickets.get(PublishingErrand.Prepare.RESULT))));
+    }
+    return prepared;
   }
 
   private void mark(CommittedParts parts, Stamp stamp) throws IOException {

@@ -2,6 +2,7 @@ package dev.reprise.connect.sink;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.folder.MarksUnderWay;
 import dev.reprise.connect.folder.OutputFolder;
@@ -12,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +88,17 @@ public final class NodeOutputs implements AutoCloseable {
     }
   }
 
+  /**
+   * Epochs for a sink that says which it has, and that adds nothing unless it can read them all.
+   */
+  List<Sink.Output> forBatch(List<CommittedParts> epochs, Runnable progress) {
+    var bytes = new FetchedParts(store, kept);
+    return epochs.stream()
+        .map(CommittedParts::vouchedFor)
+        .map(it -> it.forSink(bytes, new Receipt(store, it), progress))
+        .toList();
+  }
+
   /** Notes a copy that the caller will {@link EarlyCopy#make}. */
   public synchronized EarlyCopy expect(Destination to, long epoch, OutgoingPart part) {
     var copy = new EarlyCopy(to, epoch, fileOf(part, to), folders, millis);
@@ -120,6 +133,10 @@ public final class NodeOutputs implements AutoCloseable {
     return switch (errand) {
       case PublishingErrand.Hide hide ->
           folders.use(hide.to(), (folder, _) -> hide(folder, hide, threads, progress));
+      case PublishingErrand.Prepare prepare ->
+          Map.of(
+              PublishingErrand.Prepare.RESULT,
+              Base64.getEncoder().encodeToString(sinks.prepare(prepare, opener, progress)));
       case PublishingErrand.Send send -> {
         sinks.send(send, opener, threads, progress);
         yield Map.of();

@@ -1,8 +1,10 @@
 package dev.reprise.connect.sink;
 
 import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,36 +35,59 @@ final class OpenSinks {
     this.millis = millis;
   }
 
+  private interface Call<R> {
+    R on(Sink sink) throws IOException;
+  }
+
   void send(
       PublishingErrand.Send errand, LoadedSink.Opener opener, Executor threads, Runnable progress)
       throws IOException {
-    var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
     var receipt = new Receipt(node.store, errand.shares());
     try (FetchedParts bytes = node.fetch(errand.shares(), threads, progress)) {
-      send(key, errand, errand.shares().forSink(bytes, receipt, progress), opener);
+      Sink.Output output = errand.shares().forSink(bytes, receipt, progress);
+      call(
+          errand.submission(),
+          errand.shares(),
+          opener,
+          sink -> {
+            ((ParallelSink) sink).publishShares(output);
+            return true;
+          });
     }
     receipt.judge();
   }
 
-  private void send(
-      Key key, PublishingErrand.Send errand, Sink.Output output, LoadedSink.Opener opener)
+  byte[] prepare(PublishingErrand.Prepare errand, LoadedSink.Opener opener, Runnable progress)
       throws IOException {
+    List<Sink.Output> outputs = node.forBatch(errand.epochs(), progress);
+    return call(
+        errand.submission(),
+        errand.epochs().getFirst(),
+        opener,
+        sink -> ((PreparingSink) sink).prepare(outputs));
+  }
+
+  private <R> R call(
+      Submission submission, CommittedParts parts, LoadedSink.Opener opener, Call<R> call)
+      throws IOException {
+    Destination to = parts.to();
+    var key = new Key(to, submission.code(), parts.publisher());
     Idle kept = idle.remove(key);
     if (kept != null) {
       try {
-        send(key, kept.sink, output);
-        return;
+        return call(key, kept.sink, call);
       } catch (IOException e) {
         // Another node may have had these shares since, and fenced it.
-        LOG.debug("Opening the output '{}' again: {}", errand.to().output(), e.toString());
+        LOG.debug("Opening the output '{}' again: {}", to.output(), e.toString());
       }
     }
-    send(key, opener.open(errand.submission(), errand.to().output(), errand.to().url()), output);
+    return call(key, opener.open(submission, to.output(), to.url()), call);
   }
 
-  private void send(Key key, LoadedSink loaded, Sink.Output output) throws IOException {
+  private <R> R call(Key key, LoadedSink loaded, Call<R> call) throws IOException {
+    R result;
     try {
-      ((ParallelSink) loaded.sink()).publishShares(output);
+      result = call.on(loaded.sink());
     } catch (IOException | RuntimeException e) {
       try (loaded) {
         throw e;
@@ -72,6 +97,7 @@ final class OpenSinks {
     if (other != null) {
       close(other.sink);
     }
+    return result;
   }
 
   /** Forgets the sinks that have long been idle, or all, and returns them to be closed. */

@@ -32,7 +32,8 @@ public interface PartSink extends Closeable {
   }
 
   /** For one that takes many epochs at once. {@code commit} is that of the last. */
-  default void publishAll(List<CommittedParts> epochs, Footprint commit) throws IOException {
+  default void publishAll(List<CommittedParts> epochs, Footprint commit, PublishingNodes publishers)
+      throws IOException {
     throw new UnsupportedOperationException("it takes one epoch at a time");
   }
 

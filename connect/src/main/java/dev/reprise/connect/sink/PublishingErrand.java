@@ -1,6 +1,7 @@
 package dev.reprise.connect.sink;
 
 import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.store.manifest.Submission;
 import java.util.List;
 
@@ -24,6 +25,19 @@ public sealed interface PublishingErrand {
     @Override
     public Destination to() {
       return shares.to();
+    }
+  }
+
+  /**
+   * Give some tasks' parts of these epochs to a {@link PreparingSink}. Its one ticket, which is
+   * called {@link #RESULT}, is what the sink returns, in Base64.
+   */
+  record Prepare(Submission submission, List<CommittedParts> epochs) implements PublishingErrand {
+    static final String RESULT = "prepared";
+
+    @Override
+    public Destination to() {
+      return epochs.getFirst().to();
     }
   }
 }

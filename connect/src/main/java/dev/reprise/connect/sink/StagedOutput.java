@@ -1,13 +1,17 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Compression;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -31,6 +35,7 @@ public final class StagedOutput implements Sink.Part {
 
   private final OutgoingPart part;
 
+  private final @Nullable OutputRows rows;
   private final Receipt receipt;
 
   private final StoredIntents intents;
@@ -39,6 +44,7 @@ public final class StagedOutput implements Sink.Part {
   private StagedOutput(
       FetchedParts bytes,
       List<OutgoingPart> group,
+      @Nullable OutputRows rows,
       Receipt receipt,
       StoredIntents intents,
       Runnable progress) {
@@ -46,6 +52,7 @@ public final class StagedOutput implements Sink.Part {
 
     this.bytes = bytes;
     this.group = group;
+    this.rows = rows;
     this.part = group.getFirst();
 
     this.receipt = receipt;
@@ -67,7 +74,7 @@ public final class StagedOutput implements Sink.Part {
                   parts.epoch(),
                   parts.committed(),
                   staged);
-          return new StagedOutput(bytes, group, receipt, intents, progress);
+          return new StagedOutput(bytes, group, parts.rows(), receipt, intents, progress);
         })
         .toList();
   }
@@ -116,6 +123,21 @@ public final class StagedOutput implements Sink.Part {
   @Override
   public boolean predatesIntents() {
     return part.predatesIntents();
+  }
+
+  @Override
+  public @Nullable RowSchema schema() {
+    return StagedRows.schemaOf(rows);
+  }
+
+  @Override
+  public void readRows(Row.Receiver receiver) throws IOException {
+    if (rows == null) {
+      Sink.Part.super.readRows(receiver);
+    } else {
+      var staged = new StagedRows(rows);
+      readInto((id, message) -> receiver.accept(staged.read(id, message)));
+    }
   }
 
   @Override

@@ -36,6 +36,7 @@ class CommittedPartsTest {
             new Deliveries(0, Map.of()),
             7,
             List.of(),
+            null,
             false);
     var output =
         parts.forSink(

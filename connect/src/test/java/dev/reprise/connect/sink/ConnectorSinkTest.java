@@ -28,6 +28,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a user's sink may count on in reading its parts. */
 class ConnectorSinkTest {
+  static final Submission SUBMISSION =
+      new Submission(
+          "p",
+          Checked.describe("code", UTF_8.encode("")),
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          1,
+          List.of(),
+          null,
+          null,
+          null,
+          null);
+
   private static final int PARTS = 8;
 
   @TempDir Path disk;
@@ -177,29 +191,16 @@ class ConnectorSinkTest {
     }
     var to = new Destination("p", "out", url);
     return new CommittedParts(
-        to, "p-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts, false);
+        to, "p-1", 1, Map.of(1L, 1L), new Deliveries(0, Map.of()), 0, parts, null, false);
   }
 
   private void publish(Path nodesDisk, Sink sink) throws IOException {
     CommittedParts epoch = staged();
     Destination to = epoch.to();
-    var submission =
-        new Submission(
-            "p",
-            Checked.describe("code", UTF_8.encode("")),
-            Map.of(),
-            Map.of(),
-            Map.of(),
-            1,
-            List.of(),
-            null,
-            null,
-            null,
-            null);
     try (var node = new NodeOutputs(store, Stores::open, nodesDisk, () -> 0);
         var open =
             new ConnectorSink(
-                node, (_, _, _) -> new LoadedSink(sink, () -> {}), submission, to, Runnable::run)) {
+                node, (_, _, _) -> new LoadedSink(sink, () -> {}), SUBMISSION, to, Runnable::run)) {
       open.publish(
           epoch,
           new Footprint(new Stamp("p-1", "p", "out", "", 1, "token", 1), null),

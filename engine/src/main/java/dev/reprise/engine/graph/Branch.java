@@ -86,7 +86,11 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
     var encoding = Formats.describe(format, type, output);
     var port =
         new Plan.Port(
-            true, output, encoding, encoding != null && format instanceof Format.Enveloped);
+            true,
+            output,
+            encoding,
+            encoding != null && format instanceof Format.Enveloped,
+            Formats.rows(format, type));
     for (Point point : points) {
       point.add(new FusedStep.ToSink<>(point.stage.addPort(port), type, format));
     }

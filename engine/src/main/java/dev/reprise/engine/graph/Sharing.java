@@ -109,6 +109,7 @@ public final class Sharing {
   private static boolean runsCode(Format<?> format) {
     return format instanceof Format.Custom
         || format instanceof Format.Messages
+        || format instanceof Format.TableRows
         || format instanceof Format.Enveloped;
   }
 }

@@ -36,6 +36,8 @@ final class TypeChecks {
   private static void checkEncoded(Format<?> format, Class<?> type) {
     if (format instanceof Format.Converted<?, ?> it) {
       checkEncoded(it.value(), it.valueType());
+    } else if (format instanceof Format.TableRows<?> it) {
+      checkEncoded(it.value(), type);
     } else if (!(format instanceof Format.Custom)) {
       NewTypeCheck.asEncoded(type);
     }

@@ -2,7 +2,9 @@ package dev.reprise.store.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,14 +102,16 @@ public record Plan(int keyGroups, List<Operator> operators) {
    *
    * @param encoding an output's, unless it is JSON
    * @param enveloped whether its records have keys or tombstones that files in that encoding lack
+   * @param rows an output's, if its records are rows and a release after 0.4.0 planned it
    */
   public record Port(
       boolean sink,
       String target,
       @Nullable Encoding encoding,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean enveloped) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean enveloped,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OutputRows rows) {
     public Port(boolean sink, String target) {
-      this(sink, target, null, false);
+      this(sink, target, null, false, null);
     }
   }
 
@@ -150,6 +154,16 @@ public record Plan(int keyGroups, List<Operator> operators) {
 
   public boolean isSource(String name) {
     return operators.stream().anyMatch(it -> it.name.equals(name) && it.kind == Kind.SOURCE);
+  }
+
+  /** An output's rows, or null unless all that write to it give it the same. */
+  public @Nullable OutputRows rowsOf(String output) {
+    Set<@Nullable OutputRows> found = new HashSet<>();
+    operators.stream()
+        .flatMap(it -> it.ports.stream())
+        .filter(port -> port.sink && port.target.equals(output))
+        .forEach(port -> found.add(port.rows));
+    return found.size() == 1 ? found.iterator().next() : null;
   }
 
   /** The operators that send to this one. */

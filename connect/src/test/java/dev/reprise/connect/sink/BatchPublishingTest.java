@@ -1,0 +1,130 @@
+package dev.reprise.connect.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.connect.BatchSink.PublishedEpoch;
+import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.formats.Formats;
+import dev.reprise.store.Checked;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Deliveries;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Stamp;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a sink that takes many epochs at once is given. */
+class BatchPublishingTest {
+  record Count(long epoch, int task) {}
+
+  private final Store store = new MemoryStore();
+  private final List<String> committed = new ArrayList<>();
+  private @Nullable PublishedEpoch has = new PublishedEpoch(1, Instant.ofEpochMilli(1));
+
+  private final class Lake implements PreparingSink {
+    @Override
+    public @Nullable PublishedEpoch lastPublished(String publisher) {
+      return has;
+    }
+
+    @Override
+    public byte[] prepare(List<Output> outputs) throws IOException {
+      var file = new StringBuilder();
+      for (Output output : outputs) {
+        for (Part part : output.parts()) {
+          part.readRows(row -> file.append(row.values()));
+        }
+      }
+      return file.toString().getBytes(UTF_8);
+    }
+
+    @Override
+    public void commit(
+        @Nullable PublishedEpoch after, List<Output> outputs, List<byte[]> prepared) {
+      assertThat(after).isEqualTo(has);
+      prepared.forEach(file -> committed.add(new String(file, UTF_8)));
+    }
+  }
+
+  @Test
+  void eachNodePreparesItsTasksAndTheLeaderStandsInForASilentOne() throws IOException {
+    publishTwoAndThree("lake://t");
+    assertThat(committed).containsExactly("[2, 0][2, 2][3, 0][3, 2]", "[2, 1][3, 1]");
+  }
+
+  @Test
+  void anEpochThatTheSinkHasIsNotPreparedAgain() throws IOException {
+    has = new PublishedEpoch(2, Instant.ofEpochMilli(2));
+    publishTwoAndThree("lake://t");
+    assertThat(committed).containsExactly("[3, 0][3, 2]", "[3, 1]");
+  }
+
+  @Test
+  void aPlaceThatHasLostAnEpochGetsNothingUntilThatIsAccepted() throws IOException {
+    has = null;
+    assertThatIOException()
+        .isThrownBy(() -> publishTwoAndThree("lake://t"))
+        .withMessageContainingAll(
+            "had confirmed epoch 1", "lost-until=1", "upgrade p --out out=URL");
+    assertThat(committed).isEmpty();
+    publishTwoAndThree("lake://t?lost-until=1");
+    assertThat(committed).hasSize(2);
+  }
+
+  private CommittedParts staged(Destination to, long epoch) throws IOException {
+    List<OutgoingPart> parts = new ArrayList<>();
+    for (int task = 0; task < 3; task++) {
+      var line = UTF_8.encode("{\"epoch\":%s,\"task\":%s}\n".formatted(epoch, task));
+      String name = epoch + "-" + task;
+      store.put(name, line);
+      parts.add(new OutgoingPart(Checked.describe(name, line), name, task, 0, 1, name, 0, null));
+    }
+    var earlier = new Deliveries(0, Map.of()).after(1, to.output(), to.url(), true, 1);
+    return new CommittedParts(
+        to,
+        "p-1",
+        epoch,
+        Map.of(1L, 1L, 2L, 2L, 3L, 3L),
+        earlier,
+        1,
+        parts,
+        Formats.rows(Format.json(), Count.class),
+        false);
+  }
+
+  private void publishTwoAndThree(String url) throws IOException {
+    var to = new Destination("p", "out", url);
+    LoadedSink.Opener opener = (_, _, _) -> new LoadedSink(new Lake(), () -> {});
+    try (var node = new NodeOutputs(store, Stores::open, () -> 0);
+        var sink =
+            new ConnectorSink(node, opener, ConnectorSinkTest.SUBMISSION, to, Runnable::run)) {
+      var onlyTheFirstAnswers =
+          new PublishingNodes() {
+            @Override
+            public int placeOf(OutgoingPart part) {
+              return part.task() % 2;
+            }
+
+            @Override
+            public Map<Integer, Map<String, String>> run(Map<Integer, PublishingErrand> errands)
+                throws IOException {
+              return Map.of(0, node.run(errands.get(0), opener, Runnable::run, () -> {}));
+            }
+          };
+      sink.publishAll(
+          List.of(staged(to, 2), staged(to, 3)),
+          new Footprint(new Stamp("p-1", "p", "out", "", 3, "token", 3), null),
+          onlyTheFirstAnswers);
+    }
+  }
+}

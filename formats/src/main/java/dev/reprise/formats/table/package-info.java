@@ -1,0 +1,2 @@
+/** An output's records as the rows of a table: their columns, keys and typed values. */
+package dev.reprise.formats.table;
