@@ -18,6 +18,7 @@ import dev.reprise.cli.operate.DeadLetterCommand;
 import dev.reprise.cli.operate.DrainCommand;
 import dev.reprise.cli.operate.ForkCommand;
 import dev.reprise.cli.operate.HoldCommand;
+import dev.reprise.cli.operate.LevelCommand;
 import dev.reprise.cli.operate.NodesCommand;
 import dev.reprise.cli.operate.PurgeCommand;
 import dev.reprise.cli.operate.RescaleCommand;
@@ -76,6 +77,7 @@ public final class Reprise {
           NodeCommand.class,
           NodesCommand.class,
           DrainCommand.class,
+          LevelCommand.class,
           CheckCommand.class,
           SqlCommand.class,
           SubmitCommand.class,

@@ -296,6 +296,15 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Has the cluster write the formats of a later release, for good. */
+  public Reply.Cluster raiseLevel(int level) throws IOException {
+    Reply reply = router.ask(new Request.RaiseLevel(level));
+    if (reply instanceof Reply.Refused(String why)) {
+      throw new IllegalArgumentException(why);
+    }
+    return (Reply.Cluster) reply;
+  }
+
   /** Every pipeline, by name. */
   public List<PipelineStatus> status() throws IOException {
     var leaders = List.copyOf(new TreeMap<>(overview().leaders()).entrySet());

@@ -4,6 +4,7 @@ import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
+import dev.reprise.protocol.net.Credential;
 import dev.reprise.protocol.net.Messages;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.protocol.net.Transport;
@@ -39,7 +40,7 @@ final class NodeCalls implements Transport.Listener, AutoCloseable {
   private final Transport transport;
 
   NodeCalls(Secret secret) {
-    transport = new Transport(secret, 1, this);
+    transport = new Transport(new Credential(0, Credential.NO_TOKEN, secret), 1, this);
   }
 
   Reply call(Member node, Request request) throws Unanswered, InterruptedIOException {

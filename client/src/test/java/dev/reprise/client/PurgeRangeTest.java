@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Term;
 import dev.reprise.store.MemoryStore;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,7 +24,12 @@ class PurgeRangeTest {
   @Test
   void aSlowClockDoesNotCutTheRangeBeforeTheControllersPresent() throws IOException {
     Instant controllers = now.plus(Duration.ofHours(1));
-    new Term(1, new Member("one", "localhost", 1, 1), controllers.toEpochMilli()).claim(store);
+    new Term(
+            1,
+            new Member("one", "localhost", 1, 1),
+            controllers.toEpochMilli(),
+            VersionedJson.VERSION)
+        .claim(store);
     assertThat(end(now.plus(Duration.ofDays(1))))
         .isBetween(controllers, controllers.plusSeconds(5));
   }

@@ -25,7 +25,8 @@ class RouterTest {
         var client = ClusterClient.connect(store)) {
       Member gone = new Member("gone", loopback.getHostAddress(), successor.getLocalPort(), 1);
       store.create(
-          "cluster/terms/" + Layout.number(1), VersionedJson.seal(new Term(1, gone, 60_000)));
+          "cluster/terms/" + Layout.number(1),
+          VersionedJson.seal(new Term(1, gone, 60_000, VersionedJson.VERSION)));
       Thread.startVirtualThread(() -> hangUpOnce(successor));
 
       assertThatThrownBy(() -> client.await("p"))
@@ -44,7 +45,8 @@ class RouterTest {
       Member gone = new Member("gone", loopback.getHostAddress(), port.getLocalPort(), 1);
       long pulse = System.currentTimeMillis() - 30_000;
       store.create(
-          "cluster/terms/" + Layout.number(1), VersionedJson.seal(new Term(1, gone, pulse)));
+          "cluster/terms/" + Layout.number(1),
+          VersionedJson.seal(new Term(1, gone, pulse, VersionedJson.VERSION)));
       var waiting = new FutureTask<>(() -> client.await("p"));
       Thread.startVirtualThread(waiting);
 

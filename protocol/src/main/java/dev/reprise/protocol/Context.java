@@ -1,5 +1,7 @@
 package dev.reprise.protocol;
 
+import dev.reprise.store.manifest.FeatureLevel;
+
 /** What all the roles on one node share. */
 public final class Context {
   public static final long TICK_MILLIS = 250;
@@ -17,6 +19,7 @@ public final class Context {
   public final Member self;
   public final Environment env;
   public final Placement placement;
+  public final FeatureLevel level;
 
   /** Tells the controller at once that a leader here has given its pipeline up. */
   public final Runnable resigned;
@@ -40,6 +43,7 @@ public final class Context {
     this.self = self;
     this.env = env;
     placement = new Placement(self);
+    level = new FeatureLevel(env.levels());
     tickedAtMonotonic = env.monotonicMillis();
   }
 

@@ -36,6 +36,7 @@ public sealed interface ControlMessage {
    *     controller has it drop them
    * @param demands of those that it leads and that have not ended
    * @param recordsWait whether one of those is late with a commit while the store is full
+   * @param newestLevel the highest feature level that its release supports
    */
   record Heartbeat(
       long term,
@@ -49,7 +50,8 @@ public sealed interface ControlMessage {
       Condition condition,
       boolean storeFull,
       boolean recordsWait,
-      long storeSilentMillis)
+      long storeSilentMillis,
+      int newestLevel)
       implements ControlMessage {}
 
   /**
@@ -67,6 +69,7 @@ public sealed interface ControlMessage {
    * @param lead the pipelines to start leading
    * @param drop the pipelines that have a later leader, and its fence; or that rest
    * @param checkup the round for which to take one, or 0
+   * @param level the term's feature level
    */
   record Orders(
       long term,
@@ -76,7 +79,8 @@ public sealed interface ControlMessage {
       Advice advice,
       long checkup,
       boolean storeFull,
-      boolean recordsWait)
+      boolean recordsWait,
+      int level)
       implements ControlMessage {}
 
   /**

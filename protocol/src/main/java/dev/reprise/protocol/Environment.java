@@ -8,6 +8,7 @@ import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
@@ -51,6 +52,9 @@ public interface Environment {
 
   /** Stops this node for good. {@code why} is for the user. */
   void quit(String why);
+
+  /** The feature levels at which this node's release can run. */
+  FeatureLevel.Supported levels();
 
   /** The shared store. Call it only from {@link Work}. */
   Store store();

@@ -14,6 +14,8 @@ public sealed interface Reply {
    * @param draining the ids of the nodes that take no work
    * @param sick why each of the nodes that are unfit for work is, by id
    * @param resting the ended pipelines that need no leader, for which the controller answers
+   * @param level the cluster's feature level
+   * @param newestLevels the highest that each node supports, by id
    */
   record Cluster(
       Member controller,
@@ -22,7 +24,9 @@ public sealed interface Reply {
       Map<String, Double> loads,
       List<String> draining,
       Map<String, String> sick,
-      List<String> resting)
+      List<String> resting,
+      int level,
+      Map<String, Integer> newestLevels)
       implements Reply {}
 
   record Done(PipelineStatus status) implements Reply {}

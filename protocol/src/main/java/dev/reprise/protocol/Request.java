@@ -30,6 +30,15 @@ public sealed interface Request {
   /** Redirected to the node, which answers with {@link Reply.Drained} once it has no work left. */
   record Drain(String address, boolean undo) implements Request {}
 
+  /**
+   * Raises the cluster's feature level, if every live node supports that. Answered with {@link
+   * Reply.Cluster}.
+   */
+  record RaiseLevel(int level) implements Request {}
+
+  /** Stands for any request of a later release that this one does not know. It is refused. */
+  record Unrecognised() implements Request {}
+
   /** Redirected to the pipeline's leader, which answers with {@link Reply.Done} once it holds. */
   sealed interface OfPipeline extends Request {
     String pipeline();

@@ -2,6 +2,7 @@ package dev.reprise.protocol;
 
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param pulseMillis the controller's time of day at the last write
  * @param pulses how many writes the controller had begun by then; 0 in 0.3.0 and earlier
  * @param storeUrl as the controller knows it; null in those releases
- * @param version that of the formats which the controller writes; 0 in 0.4.0 and earlier
+ * @param level the cluster's {@link FeatureLevel}, which is that of the term before unless this one
+ *     was claimed to raise it; 0 in 0.4.0 and earlier
  */
 public record Term(
     long number,
@@ -26,16 +28,17 @@ public record Term(
     long pulseMillis,
     long pulses,
     @Nullable String storeUrl,
-    int version) {
+    int level) {
   private static final String FOLDER = "cluster/terms/";
   private static final int KEPT = 8;
 
-  public Term(long number, Member controller, long pulseMillis) {
-    this(number, controller, pulseMillis, 1, null, VersionedJson.VERSION);
+  public Term(long number, Member controller, long pulseMillis, int level) {
+    this(number, controller, pulseMillis, 1, null, level);
   }
 
+  /** Whether its level is too low for this release to run at. */
   public boolean comesFromAnEarlierRelease() {
-    return version < VersionedJson.VERSION;
+    return level < FeatureLevel.Supported.BY_THIS_RELEASE.oldest();
   }
 
   /** The newest term, if any node has ever started. Its controller may have died since. */
@@ -61,7 +64,7 @@ public record Term(
   public static void reach(Store store, long number, long nowMillis) throws IOException {
     Term newest = current(store).orElseThrow();
     if (newest.number < number) {
-      new Term(number + 1, newest.controller, nowMillis).claim(store);
+      new Term(number + 1, newest.controller, nowMillis, newest.level).claim(store);
     }
   }
 
@@ -69,14 +72,13 @@ public record Term(
   public Term claim(Store store) throws IOException {
     store.create(
         name(),
-        VersionedJson.seal(
-            new Term(number, controller, pulseMillis, pulses, store.url(), version)));
+        VersionedJson.seal(new Term(number, controller, pulseMillis, pulses, store.url(), level)));
     return current(store).orElseThrow();
   }
 
   /** Writes this term's pulse and returns the newest term. */
   public Term pulse(Store store, long nowMillis, long count) throws IOException {
-    var pulsed = new Term(number, controller, nowMillis, count, store.url(), version);
+    var pulsed = new Term(number, controller, nowMillis, count, store.url(), level);
     try {
       store.put(name(), ByteBuffer.wrap(VersionedJson.seal(pulsed)));
     } catch (StoreFull _) {

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoredAttempt the attempt that took them, or 0
  * @param carriesOn whether that attempt ran this version too, or one that differs only by a rescale
  * @param pedigree has the token of the attempt, for the names of its parts
+ * @param level the feature level, whose formats and rules all of the attempt's tasks keep to
  */
 public record Assignment(
     Submission submission,
@@ -31,7 +33,8 @@ public record Assignment(
     @Nullable Plan restoredPlan,
     long restoredAttempt,
     boolean carriesOn,
-    Pedigree pedigree) {
+    Pedigree pedigree,
+    int level) {
 
   /** One of a version that has not committed. */
   public Assignment(
@@ -55,7 +58,8 @@ public record Assignment(
         restoredPlan,
         restoredAttempt,
         false,
-        Pedigree.NONE);
+        Pedigree.NONE,
+        FeatureLevel.Supported.BY_THIS_RELEASE.newest());
   }
 
   /** One that starts from snapshots that the attempt before took with the same plan, or none. */
@@ -99,6 +103,7 @@ public record Assignment(
         restoredPlan,
         restoredAttempt,
         carriesOn,
-        pedigree);
+        pedigree,
+        level);
   }
 }

@@ -2,7 +2,6 @@ package dev.reprise.runtime;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
@@ -96,7 +95,9 @@ final class KeyedRunner extends TaskRunner {
           return scout;
         });
 
-    driver = new KeyedDriver(dataflow, plan, self, inbox, task, clockTimerIndex, Rule.CURRENT);
+    driver =
+        new KeyedDriver(
+            dataflow, plan, self, inbox, task, clockTimerIndex, owner.assignment.level());
     return task;
   }
 

@@ -420,7 +420,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         captured,
         JvmSettings.of(assignment),
         taskEffects.origin,
-        LogHeader.RULES);
+        assignment.level());
   }
 
   /** As {@link Task#lastWatermark}, with the partitions that ended in earlier attempts. */

@@ -210,7 +210,8 @@ public final class ControlPlane {
   private void termChanged(Term term) {
     resign();
     if (!stopped && term.controller().equals(context.self)) {
-      controller = new Controller(context, term.number(), lastController, this::dispatch);
+      controller =
+          new Controller(context, term.number(), term.level(), lastController, this::dispatch);
     }
     lastController = term.controller();
     obeyed = false;
@@ -265,11 +266,12 @@ public final class ControlPlane {
             checkupTaker.condition(),
             context.env.storeFull(),
             context.ownRecordsWait(),
-            context.storeSilentMillis()));
+            context.storeSilentMillis(),
+            context.level.supported().newest()));
   }
 
   private void obey(Member from, Orders orders) {
-    if (!joining.done() || !election.heard(from, orders.term())) {
+    if (!joining.done() || !election.heard(from, orders.term(), orders.level())) {
       return;
     }
     context.newsOfTheStore(orders.storeFull(), orders.recordsWait());
@@ -347,8 +349,15 @@ public final class ControlPlane {
       } else if (controller != null && controller.ready()) {
         reply = controller.route(request);
       }
+    } else if (question.request() instanceof Request.Unrecognised) {
+      reply =
+          new Reply.Refused(
+              "the release on %s is too old for this command".formatted(context.self));
     } else if (controller != null && controller.ready()) {
-      reply = controller.overview();
+      reply =
+          question.request() instanceof Request.RaiseLevel(int wanted)
+              ? raise(controller, wanted)
+              : controller.overview();
     }
     if (reply == null && question.overdue()) {
       reply = new Reply.Retry("the cluster is choosing a controller or a leader");
@@ -357,5 +366,18 @@ public final class ControlPlane {
       question.answer(reply);
     }
     return reply != null;
+  }
+
+  /** The answer, or null until there is a term of that level. */
+  private @Nullable Reply raise(Controller own, int wanted) {
+    if (Objects.requireNonNull(election.term()).level() >= wanted) {
+      return own.overview();
+    }
+    String why = own.refusalToRaise(wanted);
+    if (why != null) {
+      return new Reply.Refused(why);
+    }
+    election.claim(wanted);
+    return null;
   }
 }

@@ -78,6 +78,7 @@ final class Controller {
 
   private final Context context;
   private final long term;
+  private final int level;
   private final Runnable progressed;
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final Map<String, Appointment> pipelines = new TreeMap<>();
@@ -114,9 +115,11 @@ final class Controller {
    * @param unseated the controller before it, which is not waited for
    * @param progressed runs when a request that had to wait may now have an answer
    */
-  Controller(Context context, long term, @Nullable Member unseated, Runnable progressed) {
+  Controller(
+      Context context, long term, int level, @Nullable Member unseated, Runnable progressed) {
     this.context = context;
     this.term = term;
+    this.level = level;
     this.progressed = progressed;
     electedAt = context.now();
     joinedAt = electedAt;
@@ -147,6 +150,8 @@ final class Controller {
     nodes.keySet().forEach(member -> loads.put(member.id(), balancer.load(member)));
     Map<String, String> sick = new TreeMap<>();
     health.sick().forEach((id, sickness) -> sick.put(id, sickness.why()));
+    Map<String, Integer> newestLevels = new TreeMap<>();
+    nodes.forEach((member, node) -> newestLevels.put(member.id(), node.last.newestLevel()));
     return new Reply.Cluster(
         context.self,
         List.copyOf(nodes.keySet()),
@@ -154,7 +159,22 @@ final class Controller {
         loads,
         draining(),
         sick,
-        List.copyOf(resting.keySet()));
+        List.copyOf(resting.keySet()),
+        level,
+        newestLevels);
+  }
+
+  /** Why the cluster can't go to that feature level, or null. */
+  @Nullable String refusalToRaise(int wanted) {
+    List<Member> behind =
+        nodes.values().stream()
+            .filter(node -> node.last.newestLevel() < wanted)
+            .map(node -> node.member)
+            .toList();
+    return behind.isEmpty() && wanted <= context.level.supported().newest()
+        ? null
+        : "the release on %s does not support feature level %d; upgrade every node first"
+            .formatted(behind.isEmpty() ? context.self : behind, wanted);
   }
 
   @Nullable Member leaderOf(String pipeline) {
@@ -448,7 +468,8 @@ final class Controller {
         advice(Set.of()),
         0,
         context.now() < storeFullUntil,
-        context.now() < recordsWaitUntil);
+        context.now() < recordsWaitUntil,
+        level);
   }
 
   private Orders orders(Member member, Heartbeat beat) {
@@ -478,7 +499,8 @@ final class Controller {
         advice,
         health.round(member),
         context.now() < storeFullUntil,
-        context.now() < recordsWaitUntil);
+        context.now() < recordsWaitUntil,
+        level);
   }
 
   private Advice advice(Set<String> led) {

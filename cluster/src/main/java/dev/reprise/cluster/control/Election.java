@@ -142,8 +142,8 @@ final class Election {
   }
 
   /** Notes that the controller of term {@code number} spoke, and says whether to obey it. */
-  boolean heard(Member controller, long number) {
-    learn(new Term(number, controller, 0));
+  boolean heard(Member controller, long number, int level) {
+    learn(new Term(number, controller, 0, level));
     if (term == null || term.number() != number || !term.controller().equals(controller)) {
       return false;
     }
@@ -288,13 +288,23 @@ final class Election {
         || still > (closed ? 3 * PULSE_MILLIS : lost() ? SILENCE_MILLIS : STORELESS_MILLIS);
   }
 
+  /** A new cluster has no earlier release to go back to. */
   private void claim() {
+    claim(term == null ? context.level.supported().newest() : context.level.get());
+  }
+
+  /**
+   * Claims the next term. A controller succeeds itself to raise the level, so a raise is either
+   * what every later term follows, or loses to a rival and never happens.
+   */
+  void claim(int level) {
     if (claiming) {
       return;
     }
     claiming = true;
     var mine =
-        new Term(term == null ? 1 : term.number() + 1, context.self, context.env.wallMillis());
+        new Term(
+            term == null ? 1 : term.number() + 1, context.self, context.env.wallMillis(), level);
     Store store = context.env.store();
     context.env.io(
         () -> Padding.spendOn(store, () -> mine.claim(store)),
@@ -309,7 +319,9 @@ final class Election {
   }
 
   private void learn(Term found) {
-    if (term == null || found.number() > term.number()) {
+    if (!context.level.reach(found.level())) {
+      context.env.quit(context.level.refusalToRun(found.level()));
+    } else if (term == null || found.number() > term.number()) {
       LOG.info("{} is the controller, in term {}", found.controller(), found.number());
       term = found;
       heardAt = context.now();

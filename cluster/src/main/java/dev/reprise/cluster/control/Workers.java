@@ -95,6 +95,8 @@ final class Workers {
     Share share = shares.get(order.pipeline());
     boolean known = share != null && share.attempt == order.attempt();
     switch (order) {
+      case Deploy deploy when !context.level.reach(deploy.assignment().level()) ->
+          context.env.quit(context.level.refusalToRun(deploy.assignment().level()));
       case Deploy deploy -> {
         if (share == null || share.attempt < deploy.attempt()) {
           close(share);

@@ -181,6 +181,7 @@ final class Attempt {
                 .anyMatch(it ->
                     it.request().equals(version.request())
                         && history.committedAttempt() >= it.firstAttempt());
+    int level = context.level.get();
     for (Member member : members) {
       nodes.put(member, new Node());
       captures.heard(number, member, members.size());
@@ -201,7 +202,8 @@ final class Attempt {
               restored.equals(version.plan()) ? null : restored,
               history.committedAttempt(),
               carriesOn,
-              history.pedigree());
+              history.pedigree(),
+              level);
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }

@@ -91,7 +91,7 @@ public final class Leader {
     this.context = context;
     this.pipeline = pipeline;
     this.fence = fence;
-    manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
+    manifest = new Manifest(context.env.store(), pipeline, context.env.threads(), context.level);
     writer = new BlockingJob(context, "reach its manifest", this::step);
     guard = new RestoreGuard(context, pipeline, this::step);
     publisher = new Publisher(context, manifest, guard, this::step);

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node from starting on a store whose cluster is of an earlier release. The two can't talk,
- * so the node would take office at that cluster's first stall, and both would publish.
+ * Keeps a node from starting on a store whose cluster is at too low a feature level. The two can't
+ * talk, so the node would take office at that cluster's first stall, and both would publish.
  */
 public final class EarlierRelease {
   private static final Logger LOG = LoggerFactory.getLogger(EarlierRelease.class);

@@ -12,6 +12,7 @@ import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Farewell;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Sampling;
+import dev.reprise.protocol.net.Credential;
 import dev.reprise.protocol.net.Messages;
 import dev.reprise.protocol.net.Query;
 import dev.reprise.protocol.net.Secret;
@@ -25,6 +26,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
@@ -103,7 +105,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
-    this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
+    this.transport =
+        new Transport(
+            new Credential(0, Credential.NO_TOKEN, secret),
+            Math.ceilDiv(cores, CORES_A_NETWORK_THREAD),
+            this);
     this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
     this.deployer = new Deployer(worker, jars, footprints, transport, threads);
   }
@@ -227,6 +233,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public void quit(String why) {
     throw new Node.Unwanted(why);
+  }
+
+  @Override
+  public FeatureLevel.Supported levels() {
+    return FeatureLevel.Supported.BY_THIS_RELEASE;
   }
 
   @Override

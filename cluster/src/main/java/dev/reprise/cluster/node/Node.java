@@ -7,6 +7,7 @@ import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Padding;
 import dev.reprise.protocol.Sampling;
+import dev.reprise.protocol.Term;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Anchors;
@@ -15,6 +16,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.Stores;
 import dev.reprise.store.backup.StoreCopy;
+import dev.reprise.store.manifest.FeatureLevel;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -128,6 +130,7 @@ public final class Node implements AutoCloseable {
     folder.prepare();
     Store opened = own(Stores.open(options.store()));
     StoreCopy.checkSealed(opened);
+    refuseIfTooOld(opened);
     EarlierRelease.awaitEnd(opened);
     OriginalStore.refuseIfRunning(opened);
     Store store = Padding.spendOn(opened, () -> probe(opened));
@@ -158,6 +161,14 @@ public final class Node implements AutoCloseable {
         logDisk.bytes() >> 20,
         store.url());
     return self;
+  }
+
+  private static void refuseIfTooOld(Store store) throws IOException {
+    var level = new FeatureLevel(FeatureLevel.Supported.BY_THIS_RELEASE);
+    int found = Term.current(store).map(Term::level).orElse(0);
+    if (!level.reach(found)) {
+      throw new IOException(level.refusalToRun(found));
+    }
   }
 
   private static Store probe(Store opened) throws IOException {

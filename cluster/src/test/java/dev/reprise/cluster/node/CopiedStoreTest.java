@@ -43,7 +43,7 @@ class CopiedStoreTest {
         Store copy = copyOf(production.store)) {
       // As on another machine, from which the original's path can't be seen.
       Term term = Term.current(copy).orElseThrow();
-      var unseen = new Term(term.number(), term.controller(), term.pulseMillis());
+      var unseen = new Term(term.number(), term.controller(), term.pulseMillis(), term.level());
       copy.put(term.name(), ByteBuffer.wrap(VersionedJson.seal(unseen)));
 
       try (Node trial = start(copy)) {
@@ -129,7 +129,7 @@ class CopiedStoreTest {
   @Test
   void aStoreThatTakesNoWritesIsGoodEnoughToRead() throws Exception {
     var store = new MemoryStore();
-    var term = new Term(1, new Member("a", "host", 1, 1), 1).claim(store);
+    var term = new Term(1, new Member("a", "host", 1, 1), 1, VersionedJson.VERSION).claim(store);
     InvocationHandler readOnly =
         (_, method, arguments) -> {
           if (method.getName().equals("put")) {

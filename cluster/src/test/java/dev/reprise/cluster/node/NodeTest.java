@@ -119,7 +119,7 @@ class NodeTest {
       cluster.stop(heir.address());
       // With a pulse that never grows old, only the farewell can show that no node is left.
       Term last = Term.current(cluster.store).orElseThrow();
-      var fresh = new Term(last.number(), heir, Long.MAX_VALUE / 2);
+      var fresh = new Term(last.number(), heir, Long.MAX_VALUE / 2, last.level());
       cluster.store.put(
           "cluster/terms/" + Layout.number(last.number()),
           ByteBuffer.wrap(VersionedJson.seal(fresh)));

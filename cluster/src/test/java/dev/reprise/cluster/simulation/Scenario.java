@@ -50,10 +50,14 @@ final class Scenario {
   private final Map<String, Orders> orders = new HashMap<>();
   private Hold lastHold;
 
-  private Scenario(long seed, boolean harsh) {
+  private final Rollout rollout;
+
+  private Scenario(long seed, boolean harsh, boolean rolling) {
     this.harsh = harsh;
     var shape = new SplittableRandom(~seed);
-    world = new World(seed, shape.nextInt(1, 6), shape.nextBoolean() ? 0 : 2_000);
+    int size = shape.nextInt(1, 6);
+    world = new World(seed, rolling ? 0 : size, shape.nextBoolean() ? 0 : 2_000);
+    rollout = rolling ? new Rollout(world, size) : null;
     time = world.time;
 
     world.runBytes = shape.nextBoolean() ? 500 : 20_000_000;
@@ -63,12 +67,17 @@ final class Scenario {
 
   /** Returns the world as it ended, or throws an error that says how to run the seed again. */
   static World run(long seed) {
-    var scenario = new Scenario(seed, false);
+    var scenario = new Scenario(seed, false, false);
     return explaining(seed, scenario.world, scenario::run);
   }
 
   static World runHarsh(long seed) {
-    var scenario = new Scenario(seed, true);
+    var scenario = new Scenario(seed, true, false);
+    return explaining(seed, scenario.world, scenario::run);
+  }
+
+  static World runRolling(long seed) {
+    var scenario = new Scenario(seed, false, true);
     return explaining(seed, scenario.world, scenario::run);
   }
 
@@ -90,6 +99,9 @@ final class Scenario {
     submit(harsh && time.chance(0.5) ? first + World.FROM_A_QUEUE : first);
     if (time.chance(0.3)) {
       submit("second");
+    }
+    if (rollout != null) {
+      rollout.meddleUntil(STORM_MILLIS);
     }
     time.run(STORM_MILLIS);
     faults.stop();

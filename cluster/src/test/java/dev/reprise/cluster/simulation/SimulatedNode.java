@@ -14,6 +14,7 @@ import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
@@ -30,6 +31,7 @@ final class SimulatedNode extends Host implements Environment {
   private final NodeOutputs outputs = new NodeOutputs(store, this::open, this::monotonicMillis);
   private final long clockErrorMillis;
   private long fullUntil;
+  private final FeatureLevel.Supported levels = world.releaseAt.apply(member.port());
   final ModelRoom room = new ModelRoom(this);
   final ModelDisk disk = new ModelDisk(this);
 
@@ -110,7 +112,14 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public void quit(String why) {
-    throw new Violation("a node of the shared store never quits", why);
+    Violation.check(
+        world.term().level() > levels.newest(), "a node quits only if its release is too old", why);
+    world.kill(this, false);
+  }
+
+  @Override
+  public FeatureLevel.Supported levels() {
+    return levels;
   }
 
   @Override
@@ -238,6 +247,10 @@ final class SimulatedNode extends Host implements Environment {
       Consumer<Report> reports,
       Consumer<Deployment> ready,
       Consumer<Exception> failed) {
+    Violation.check(
+        assignment.level() <= levels.newest(),
+        "no task runs at a level that its release lacks",
+        this);
     after(
         time.between(1, 60),
         () -> {

@@ -26,6 +26,11 @@ class SimulationTest {
   }
 
   @Test
+  void soTheyDoWhileAReleaseRollsForwardAndBack() {
+    runSeeds(500, Scenario::runRolling);
+  }
+
+  @Test
   void aRestoredStoreLosesNothingAndRepeatsNothingUnasked() {
     runSeeds(1_000, RestoreScenario::run);
   }

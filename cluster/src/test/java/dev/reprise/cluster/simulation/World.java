@@ -7,6 +7,7 @@ import dev.reprise.protocol.Request;
 import dev.reprise.protocol.Term;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Retention;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
 /** A simulated cluster, with its store, output folder and network. */
@@ -38,6 +40,9 @@ final class World {
   final Bucket side = new Bucket("side:");
 
   int tableCommits;
+
+  /** The release that a process starts with, by its port. */
+  IntFunction<FeatureLevel.Supported> releaseAt = _ -> FeatureLevel.Supported.BY_THIS_RELEASE;
 
   /** How many times a snapshot names each run, as if the state were large. */
   int runsAnObject = 1;

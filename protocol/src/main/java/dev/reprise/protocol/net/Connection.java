@@ -15,6 +15,7 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
 
   private long flowedAt = System.nanoTime();
 
+  /** The caller's token. With one, it counts as a client, whatever it says of itself. */
+  private long token = Credential.NO_TOKEN;
+
+  private @Nullable SecretRenewal renewal;
+
   private Connection(Transport transport, Channel channel, @Nullable Link link) {
     this.transport = transport;
     this.channel = channel;
     this.link = link;
+    if (transport.credentials().own().token() != Credential.NO_TOKEN) {
+      closeReason = "it refused the token, which has been revoked or is of another cluster";
+    }
   }
 
   static void call(Transport transport, Channel channel, Link link) {
@@ -78,14 +87,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
   private void install(Handshake.Role role, String listenerId) {
     channel
         .pipeline()
-        .addLast("handshake", new Handshake(transport.secret(), role, listenerId, _ -> open()))
+        .addLast(
+            "handshake",
+            new Handshake(
+                transport.credentials(), transport.versions, role, listenerId, this::open))
         .addLast(this);
   }
 
-  private void open() {
+  private void open(Handshake.Agreement agreed) {
+    LOG.debug("Speaking wire version {} with {}", agreed.version(), channel.remoteAddress());
     closeReason = "the connection was closed";
     if (link == null) {
       transport.strangers().left(channel);
+      token = agreed.credential().token();
     }
     channel.pipeline().addAfter("handshake", "packets", new PacketReader(this));
     if (link != null) {
@@ -93,6 +107,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
       write(channel, hello.finish(channel.alloc()));
     }
     watch();
+    if (agreed.credential().token() == Credential.NO_TOKEN) {
+      renewal = transport.keepRenewed(agreed, channel);
+    }
     if (link != null) {
       link.attach(channel);
     }
@@ -107,7 +124,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
     if (link != null) {
       throw new Malformed("a second greeting");
     }
-    link = transport.linkOfCaller(caller, forMessages);
+    if (token != Credential.NO_TOKEN && (caller.port() != 0 || forMessages)) {
+      throw new Malformed("a node needs the cluster's secret");
+    }
+    Member known =
+        token == Credential.NO_TOKEN
+            ? caller
+            : new Member(token + "/" + caller.id(), "client", 0, 0);
+    link = transport.linkOfCaller(known, forMessages);
     if (forMessages) {
       moveToMessageLoop(link);
     } else {
@@ -144,18 +168,45 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
 
   @Override
   public void message(byte[] message) {
-    transport.listener().received(greeted().remote(), message);
+    if (greeted().remote().port() == 0) {
+      transport.listener().asked(visitor(), message);
+    } else {
+      transport.listener().received(greeted().remote(), message);
+    }
+  }
+
+  @Override
+  public void proof(byte[] proof) {
+    if (renewal != null) {
+      renewal.received(proof);
+    }
   }
 
   @Override
   public void query(String name, byte[] request) {
-    transport.listener().queried(new Query(transport, greeted().remote(), name, request));
+    transport.listener().queried(new Query(transport, visitor(), allowed(name), request));
   }
 
   @Override
   public Peer attempt(String name) {
     greeted();
-    return transport.tasksOf(name);
+    return transport.tasksOf(allowed(name));
+  }
+
+  /**
+   * Returns the name of a stream, unless it may be a pipeline's and the caller has only a token.
+   */
+  private String allowed(String stream) {
+    if (token != Credential.NO_TOKEN && !stream.startsWith(ReplyInput.NAMES)) {
+      throw new Malformed("a pipeline's traffic needs the cluster's secret");
+    }
+    return stream;
+  }
+
+  private Visitor visitor() {
+    String host =
+        channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
+    return new Visitor(greeted().remote(), token, host);
   }
 
   private Link greeted() {

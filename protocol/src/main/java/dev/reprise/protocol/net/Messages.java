@@ -12,10 +12,22 @@ import dev.reprise.store.Json;
 import java.io.IOException;
 import java.util.List;
 
-/** The control plane's messages on the wire: JSON, in which a variant is {@code {"Name":{...}}}. */
+/**
+ * The control plane's messages on the wire: JSON, in which a variant is {@code {"Name":{...}}}.
+ *
+ * <p>Two releases exchange them during a rolling upgrade, so the names of variants, components and
+ * constants that have been released are fixed, as {@code WireNamesTest} checks. To rename one in
+ * Java, keep its old name with {@code @JsonTypeName} or {@code @JsonProperty}.
+ */
 public final class Messages {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
   private interface Named {}
+
+  @JsonTypeInfo(
+      use = JsonTypeInfo.Id.SIMPLE_NAME,
+      include = JsonTypeInfo.As.WRAPPER_OBJECT,
+      defaultImpl = Request.Unrecognised.class)
+  private interface NamedRequest {}
 
   private static final ObjectMapper MAPPER = Json.MAPPER.copy();
 
@@ -27,7 +39,7 @@ public final class Messages {
             Reply.class,
             Report.class,
             PublishingErrand.class)) {
-      MAPPER.addMixIn(sealed, Named.class);
+      MAPPER.addMixIn(sealed, sealed == Request.class ? NamedRequest.class : Named.class);
       registerVariants(sealed);
     }
   }

@@ -16,6 +16,7 @@ package dev.reprise.protocol.net;
  * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
  * PIECE    | 8 | payload length |                        goes in front of the next batch's payload
  * TIME     | 9 | shuffle | producer | watermark |        for all the node's consumers
+ * PROOF    | 64 | payload length |                       of the cluster's secret, once that has changed
  * </pre>
  *
  * <p>Standings are a count, and for each operator its name, state, watermark and the time after
@@ -36,6 +37,7 @@ final class PacketFormat {
   static final int QUERY = 7;
   static final int PIECE = 8;
   static final int TIME = 9;
+  static final int PROOF = 64;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;
   static final int MAX_PAYLOAD_BYTES = 128 << 20;

@@ -33,6 +33,8 @@ final class PacketReader extends ByteToMessageDecoder {
 
     void message(byte[] message);
 
+    default void proof(byte[] proof) {}
+
     void query(String name, byte[] request);
 
     /** Returns the attempt's tasks here. */
@@ -127,6 +129,7 @@ final class PacketReader extends ByteToMessageDecoder {
           frames.hello(new Member(readText(), readText(), readInt(), readInt()), readInt() != 0);
       case PacketFormat.MESSAGE ->
           unfinished = new Unfinished(readPayloadLength(), frames::message);
+      case PacketFormat.PROOF -> unfinished = new Unfinished(readPayloadLength(), frames::proof);
       case PacketFormat.ATTEMPT -> attempt = frames.attempt(readText());
       case PacketFormat.BATCH, PacketFormat.TIME, PacketFormat.BARRIER, PacketFormat.GRANT ->
           readForTask(type);

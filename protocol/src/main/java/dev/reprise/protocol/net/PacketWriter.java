@@ -36,6 +36,12 @@ final class PacketWriter implements Peer {
     return this;
   }
 
+  PacketWriter proof(byte[] proof) {
+    headers.writeByte(PacketFormat.PROOF);
+    writePayload(Bytes.of(proof));
+    return this;
+  }
+
   PacketWriter message(byte[] message) {
     headers.writeByte(PacketFormat.MESSAGE);
     writePayload(Bytes.of(message));

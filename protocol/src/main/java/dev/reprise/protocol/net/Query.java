@@ -1,6 +1,5 @@
 package dev.reprise.protocol.net;
 
-import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Peer;
 import java.io.OutputStream;
 import java.util.Objects;
@@ -24,17 +23,23 @@ public final class Query {
   /** A batch that says, as text, why the reply stops short. */
   static final int FAILED = 2;
 
+  private final Visitor asker;
   private final Peer reader;
   private final byte[] request;
   private final ReplyOutput.Credit credit = new ReplyOutput.Credit();
   private final Exchange exchange;
 
   /** Made before the connection's next frame is read, which may already be the client's last. */
-  Query(Transport transport, Member asker, String name, byte[] request) {
+  Query(Transport transport, Visitor asker, String name, byte[] request) {
+    this.asker = asker;
     this.request = request;
     exchange = transport.exchange(name, credit::end);
     exchange.receiveInto(credit);
-    reader = exchange.peer(asker);
+    reader = exchange.peer(asker.member());
+  }
+
+  public Visitor asker() {
+    return asker;
   }
 
   /** Blocks until the client has read the reply, or gone. */

@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's end of a {@link Query}'s reply. It ends only if the whole reply has come. */
 final class ReplyInput extends InputStream {
+  /** What the name of each reply's stream starts with, and that of no attempt. */
+  static final String NAMES = "query ";
+
   private record Piece(int meaning, ByteBuffer bytes) {}
 
   private final BlockingQueue<Piece> arrived = new LinkedBlockingQueue<>();
   private final Link link;
-  private final String name = "query " + UUID.randomUUID();
+  private final String name = NAMES + UUID.randomUUID();
   private final Exchange exchange;
   private final Peer writer;
   private Piece piece = new Piece(Query.MORE, ByteBuffer.allocate(0));

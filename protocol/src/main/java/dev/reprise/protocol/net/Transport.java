@@ -20,9 +20,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,6 +46,14 @@ public final class Transport implements AutoCloseable {
     /** If this throws, the connection is closed. */
     void received(Member from, byte[] message);
 
+    /** The same, from a client. Only a listener that checks what a token allows may take more. */
+    default void asked(Visitor client, byte[] message) {
+      if (client.token() != Credential.NO_TOKEN) {
+        throw new UnsupportedOperationException("this process takes no tokens");
+      }
+      received(client.member(), message);
+    }
+
     /** The query must be answered, on another thread. Only nodes are asked. */
     default void queried(Query query) {
       throw new UnsupportedOperationException("a client answers no queries");
@@ -61,7 +71,10 @@ public final class Transport implements AutoCloseable {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
-  private final Secret secret;
+  final WireVersions versions;
+  private final Credentials credentials;
+  private final Duration renewalPatience;
+  private final Set<SecretRenewal> renewals = ConcurrentHashMap.newKeySet();
   private final Tls tls = new Tls();
   private final Listener listener;
   private final EventLoopGroup loops;
@@ -79,8 +92,25 @@ public final class Transport implements AutoCloseable {
   private volatile Member self =
       new Member(HexFormat.of().formatHex(Secret.randomBytes(8)), "client", 0, 0);
 
-  public Transport(Secret secret, int threads, Listener listener) {
-    this.secret = secret;
+  public Transport(Credentials credentials, int threads, Listener listener) {
+    this(
+        credentials,
+        threads,
+        listener,
+        WireVersions.OF_THIS_RELEASE,
+        Duration.ofSeconds(Handshake.TIMEOUT_SECONDS));
+  }
+
+  Transport(
+      Credentials credentials,
+      int threads,
+      Listener listener,
+      WireVersions versions,
+      Duration renewalPatience) {
+    this.credentials = credentials;
+    this.versions = versions;
+    this.renewalPatience = renewalPatience;
+    credentials.onNewSecret(() -> renewals.forEach(SecretRenewal::renew));
     this.listener = listener;
     this.loops = loops("reprise-net", threads);
     this.messageLoop = loops("reprise-messages", 1);
@@ -179,8 +209,16 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  Secret secret() {
-    return secret;
+  Credentials credentials() {
+    return credentials;
+  }
+
+  SecretRenewal keepRenewed(Handshake.Agreement agreed, Channel channel) {
+    var renewal = new SecretRenewal(credentials, agreed, channel, renewalPatience);
+    renewals.add(renewal);
+    var _ = channel.closeFuture().addListener(_ -> renewals.remove(renewal));
+    renewal.renew(); // The secret may have changed during the handshake.
+    return renewal;
   }
 
   Strangers<Channel> strangers() {

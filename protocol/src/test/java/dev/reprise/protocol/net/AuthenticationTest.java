@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -77,7 +78,9 @@ class AuthenticationTest {
     try (Socket socket = connect()) {
       socket.getOutputStream().write(greeting(PacketFormat.VERSION));
       socket.getOutputStream().write(frames);
-      assertThat(readUntilClosed(socket)).as("the greeting, and no proof").isLessThanOrEqualTo(40);
+      assertThat(readUntilClosed(socket))
+          .as("the greeting, and no proof")
+          .isLessThanOrEqualTo(Handshake.GREETING_BYTES);
     }
     assertThat(node.received).isEmpty();
   }
@@ -88,9 +91,34 @@ class AuthenticationTest {
     for (byte[] bytes : new byte[][] {http, greeting(PacketFormat.VERSION + 1)}) {
       try (Socket socket = connect()) {
         socket.getOutputStream().write(bytes);
-        assertThat(readUntilClosed(socket)).isLessThanOrEqualTo(40);
+        assertThat(readUntilClosed(socket)).isLessThanOrEqualTo(Handshake.GREETING_BYTES);
       }
     }
+  }
+
+  @Test
+  void twoReleasesTalkBothWaysIfTheyShareAWireVersion() throws Exception {
+    int own = PacketFormat.VERSION;
+    try (Party later = speaking(own, own + 1);
+        Party laterStill = speaking(own + 1, own + 2)) {
+      later.say(node.member, "to the earlier");
+      node.ping(later.member, "to the later");
+      assertThat(next(node.received)).isEqualTo("to the earlier");
+      assertThat(next(later.received)).isEqualTo("to the later");
+
+      laterStill.say(node.member, "too far");
+      assertThat(next(laterStill.disconnections))
+          .contains("speaks %d to %d".formatted(own + 1, own + 2));
+    }
+    assertThat(new WireVersions(5, 7).sharedWith(new WireVersions(4, 6))).hasValue(6);
+  }
+
+  private Party speaking(int oldest, int newest) throws IOException {
+    return new Party(
+        new Credential(0, Credential.NO_TOKEN, secret),
+        node.member.host(),
+        new WireVersions(oldest, newest),
+        Duration.ofMinutes(1));
   }
 
   @Test
@@ -98,7 +126,9 @@ class AuthenticationTest {
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       node.say(new Member("x", node.member.host(), server.getLocalPort(), 1), "private");
       try (Socket socket = server.accept()) {
-        socket.getOutputStream().write(socket.getInputStream().readNBytes(40));
+        socket
+            .getOutputStream()
+            .write(socket.getInputStream().readNBytes(Handshake.GREETING_BYTES));
         socket.getOutputStream().write(socket.getInputStream().readNBytes(Secret.PROOF_BYTES));
         assertThat(readUntilClosed(socket)).isZero();
       }
@@ -109,10 +139,19 @@ class AuthenticationTest {
   @Test
   void aMalformedPacketEndsOnlyItsOwnConnection() throws Exception {
     try (Socket socket = connect()) {
-      byte[] challenge = Arrays.copyOfRange(socket.getInputStream().readNBytes(40), 8, 40);
+      byte[] challenge =
+          Arrays.copyOfRange(socket.getInputStream().readNBytes(Handshake.GREETING_BYTES), 8, 40);
       var out = socket.getOutputStream();
       out.write(greeting(PacketFormat.VERSION));
-      out.write(secret.prove("CALLER " + node.member.id(), challenge, new byte[32]));
+      out.write(
+          secret.prove(
+              Handshake.claim(
+                  Handshake.Role.CALLER,
+                  WireVersions.OF_THIS_RELEASE,
+                  WireVersions.OF_THIS_RELEASE,
+                  node.member.id()),
+              challenge,
+              new byte[32]));
       out.write(ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT, false).finish(HEAP)));
       out.write(new byte[] {0, 0, 0, 1, 99});
       readUntilClosed(socket);
@@ -134,7 +173,8 @@ class AuthenticationTest {
       next(node.received);
       for (int i = 0; i <= Party.MOST_STRANGERS; i++) {
         silent.add(connect());
-        assertThat(silent.getLast().getInputStream().readNBytes(40)).hasSize(40);
+        assertThat(silent.getLast().getInputStream().readNBytes(Handshake.GREETING_BYTES))
+            .hasSize(Handshake.GREETING_BYTES);
       }
       silent.getFirst().setSoTimeout(10_000); // Sooner than the handshake's own limit.
       assertThat(silent.getFirst().getInputStream().read()).isNegative();
@@ -165,7 +205,10 @@ class AuthenticationTest {
   }
 
   private static byte[] greeting(int version) {
-    return ByteBuffer.allocate(40).putInt(Handshake.MAGIC).putInt(version).array();
+    return ByteBuffer.allocate(Handshake.GREETING_BYTES)
+        .putInt(Handshake.MAGIC)
+        .putInt(version)
+        .array();
   }
 
   private static int readUntilClosed(Socket socket) throws IOException {

@@ -152,7 +152,8 @@ class PacketTest {
                     Map.of("q", List.of("h:5"))),
                 1,
                 false,
-                false),
+                false,
+                5),
             new ControlMessage.Heartbeat(
                 1,
                 2,
@@ -172,7 +173,8 @@ class PacketTest {
                         3)),
                 false,
                 false,
-                4),
+                4,
+                5),
             new ControlMessage.Canvassed(1, true),
             new ControlMessage.Steer(
                 "p",

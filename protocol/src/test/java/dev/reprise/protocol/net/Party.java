@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -51,7 +52,20 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   }
 
   Party(Secret secret, String advertisedHost) throws IOException {
-    transport = new Transport(secret, 1, this);
+    this(
+        new Credential(0, Credential.NO_TOKEN, secret),
+        advertisedHost,
+        WireVersions.OF_THIS_RELEASE,
+        Duration.ofMinutes(1));
+  }
+
+  Party(
+      Credentials credentials,
+      String advertisedHost,
+      WireVersions versions,
+      Duration renewalPatience)
+      throws IOException {
+    transport = new Transport(credentials, 1, this, versions, renewalPatience);
     member = transport.listen(new InetSocketAddress(LOOPBACK, 0), advertisedHost, MOST_STRANGERS);
   }
 

@@ -214,7 +214,7 @@ class TransportTest {
 
   @Test
   void aClientIsAnsweredOnItsOwnConnection() throws Exception {
-    try (var client = new Transport(secret, 1, a)) {
+    try (var client = new Transport(new Credential(0, Credential.NO_TOKEN, secret), 1, a)) {
       client.send(b.member, new byte[1]);
       next(b.received);
 

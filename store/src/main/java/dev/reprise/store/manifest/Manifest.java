@@ -51,6 +51,7 @@ public final class Manifest {
   private final Store store;
   private final String pipeline;
   private final Executor executor;
+  private final FeatureLevel level;
   private final String changes;
   private final String marks;
 
@@ -60,6 +61,12 @@ public final class Manifest {
 
   /** {@code executor} runs the reads and deletes that can overlap. */
   public Manifest(Store store, String pipeline, Executor executor) {
+    this(store, pipeline, executor, new FeatureLevel(FeatureLevel.Supported.BY_THIS_RELEASE));
+  }
+
+  /** It writes at {@code level}, which rises to that of anything that it reads. */
+  public Manifest(Store store, String pipeline, Executor executor, FeatureLevel level) {
+    this.level = level;
     this.store = store;
     this.pipeline = pipeline;
     this.executor = executor;
@@ -180,7 +187,7 @@ public final class Manifest {
     if (!holds(base)) {
       return new Appended(read(), false);
     }
-    boolean created = store.create(changeName(number), VersionedJson.seal(change));
+    boolean created = store.create(changeName(number), level.seal(change));
     if (created && boundary(base.change()) < number) {
       return new Appended(next, true);
     }
@@ -250,8 +257,7 @@ public final class Manifest {
   public void summarise(History history) throws IOException {
     checkHolds(history);
     store.put(
-        marks + SUMMARY + Layout.number(history.change()),
-        ByteBuffer.wrap(VersionedJson.seal(history)));
+        marks + SUMMARY + Layout.number(history.change()), ByteBuffer.wrap(level.seal(history)));
   }
 
   /**
@@ -277,6 +283,7 @@ public final class Manifest {
 
   /** Makes this, which must be empty, a manifest that reads as a history of {@code source}'s. */
   public void copy(Manifest source, History history) throws IOException {
+    level.reach(source.level.get());
     Parallel.forEach(
         executor,
         changesUsed(history).distinct().mapToObj(this::changeName).toList(),
@@ -387,7 +394,7 @@ public final class Manifest {
   }
 
   private <T> T read(String name, Class<T> type) throws IOException {
-    return VersionedJson.open(name, store.read(name), type);
+    return level.open(name, store.read(name), type);
   }
 
   private NoSuchFileException gone(Epoch epoch) {

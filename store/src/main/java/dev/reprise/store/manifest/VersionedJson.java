@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,11 +22,11 @@ import java.util.zip.CRC32C;
 public final class VersionedJson {
   public static final int VERSION = 5;
 
-  private static final String FORMAT = "reprise " + VERSION + " ";
+  private static final String FORMAT = format(VERSION);
 
   /** Earlier versions have fewer kinds of entry. */
   private static final List<String> READABLE =
-      List.of("reprise 1 ", "reprise 2 ", "reprise 3 ", "reprise 4 ", FORMAT);
+      IntStream.rangeClosed(1, VERSION).mapToObj(VersionedJson::format).toList();
 
   /** These have a checksum of the JSON alone. */
   private static final List<String> UNCHECKED = READABLE.subList(0, 2);
@@ -34,10 +35,22 @@ public final class VersionedJson {
 
   private VersionedJson() {}
 
+  private static String format(int version) {
+    return "reprise " + version + " ";
+  }
+
+  /**
+   * For a value whose form is the same at every {@link FeatureLevel} that this release supports.
+   */
   public static byte[] seal(Object value) {
+    return seal(value, FeatureLevel.Supported.BY_THIS_RELEASE.oldest());
+  }
+
+  static byte[] seal(Object value, int version) {
+    String format = format(version);
     byte[] json = Json.bytes(value);
     return ByteBuffer.allocate(HEADER_BYTES + json.length)
-        .put((FORMAT + checksum(FORMAT, json)).getBytes(US_ASCII))
+        .put((format + checksum(format, json)).getBytes(US_ASCII))
         .put(json)
         .array();
   }
@@ -52,6 +65,11 @@ public final class VersionedJson {
       throw new Damaged(name + " is damaged: its checksum does not match");
     }
     return Json.parse(json, type);
+  }
+
+  /** The version of bytes that {@link #open} has accepted. */
+  static int versionOf(byte[] sealed) {
+    return READABLE.indexOf(new String(sealed, 0, FORMAT.length(), US_ASCII)) + 1;
   }
 
   private static String checksum(String header, byte[] json) {
