@@ -159,13 +159,12 @@ class IsolationIT {
       goesOn();
     }
     client.cancel("notice");
-    long notices = Files.size(dir.resolve("notices"));
 
     String page;
     try (var answer = client.query("/key?name=notice&key=w1".getBytes(UTF_8))) {
       page = new String(answer.readAllBytes(), UTF_8);
     }
-    assertThat(dir.resolve("notices")).hasSize(notices);
+    assertThat(dir.resolve("notices")).content().matches("x+");
     assertThat(page).contains("it calls java.nio.file.Files.writeString");
   }
 

@@ -124,14 +124,19 @@ public final class Unruly implements PipelineDefinition, Connector {
   }
 
   private static void sleepInAReplay() {
-    while (Arrays.toString(new Exception().getStackTrace()).contains("dev.reprise.replay")) {
+    while (inAReplay()) {
       LockSupport.park();
     }
   }
 
+  private static boolean inAReplay() {
+    return Arrays.toString(new Exception().getStackTrace()).contains("dev.reprise.replay");
+  }
+
+  /** Appends one letter to a file: r in a replay, and x in production. */
   private static void notice() {
     try {
-      Files.writeString(Path.of("notices"), "x", CREATE, APPEND);
+      Files.writeString(Path.of("notices"), inAReplay() ? "r" : "x", CREATE, APPEND);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
