@@ -222,10 +222,19 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Starts a pipeline called {@code fork} from the state of another. */
   public PipelineStatus fork(String name, String fork, Upgrade change) throws IOException {
+    return fork(name, fork, change, false);
+  }
+
+  /**
+   * @param inputsWhole the operator's word that followed folders hold every file that came since
+   *     the backup, which a fork of a pipeline that waits for a restore needs
+   */
+  public PipelineStatus fork(String name, String fork, Upgrade change, boolean inputsWhole)
+      throws IOException {
     if (fork.equals(name)) {
       throw new IllegalArgumentException("a fork needs a name of its own");
     }
-    return new Upgrader(this, store, history(name), fork, change).run();
+    return new Upgrader(this, store, history(name), fork, change).fork(inputsWhole);
   }
 
   /** Sends the record that a source is stuck at to its dead letters, and then says which it was. */

@@ -105,6 +105,18 @@ final class RestoreCheck {
     refuse(new LostInputs(store, history, inputs).missing(lost));
   }
 
+  /** Throws if any of these inputs is one for which the operator must vouch. */
+  void refuseFollowedInputs(Map<String, String> inputs) throws IOException {
+    refuse(
+        new LostInputs(store, history, inputs)
+            .unaccountedFor(List.of()).stream().map(RestoreCheck::needsVouching).toList());
+  }
+
+  private static String needsVouching(String input) {
+    return "Nothing is sure to list all the files that input '%s' read since the backup, so any that have been deleted would be skipped unnoticed. Put back every file that came or grew since then, and add --inputs-whole."
+        .formatted(input);
+  }
+
   /** For a command that goes on without {@code --inputs-whole}. */
   static void warnOfInputs(Map<String, String> inputs) {
     for (String input : FolderUrl.followed(inputs)) {
@@ -242,9 +254,7 @@ final class RestoreCheck {
         choice.inputsWhole()
             ? List.<String>of()
             : inputs.unaccountedFor(notesSuffice && current ? last : List.of())) {
-      objections.add(
-          "Nothing is sure to list all the files that input '%s' read since the backup, so any that have been deleted would be skipped unnoticed. Put back every file that came or grew since then, and add --inputs-whole."
-              .formatted(input));
+      objections.add(needsVouching(input));
     }
     objections.addAll(inputs.missing(lost));
     return objections;

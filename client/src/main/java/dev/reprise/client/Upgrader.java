@@ -46,6 +46,7 @@ final class Upgrader {
   private final boolean forks;
   private @Nullable RepairFolder repair;
   private @Nullable ForkClaim claim;
+  private boolean inputsWhole;
 
   /** The outputs that the new code lacks, and that have a URL only for their waiting epochs. */
   private Set<String> removed = Set.of();
@@ -73,6 +74,11 @@ final class Upgrader {
       repair = RepairFolder.open(folder, files, history);
       return repair.state().wasAppliedTo(history) ? client.status(name) : run(repair.jar());
     }
+  }
+
+  PipelineStatus fork(boolean inputsWhole) throws IOException {
+    this.inputsWhole = inputsWhole;
+    return run();
   }
 
   PipelineStatus run() throws IOException {
@@ -234,8 +240,10 @@ final class Upgrader {
       if (forks && change.fromEpoch() == 0) {
         throw new IllegalArgumentException(waiting);
       } else if (forks) {
+        if (!inputsWhole) {
+          check.refuseFollowedInputs(job.inputs());
+        }
         check.leaveAllBut(job.outputs().values());
-        RestoreCheck.warnOfInputs(job.inputs());
       }
     }
     for (Pedigree.Restore restore : history.pedigree().restores()) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -35,11 +36,18 @@ public final class ForkCommand extends ControlCommand {
 
   @Mixin UpgradeOptions options;
 
+  @Option(
+      names = "--inputs-whole",
+      description =
+          "On a store that waits for a restore, vouch that followed folders hold every file that"
+              + " came since the backup.")
+  boolean inputsWhole;
+
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
     // The script's URL would give the fork the consumer group of the pipeline that it comes from.
     PipelineFile code =
         jar == null ? null : PipelineFile.of(jar).withoutInputs(client.inputs(name));
-    return options.send(code, change -> client.fork(name, fork, change));
+    return options.send(code, change -> client.fork(name, fork, change, inputsWhole));
   }
 }

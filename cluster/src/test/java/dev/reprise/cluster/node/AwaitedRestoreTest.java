@@ -6,6 +6,7 @@ import static dev.reprise.cluster.node.Restores.WHOLE;
 import static dev.reprise.cluster.node.Restores.refusal;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.RestoreChoice;
@@ -96,6 +97,16 @@ class AwaitedRestoreTest {
     Restores.loseDisks(dir);
     try (var cluster = new TestCluster(dir, 1)) {
       assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).contains("--inputs-whole");
+      var place = Map.of("unsigned", dir + "/again");
+      long epoch = cluster.client.status("p").epoch() + 1;
+      var back =
+          new Upgrade(
+              null, Map.of(), Map.of(), place, 0, null, it -> it, List.of(), epoch, true, List.of(),
+              List.of());
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> cluster.client.fork("p", "next", back))
+          .withMessageContaining("--inputs-whole");
+      assertThat(cluster.client.fork("p", "next", back, true).name()).isEqualTo("next");
     }
   }
 
