@@ -51,6 +51,7 @@
     <module>examples/sql-revenue</module>
     <module>bench/referee</module>
     <module>cli</module>
+    <module>plugins</module>
     <module>bench/profiles</module>
     <module>bench/nexmark</module>
     <module>bench/traffic</module>

@@ -89,19 +89,27 @@ package() {
   maven "$@" package
 }
 
+# The modules of the supplied plug-ins, with commas between.
+plugin_modules() {
+  sed -n 's|.*<module>\(plugins.*\)</module>|\1|p' "$root/pom.xml" | paste -sd ,
+}
+
 build_reprise() {
   local name from=$root/lib
   if is_release; then
     echo "reprise: preparing to start quickly on this JDK, which is needed only once..."
   else
-    package -pl cli,bench/runner,bench/profiles,bench/nexmark,examples/order-ledger
+    package -pl "cli,$(plugin_modules),bench/runner,bench/profiles,bench/nexmark,examples/order-ledger"
     from=$root/cli/target
+    mkdir -p "$from/plugins"
   fi
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
   for name in reprise.jar reprise-sql.jar; do
     cp "$from/$name" "$build/$name.new"
     mv "$build/$name.new" "$build/$name"
   done
+  rm -rf "$build/plugins"
+  cp -r "$from/plugins" "$build/plugins"
   cache_classes sql.aot -XX:+UseSerialGC &
   cache_classes aot -XX:+UseSerialGC &
   # With no profiles: code compiled for the rehearsal's pipeline would make others slower for good.

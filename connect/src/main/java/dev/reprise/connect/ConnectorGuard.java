@@ -29,7 +29,10 @@ final class ConnectorGuard {
 
   ConnectorGuard(Connector connector) throws IOException {
     ClassLoader own = connector.getClass().getClassLoader();
-    this.loader = own.equals(ConnectorGuard.class.getClassLoader()) ? Plugins.loader() : own;
+    this.loader =
+        own.equals(ConnectorGuard.class.getClassLoader())
+            ? Plugins.installed().loginModules()
+            : own;
   }
 
   Source around(Source source) {

@@ -17,7 +17,6 @@ import java.net.URLDecoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one pipeline's sources and sinks by URL. */
@@ -76,17 +75,15 @@ public final class Connectors {
     return guard.around(guard.call(() -> connector.sink(address)));
   }
 
-  private Connector connector(String url) {
+  private Connector connector(String url) throws IOException {
     String scheme = url.substring(0, url.indexOf(':'));
-    for (ClassLoader loader : List.of(code, Connectors.class.getClassLoader())) {
-      for (Connector connector : ServiceLoader.load(Connector.class, loader)) {
-        if (connector.scheme().equals(scheme)) {
-          return connector;
-        }
-      }
+    Connector found =
+        Plugins.installed().find(Connector.class, code, it -> it.scheme().equals(scheme));
+    if (found != null) {
+      return found;
     }
     throw new IllegalArgumentException(
-        "can't open %s:// URLs; give a path, s3://BUCKET/PREFIX or kafka://HOST:PORT/TOPIC, or name a connector in the jar's META-INF/services/%s"
+        "can't open %s:// URLs; give a path, s3://BUCKET/PREFIX or kafka://HOST:PORT/TOPIC, install its plug-in on every node, or name a connector in the jar's META-INF/services/%s"
             .formatted(scheme, Connector.class.getName()));
   }
 

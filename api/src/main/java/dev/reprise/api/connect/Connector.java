@@ -5,7 +5,8 @@ import java.util.Map;
 
 /**
  * Opens the inputs and outputs whose URLs have one scheme. To add your own, name its class in
- * {@code META-INF/services/dev.reprise.api.connect.Connector} of the pipeline's jar.
+ * {@code META-INF/services/dev.reprise.api.connect.Connector} of the pipeline's jar or of a
+ * plug-in.
  *
  * <p>A connector never runs in a replay, so it is free to use clocks, threads and the network. An
  * {@link IllegalArgumentException} tells the user what is wrong with the URL.
