@@ -47,6 +47,15 @@
                 <phase>package</phase>
                 <goals>
                   <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                </configuration>
+              </execution>
+              <execution>
+                <id>own-jar</id>
+                <phase>package</phase>
+                <goals>
                   <goal>copy</goal>
                 </goals>
                 <configuration>
