@@ -35,4 +35,7 @@ Such a log was at first read as having had no mark, so `repair` published a wron
 | Test a few spellings against the file's checksum | Chosen. |
 
 The snapshots of 0.4.0 already have the length and CRC32C of all that was read of each file. `DroppedBytes` tries an epoch's lines with and without a mark, with LF and with CRLF, and with and without the last line's end.
-If none fits, the lines are used as they are, and the run is refused only when one that may lack a byte becomes a dead letter. A bundle has no snapshots, so its replay still shows such a dead letter without those bytes. Its verdict is "diverged" either way.
+If none fits, the lines are used as they are, and the run is refused only when one that may lack a byte becomes a dead letter.
+
+A bundle's replay at first showed such a dead letter without those bytes, for two reasons. A bundle has no snapshots, so `fetch` now fills the bits in. And cutting some lines out of a read dropped its bits, even in a new log.
+A replay that still lacks them refuses the dead letter, as a trial does. The test also showed that a line which was cut otherwise was compared as if it were a timer, which gave "cannot verify".

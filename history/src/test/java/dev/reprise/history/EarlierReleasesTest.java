@@ -7,14 +7,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.history.lines.OutputChange;
 import dev.reprise.incident.Recording;
 import dev.reprise.incident.audit.Auditor;
+import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.EveryOperator;
 import dev.reprise.replay.sample.Rated;
+import dev.reprise.replay.verify.Replay;
 import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -188,6 +192,30 @@ class EarlierReleasesTest {
         .withMessageContaining("dead letter of line 2");
     assertThat(dir.resolve("json")).doesNotExist();
     assertThat(deadLetters("mixed", "csv")).containsExactly("x");
+  }
+
+  @Test
+  void aBundleHasThoseBytesOrGivesNoDeadLetter() throws Exception {
+    Store store = open(Path.of("src/test/resources/texts-0.4.0.zip"));
+    var fix = new Answers().set(Map.of("format", "json"));
+    var task = new Selection.Task("in", 1, 1, 0);
+    var printed = new ByteArrayOutputStream();
+    BundleFetcher.fetch(store, "bounded", task, dir.resolve("bounded"), Progress.NONE);
+    assertThat(Replay.run(dir.resolve("bounded"), null, fix, printed).exitCode()).isOne();
+    assertThat(printed.toString(StandardCharsets.UTF_8).lines())
+        .hasSize(12)
+        .allSatisfy(line -> {
+          String text = parse(line).path("text").asText();
+          assertThat(text.startsWith("\uFEFF")).isEqualTo(text.contains("m"));
+          assertThat(text.endsWith("\r")).isEqualTo(text.contains("r"));
+        });
+
+    printed.reset();
+    BundleFetcher.fetch(store, "mixed", task, dir.resolve("mixed"), Progress.NONE);
+    assertThat(Replay.run(dir.resolve("mixed"), null, fix, printed).toString())
+        .startsWith("cannot verify")
+        .contains("dead letter of line 2");
+    assertThat(printed.toString(StandardCharsets.UTF_8)).doesNotContain("text");
   }
 
   private List<String> deadLetters(String pipeline, String format) throws Exception {

@@ -167,6 +167,26 @@ class OtherFormatTest {
     }
   }
 
+  @Test
+  void aReplayOfSomeLinesGivesTheDeadLettersThatARealRunWould() throws Exception {
+    try (var run = start("headerless", 1)) {
+      run.feedLine("a,b\r\nc,d\ne,f\r\ng,h").commitAfter(4).stop();
+      var fix = new Answers().set(Map.of("format", "json"));
+      for (String text : List.of("a,b\\r", "c,d", "e,f\\r", "g,h")) {
+        String id = run.find("\"from\":\"" + text.charAt(0)).getFirst().id();
+        for (Selection some :
+            List.of(
+                new Selection.Output(id),
+                new Selection.Chain(id, null, Selection.Chain.Width.CHEAP))) {
+          var printed = new ByteArrayOutputStream();
+          assertThat(Replay.run(run.fetch(some), null, fix, printed).toString())
+              .startsWith("diverged");
+          assertThat(printed.toString(UTF_8)).contains("\"text\":\"" + text + '"');
+        }
+      }
+    }
+  }
+
   private Recording start(String format, int parallelism) throws Exception {
     return new Recording(dir, 1)
         .set(Map.of("format", format))

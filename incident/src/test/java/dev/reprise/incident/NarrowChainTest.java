@@ -10,8 +10,6 @@ import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -159,10 +157,10 @@ class NarrowChainTest {
     Path chain =
         run.fetch(new Selection.Chain(run.find("\"total\":2").getLast().id(), null, width));
     assertThat(Replay.run(chain, null, null).exitCode()).isZero();
-    var printed = new ByteArrayOutputStream();
-    Verdict verdict = Replay.run(chain, null, new Answers().set(Map.of(name, value)), printed);
+    var fix = new Answers().set(Map.of(name, value));
+    Verdict verdict = Replay.run(chain, null, fix, null);
     return verdict.verdict() == Verdict.Outcome.DIVERGED
-        ? printed.toString(StandardCharsets.UTF_8).lines().toList().getLast()
+        ? Recording.linesOfOwnEvents(chain, null, fix).lines().toList().getLast()
         : verdict.toString();
   }
 }

@@ -149,6 +149,16 @@ class OmittedEventsTest {
         .contains("file and first and second", "--wide");
   }
 
+  /** A real run would count three zeros, and the chain alone gives two. */
+  @Test
+  void linesThatTheOtherEventsMayChangeAreNotPrinted() {
+    var printed = new ByteArrayOutputStream();
+    var fix = new Answers().set(Map.of("step", "2", "second", "7"));
+    String verdict = Replay.run(chain, null, fix, printed).toString();
+    assertThat(printed.size()).isZero();
+    assertThat(verdict).startsWith("diverged").contains("lines of count were not printed");
+  }
+
   @Test
   void aRebuiltJarNeedsNoStore() throws Exception {
     assertThat(Replay.run(chain, Recording.jar(dir, Digits.class), null).exitCode()).isZero();

@@ -8,11 +8,16 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.incident.search.Finder;
+import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Mailed;
+import dev.reprise.replay.verify.Replay;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.OperatorGauge;
@@ -36,6 +41,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -53,6 +59,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Records {@link Bank} with the engine's own worker, playing the leader to it. */
 public final class Recording implements AutoCloseable {
@@ -427,6 +434,18 @@ public final class Recording implements AutoCloseable {
     Path file = Files.createTempFile(dir, "fetched", ".bundle");
     BundleFetcher.fetch(store, NAME, selection, file, Progress.NONE);
     return file;
+  }
+
+  /** What other code prints on a chain's own events, whatever those that it lacks would do. */
+  public static String linesOfOwnEvents(Path chain, @Nullable Path jar, Answers answers)
+      throws Exception {
+    var printed = new ByteArrayOutputStream();
+    try (Bundle bundle = Bundle.open(chain);
+        var scratch = new Scratch();
+        Code code = Code.of(jar, bundle, scratch)) {
+      Replay.run(bundle, answers.givenTo(code), scratch, printed);
+    }
+    return printed.toString(UTF_8);
   }
 
   public List<Finder.Match> find(String text) throws CannotVerify {

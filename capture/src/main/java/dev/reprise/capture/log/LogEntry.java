@@ -1,7 +1,9 @@
 package dev.reprise.capture.log;
 
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.store.manifest.Plan;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,10 +97,31 @@ public sealed interface LogEntry {
           Bytes.EMPTY);
     }
 
-    /** Some of these lines, of which the first lay at {@code from} in their array. */
-    public Lines part(int from, long line, Bytes some) {
+    /** The one of these lines that lay at {@code from} in their array. */
+    public Lines part(int from, long line, Bytes one) {
+      var before = new SourceLines(new Bytes(lines.array(), lines.from(), from));
+      int place = returns == null ? 0 : (int) before.skip(Long.MAX_VALUE);
+      return part(from, line, one, new int[] {place});
+    }
+
+    /**
+     * Some of these lines, of which the first lay at {@code from} in their array.
+     *
+     * @param places for each, how many of these lines came before it
+     */
+    public Lines part(int from, long line, Bytes some, int[] places) {
+      Bytes own = returns == null ? null : returnsAt(places, BitSet.valueOf(returns.toArray()));
       return new Lines(
-          partition, name, offset + from - lines.from(), line, Then.MORE, context, some);
+          partition, name, offset + from - lines.from(), line, Then.MORE, context, some, own);
+    }
+
+    private static Bytes returnsAt(int[] places, BitSet all) {
+      var some = new BitSet();
+      some.set(0, places[0] == 0 && all.get(0));
+      for (int i = 0; i < places.length; i++) {
+        some.set(1 + i, all.get(1 + places[i]));
+      }
+      return Bytes.of(some.toByteArray());
     }
   }
 

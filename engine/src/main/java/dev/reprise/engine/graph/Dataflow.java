@@ -5,6 +5,7 @@ import dev.reprise.effects.ContextLoader;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -184,5 +185,12 @@ public final class Dataflow {
           "parallelism must be from 1 to " + plan.mostParallelism() + ", not " + parallelism);
     }
     return plan;
+  }
+
+  /** The ports by which an operator's dead letters leave it. */
+  public Set<Integer> deadLetterPorts(String operator) {
+    return stage(operator).logic() instanceof Logic.Source<?> source && source.deadLetters() != null
+        ? FusedStep.ports(source.deadLetters().steps())
+        : Set.of();
   }
 }

@@ -6,8 +6,9 @@ import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.SourceLines;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.stored.DroppedBytes;
+import dev.reprise.replay.verify.InexactLines;
 import dev.reprise.replay.verify.Player;
 import dev.reprise.replay.verify.Reframing;
 import dev.reprise.store.Store;
@@ -38,8 +39,6 @@ final class OwnReader {
 
   private record Place(long offset, long line) {}
 
-  private record LineRange(long first, long last) {}
-
   private record Stop(File name, Place place) {}
 
   private final Map<File, Reframing> files = new ConcurrentHashMap<>();
@@ -53,9 +52,7 @@ final class OwnReader {
   /** Where files went whose headers the run never saw. */
   private final Set<Stop> unseen = ConcurrentHashMap.newKeySet();
 
-  /** The lines of each file that may lack a byte order mark or a carriage return. */
-  private final Map<File, LineRange> inexact = new ConcurrentHashMap<>();
-
+  private final InexactLines inexact = new InexactLines();
   private final Store store;
 
   /** Production's as the run began. They tell which names had had files before. */
@@ -104,9 +101,7 @@ final class OwnReader {
       throws IOException, CannotVerify {
     Plan.Operator was = recorded.source();
     var name = new File(is.name(), read.nameIn(was));
-    if (read.firstLine() == 1) {
-      inexact.remove(name);
-    }
+    inexact.begin(was, read);
     boolean hasLines = read.lines().length() > 0;
     var place = new Place(read.offset(), read.firstLine());
     Place left = hasLines ? gone.remove(name) : null;
@@ -128,9 +123,8 @@ final class OwnReader {
         files.put(name, file);
       }
       LogEntry.Lines whole = recorded.restore(read);
-      if (hasLines && whole.returns() == null && was.encoding() != null) {
-        noteInexact(name, was, is, read);
-      }
+      long count = new SourceLines(read.lines()).skip(Long.MAX_VALUE);
+      inexact.note(was, is, whole, read.firstLine() + count - 1);
       own = file.cut(whole, was.encoding() != null);
     }
     if (read.then() == LogEntry.Lines.Then.GONE && files.containsKey(name)) {
@@ -143,42 +137,9 @@ final class OwnReader {
     return own;
   }
 
-  /** Only the reader of JSON keeps carriage returns, and only that of text drops the mark. */
-  private void noteInexact(File name, Plan.Operator was, Plan.Operator is, LogEntry.Lines read) {
-    if (is.encoding() == null) {
-      long count = new SourceLines(read.lines()).skip(Long.MAX_VALUE);
-      inexact.put(name, new LineRange(read.firstLine(), read.firstLine() + count - 1));
-    } else if (was.encoding() instanceof Encoding.Lines && read.firstLine() == 1) {
-      inexact.put(name, new LineRange(1, 1));
-    }
-  }
-
   /** Decoders pass over the bytes that a line may lack, but a dead letter would publish them. */
   void checkDeadLetters(Plan.Operator was, Player player, Step played) throws CannotVerify {
-    if (inexact.isEmpty() || !(played.cause() instanceof LogEntry.Lines read)) {
-      return;
-    }
-    Plan.Task source = player.opening.task();
-    var name = new File(source.operator().name(), read.nameIn(was));
-    LineRange lines = inexact.get(name);
-    Set<Integer> ports = Wakefulness.deadLetterPorts(player.dataflow(), source);
-    if (lines == null || ports.isEmpty()) {
-      return;
-    }
-    List<Plan.Route> routes = player.replay.routes();
-    long number = read.firstLine();
-    for (Event line : played.split(routes)) {
-      if (lines.first <= number
-          && number <= lines.last
-          && line.outputs().stream()
-              .anyMatch(it -> ports.contains(routes.get(it.route()).port()))) {
-        long epoch = player.opening.header().epoch();
-        throw new CannotVerify(
-            "in epoch %s this code makes a dead letter of line %s of %s, and an earlier release's capture does not show whether that line has a byte order mark or a carriage return. Start from epoch %s, or read the input again with `reprise fork --from-epoch`"
-                .formatted(epoch, number, name.name, epoch + 1));
-      }
-      number++;
-    }
+    inexact.checkDeadLetters(was, player, played);
   }
 
   private static boolean needsHeader(Plan.Operator source) {

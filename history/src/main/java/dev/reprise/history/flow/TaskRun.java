@@ -18,6 +18,7 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.DroppedBytes;
 import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.verify.Player;

@@ -3,7 +3,6 @@ package dev.reprise.history.flow;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
@@ -34,7 +33,7 @@ final class Wakefulness {
 
   /** How many of a step's lines became dead letters. */
   static long deadLetters(Dataflow dataflow, Plan plan, Plan.Task task, Step step) {
-    Set<Integer> ports = deadLetterPorts(dataflow, task);
+    Set<Integer> ports = dataflow.deadLetterPorts(task.operator().name());
     if (ports.isEmpty()) {
       return 0;
     }
@@ -46,13 +45,6 @@ final class Wakefulness {
       sum += ports.contains(routes.get(route).port()) ? counts[route] : 0;
     }
     return sum;
-  }
-
-  static Set<Integer> deadLetterPorts(Dataflow dataflow, Plan.Task task) {
-    return dataflow.stage(task.operator().name()).logic() instanceof Logic.Source<?> source
-            && source.deadLetters() != null
-        ? FusedStep.ports(source.deadLetters().steps())
-        : Set.of();
   }
 
   /** A partition has brought a record with a time, or an attempt begins with it awake. */

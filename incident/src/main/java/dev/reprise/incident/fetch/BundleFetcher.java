@@ -19,6 +19,7 @@ import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.UnsignedMarks;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.DroppedBytes;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.stored.TouchedKeys;
 import dev.reprise.state.Cell;
@@ -161,8 +162,9 @@ public final class BundleFetcher {
       long done = 0;
       for (Capture capture : captures) {
         var tape = new StoredTape(capture, task, true);
+        var dropped = new DroppedBytes(capture, task);
         for (Frame frame; (frame = tape.next()) != null; ) {
-          out.add(frame);
+          out.add(frame instanceof Step step ? dropped.restore(step) : frame);
           touched.note(frame);
           progress.advanced("reading the log of " + task, done + tape.position(), total);
         }

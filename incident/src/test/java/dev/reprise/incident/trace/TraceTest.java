@@ -156,7 +156,9 @@ class TraceTest {
     assertThat(verdict.divergence().fields())
         .containsExactly(new Divergence.Field("state.total", "777", "0"));
     assertThat(wrong.line()).endsWith("\"total\":1559}");
-    assertThat(printed.toString(UTF_8)).endsWith("{\"id\":11,\"branch\":\"south\",\"total\":5}\n");
+    assertThat(printed.toString(UTF_8)).contains("\"amount\":777").doesNotContain("total");
+    assertThat(Recording.linesOfOwnEvents(chain, waived, new Answers()))
+        .endsWith("{\"id\":11,\"branch\":\"south\",\"total\":5}\n");
 
     List<EventChange> changes = new ArrayList<>();
     ChangeTally tally =

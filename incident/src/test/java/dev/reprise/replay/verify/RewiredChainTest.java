@@ -216,10 +216,10 @@ class RewiredChainTest {
       String line = upgraded.find("{\"id\":2,\"branch\"").getLast().id();
       Path across = upgraded.fetch(new Selection.Chain(line, null, Selection.Chain.Width.LINE));
       var fix = new Answers().set(Map.of("once", "yes", "cap", "500"));
-      var printed = new ByteArrayOutputStream();
 
-      assertThat(Replay.run(across, null, fix, printed).toString()).startsWith("diverged");
-      assertThat(printed.toString(UTF_8)).contains("{\"id\":2,\"branch\":\"x\",\"total\":110}");
+      assertThat(Replay.run(across, null, fix, null).toString()).startsWith("diverged");
+      assertThat(Recording.linesOfOwnEvents(across, null, fix))
+          .contains("{\"id\":2,\"branch\":\"x\",\"total\":110}");
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,7 +169,7 @@ public record Step(
         kept.getFirst().number(),
         kept.size(),
         keptNumbers,
-        causeOf(kept.getFirst(), Bytes.of(inputs)),
+        causeOf(kept, Bytes.of(inputs)),
         new LogEntry.Result(result.watermark(), trace.build(), readings.encode()),
         sent.entrySet().stream()
             .map(route -> new LogEntry.Output(route.getKey(), Bytes.of(route.getValue())))
@@ -195,15 +196,26 @@ public record Step(
         .ending(Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
-  private LogEntry.Cause causeOf(Event first, Bytes inputs) {
+  private LogEntry.Cause causeOf(List<Event> kept, Bytes inputs) {
+    Event first = kept.getFirst();
     return switch (cause) {
       case LogEntry.Input input ->
           new LogEntry.Input(input.channel(), input.channelWatermark(), input.watermark(), inputs);
       case LogEntry.Timers timers -> new LogEntry.Timers(timers.time(), timers.key(), inputs);
       case LogEntry.DueKeys _ -> new LogEntry.DueKeys(inputs);
       case LogEntry.Lines lines ->
-          lines.part(first.input().from(), lines.firstLine() + first.number() - firstEvent, inputs);
+          lines.part(
+              first.input().from(),
+              lines.firstLine() + first.number() - firstEvent,
+              inputs,
+              kept.stream().mapToInt(this::indexOf).toArray());
     };
+  }
+
+  private int indexOf(Event event) {
+    return numbers.isEmpty()
+        ? (int) (event.number() - firstEvent)
+        : Collections.binarySearch(numbers, event.number());
   }
 
   /** This step of a keyed operator, ending with other watermarks. */

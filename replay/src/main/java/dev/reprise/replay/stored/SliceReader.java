@@ -53,6 +53,7 @@ public final class SliceReader {
   private final List<Plan.Route> routes;
   private final Set<Bytes> tables;
   private final IndexedLog log;
+  private final DroppedBytes dropped;
   private final BackgroundRead<Frame.Opening> opening;
   private final Map<Integer, BackgroundRead<IndexedLog>> consumers = new ConcurrentHashMap<>();
 
@@ -63,6 +64,7 @@ public final class SliceReader {
     this.tables = TableCopies.keys(capture.plan(), task.operator().name());
     IndexedLog own = new IndexedLog(capture, task);
     this.log = own;
+    this.dropped = new DroppedBytes(capture, task);
     this.opening = BackgroundRead.of(() -> StepReader.opening(own.header(), capture, task));
   }
 
@@ -231,7 +233,8 @@ public final class SliceReader {
         for (Placed placed : next.events) {
           events.add(withOutputs(placed, outputs));
         }
-        steps.add(events.isEmpty() ? next.step.withoutEvents() : next.step.only(events));
+        steps.add(
+            events.isEmpty() ? next.step.withoutEvents() : dropped.restore(next.step).only(events));
       }
       return steps;
     }

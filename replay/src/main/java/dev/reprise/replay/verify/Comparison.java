@@ -104,7 +104,8 @@ public final class Comparison {
   }
 
   private @Nullable Divergence event(Event was, Event is) {
-    if (!was.input().equals(is.input())) {
+    // Another format may cut a line otherwise, which is no divergence by itself.
+    if (was.kind() != Event.Kind.LINE && !was.input().equals(is.input())) {
       return timers(was, is);
     }
     for (int i = 0; i < Math.max(was.outputs().size(), is.outputs().size()); i++) {

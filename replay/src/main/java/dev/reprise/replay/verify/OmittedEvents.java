@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -95,6 +96,23 @@ final class OmittedEvents implements Closeable {
     return counts.isEmpty();
   }
 
+  /** The chain's operators whose input the omitted events can change. */
+  Set<String> downstream() throws IOException {
+    Set<String> found = new TreeSet<>();
+    for (Bundle part : chain.all()) {
+      String name = part.contents().operator();
+      for (Frame.Opening opening : openings(part)) {
+        Plan plan = opening.plan();
+        if (plan.operators().stream()
+            .anyMatch(
+                it -> counts.containsKey(it.name()) && ChainParts.feeds(plan, it, Set.of(name)))) {
+          found.add(name);
+        }
+      }
+    }
+    return found;
+  }
+
   /** What is left of the verdict on the chain's own events, if the others could not be run. */
   Verdict unchecked(Verdict verdict, @Nullable String why) {
     String lacks =
@@ -116,16 +134,18 @@ final class OmittedEvents implements Closeable {
    * Runs the events, and returns a wide chain if the code makes any of them matter to this one.
    *
    * @param verdict that on the chain's own events
+   * @param forLines whether the lines downstream are wanted, and not only the verdict
    * @throws CannotVerify if they can't be run
    */
   @Nullable Path run(
       Verdict verdict,
+      boolean forLines,
       WideChains store,
       Supplier<PipelineDefinition> code,
       Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {
     Divergence first = verdict.divergence();
-    if (first != null) {
+    if (first != null && !forLines) {
       boolean upstream = !first.task().startsWith(contents.operator() + "[");
       if (counts.values().stream().mapToLong(it -> it).sum()
           > (upstream ? MOST_AFTER_A_CHANGE_UPSTREAM : MOST_AFTER_A_CHANGE_DOWNSTREAM)) {

@@ -17,12 +17,15 @@ import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.store.manifest.Plan;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,17 +95,21 @@ public final class Replay {
         Verdict verdict =
             unlessInDoubt(
                 chain(bundle, code, production, scratch), bundle, code, production, scratch);
+        Set<String> unsure = Set.of();
         // A kept test's bundle has no jar, and claims only what its own events give.
         if (production != null
-            && ranToTheEnd(verdict)
             && !(jar != null
                 && answers.parameters().isEmpty()
                 && Code.isProductions(jar, bundle, scratch))) {
           try (var omitted = new OmittedEvents(bundle, scratch)) {
+            unsure = print == null ? Set.of() : omitted.downstream();
             try {
-              Path wide = omitted.isEmpty() ? null : omitted.run(verdict, store, code, production);
-              if (wide != null) {
-                return new Judged(run(wide, jar, answers, print).noting(WIDENED), wide);
+              if (!omitted.isEmpty() && ranToTheEnd(verdict)) {
+                Path wide = omitted.run(verdict, print != null, store, code, production);
+                if (wide != null) {
+                  return new Judged(run(wide, jar, answers, print).noting(WIDENED), wide);
+                }
+                unsure = Set.of();
               }
             } catch (CannotVerify e) {
               verdict = omitted.unchecked(verdict, e.getMessage());
@@ -111,8 +118,14 @@ public final class Replay {
             }
           }
         }
-        printChain(bundle, code, scratch, print);
-        return new Judged(verdict, file);
+        Set<String> withheld = printChain(bundle, code, scratch, print, unsure);
+        return new Judged(
+            withheld.isEmpty()
+                ? verdict
+                : verdict.noting(
+                    "The lines of %s were not printed, since events that the chain lacks may change them."
+                        .formatted(String.join(" and ", withheld))),
+            file);
       }
     } catch (CannotVerify e) {
       return new Judged(Verdict.cannotVerify(scope, e), file);
@@ -173,7 +186,7 @@ public final class Replay {
       @Nullable OutputStream out)
       throws IOException, CannotVerify {
     if (bundle.contents().chain() != null) {
-      printChain(bundle, code, scratch, out);
+      printChain(bundle, code, scratch, out, Set.of());
       return chain(bundle, code, production, scratch);
     }
     try (var verifier = new Verifier(bundle, code, scratch)) {
@@ -269,22 +282,36 @@ public final class Replay {
     }
   }
 
-  private static void printChain(
-      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
+  /** Prints no line of the {@code unsure} operators, and returns those of them that had any. */
+  private static Set<String> printChain(
+      Bundle bundle,
+      Supplier<PipelineDefinition> code,
+      Scratch scratch,
+      @Nullable OutputStream out,
+      Set<String> unsure)
       throws IOException, CannotVerify {
+    Set<String> withheld = new TreeSet<>();
     if (out == null) {
-      return;
+      return withheld;
     }
     try (ChainParts parts = ChainParts.of(bundle, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         for (HandledEvent event : round.played()) {
-          boolean last = event.log().operator().equals(bundle.contents().operator());
-          print(event.writes(), List.of(event.event()), last, out);
+          String operator = event.log().operator();
+          boolean last = operator.equals(bundle.contents().operator());
+          var lines = new ByteArrayOutputStream();
+          print(event.writes(), List.of(event.event()), last, lines);
+          if (!unsure.contains(operator)) {
+            lines.writeTo(out);
+          } else if (lines.size() > 0) {
+            withheld.add(operator);
+          }
         }
       }
     }
     out.flush();
+    return withheld;
   }
 
   /** Prints sinks' lines, and if the operator is the {@code last} and has none, its records. */

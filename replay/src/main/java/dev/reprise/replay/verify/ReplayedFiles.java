@@ -21,6 +21,7 @@ import java.util.Map;
  */
 final class ReplayedFiles {
   private final Map<String, Reframing> files = new HashMap<>();
+  final InexactLines inexact = new InexactLines();
 
   Step reframed(Player player, Step step) throws IOException, CannotVerify {
     Plan.Operator was = player.production.operator();
@@ -31,6 +32,9 @@ final class ReplayedFiles {
         || !Reframing.isNeeded(was, is)) {
       return step;
     }
+    long lastEvent = step.number(Math.max(0, step.events() - 1));
+    inexact.begin(was, read);
+    inexact.note(was, is, read, read.firstLine() + lastEvent - step.firstEvent());
     if (step.numbers().isEmpty()) {
       return step.causedBy(cut(was, is, read));
     }
@@ -40,7 +44,8 @@ final class ReplayedFiles {
     List<Bytes> each = SourceLines.split(read.lines());
     for (int i = 0; i < each.size(); i++) {
       long number = read.firstLine() + step.number(i) - step.firstEvent();
-      LogEntry.Lines one = cut(was, is, read.part(each.get(i).from(), number, each.get(i)));
+      LogEntry.Lines one =
+          cut(was, is, read.part(each.get(i).from(), number, each.get(i), new int[] {i}));
       lines.write(one.lines().toArray());
       context = one.context();
     }

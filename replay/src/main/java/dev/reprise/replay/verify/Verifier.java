@@ -245,7 +245,9 @@ public final class Verifier implements AutoCloseable {
       return;
     }
     checkKeys(recorded);
-    Player.Played played = play(player().play(files.reframed(player(), recorded)));
+    Player.Played played = player().play(files.reframed(player(), recorded));
+    files.inexact.checkDeadLetters(player().production.operator(), player(), played.step());
+    play(played);
     if (divergence == null && contents.crash() != null) {
       divergence = compare.crash(recorded, contents.crash(), played);
       events += divergence == null ? 1 : 0;

@@ -1,8 +1,9 @@
-package dev.reprise.history.flow;
+package dev.reprise.replay.stored;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.connect.Connectors;
 import dev.reprise.connect.source.ReadChecksum;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.SourceLines;
@@ -10,9 +11,8 @@ import dev.reprise.formats.framing.FileText;
 import dev.reprise.formats.framing.Framing;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
-import dev.reprise.replay.stored.Capture;
-import dev.reprise.replay.stored.StepReader;
 import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * which a log up to release 0.4.0 does not record. The snapshots on either side have the length and
  * checksum of what was read of each file. Those confirm the bytes, if all of the lines end alike.
  */
-final class DroppedBytes {
+public final class DroppedBytes {
   private record Sum(long length, int crc32c) {
     static final Sum EMPTY = new Sum(0, 0);
 
@@ -123,18 +123,18 @@ final class DroppedBytes {
   /** By partition. It is null until it is needed, since it takes a pass over the log. */
   private @Nullable Map<Integer, Dropped> found;
 
-  DroppedBytes(Capture capture, Plan.Task task) {
+  public DroppedBytes(Capture capture, Plan.Task task) {
     this.capture = capture;
     this.task = task;
   }
 
-  Plan.Operator source() {
+  public Plan.Operator source() {
     return task.operator();
   }
 
   /** The read, with what was dropped from it if the capture shows that. */
-  LogEntry.Lines restore(LogEntry.Lines read) throws IOException {
-    if (read.returns() != null || source().encoding() == null) {
+  public synchronized LogEntry.Lines restore(LogEntry.Lines read) throws IOException {
+    if (read.returns() != null || read.lines().length() == 0 || !readsTextFiles()) {
       return read;
     }
     if (found == null) {
@@ -152,6 +152,20 @@ final class DroppedBytes {
             read.context(),
             read.lines(),
             dropped.bits(read));
+  }
+
+  /** Likewise, for a step of any kind that has all of its events. */
+  public Step restore(Step step) throws IOException {
+    return step.cause() instanceof LogEntry.Lines read ? step.causedBy(restore(read)) : step;
+  }
+
+  private boolean readsTextFiles() {
+    Encoding encoding = source().encoding();
+    String url = capture.version().submission().inputs().get(source().name());
+    return encoding != null
+        && url != null
+        && Connectors.isFolder(url)
+        && Framing.of(encoding).isLines();
   }
 
   private Map<Integer, Dropped> find() throws IOException {
