@@ -123,8 +123,10 @@ cache_classes() (
   local cache=$REPRISE_JAR.$1 scratch=$build/rehearsal.$1 jar=$REPRISE_JAR main=StartupTraining
   [[ $1 != sql.aot ]] || jar=$build/reprise-sql.jar main=SqlStartupTraining
   rm -rf "$scratch" "$cache"
+  # The JDK's scheduler runs its tasks, and can deadlock on loading classes if they outnumber its threads.
   mkdir "$scratch" && cd "$scratch" &&
-    timeout 120 "$java" "${@:2}" -XX:AOTCacheOutput=cache -cp "$jar" "dev.reprise.cli.$main" \
+    timeout -s KILL 120 "$java" "${@:2}" -Djdk.virtualThreadScheduler.parallelism=64 \
+      -XX:AOTCacheOutput=cache -cp "$jar" "dev.reprise.cli.$main" \
       "$root/examples/parcel-eta/target/parcel-eta.jar" >>"$build/maven.log" 2>&1 &&
     mv cache "$cache" && rm -rf "$scratch" ||
     echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log."

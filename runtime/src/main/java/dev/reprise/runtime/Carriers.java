@@ -4,13 +4,14 @@ import dev.reprise.host.Background;
 import dev.reprise.host.Threads;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /**
@@ -23,9 +24,12 @@ final class Carriers {
   static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int MOST = CORES + 256;
   private static final long HELD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final ThreadFactory THREADS = Threads.shared("reprise-task");
   private static final ReadyTasks READY = new ReadyTasks(CORES, System::nanoTime);
-  private static final List<Carrier> ALL = new ArrayList<>();
+  private static final List<Carrier> ALL = new CopyOnWriteArrayList<>();
+
+  private static volatile int held;
 
   private static final class Carrier implements Runnable {
     /** Odd while it runs a task. */
@@ -66,6 +70,8 @@ final class Carriers {
 
   static {
     Background.yieldTo(READY::inABurst);
+    relieve();
+    Threads.shared("reprise-relief").newThread(Carriers::keepRelieving).start();
   }
 
   private Carriers() {}
@@ -80,7 +86,6 @@ final class Carriers {
     try {
       Constructor<?> builder = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
       builder.setAccessible(true);
-      relieve();
       Executor inTurn = READY.newTask();
       Executor timed =
           turn ->
@@ -101,34 +106,52 @@ final class Carriers {
   }
 
   /** How many times each carrier has begun or ended a turn, so an odd count while it has one. */
-  static synchronized Map<Object, Long> turns() {
+  static Map<Object, Long> turns() {
     return ALL.stream().collect(Collectors.toMap(carrier -> carrier, carrier -> carrier.turns));
+  }
+
+  /** How many carriers have long been held by one task each. */
+  static int held() {
+    return held;
+  }
+
+  private static void keepRelieving() {
+    while (true) {
+      LockSupport.parkNanos(LOOK_NANOS);
+      try {
+        relieve();
+      } catch (Throwable _) {
+        // A lack of heap comes as many kinds of error. The next look tries again.
+      }
+    }
   }
 
   /**
    * Nothing preempts a task, so each carrier that one has long held gets another in its place.
    *
-   * @return how many are held
+   * <p>This must neither take a shared lock nor load a class. A task that is loading a class keeps
+   * its carrier, and may be waiting for a lock that is promised to a task with none.
    */
-  static synchronized int relieve() {
+  private static void relieve() {
     long now = System.nanoTime();
-    List<Carrier> free = ALL.stream().filter(carrier -> !carrier.held(now)).toList();
-    int held = ALL.size() - free.size();
-    for (int count = free.size(); count < CORES && ALL.size() < MOST; count++) {
+    int free = 0;
+    for (Carrier carrier : ALL) {
+      if (carrier.held(now)) {
+        continue;
+      }
+      if (free < CORES) {
+        carrier.core = free++;
+      } else {
+        carrier.retired = true;
+        ALL.remove(carrier);
+      }
+    }
+    while (free < CORES && ALL.size() < MOST) {
       var carrier = new Carrier();
+      carrier.core = free++;
       THREADS.newThread(carrier).start();
       ALL.add(carrier);
     }
-    for (Carrier spare : free.subList(Math.min(CORES, free.size()), free.size())) {
-      spare.retired = true;
-      ALL.remove(spare);
-    }
-    int core = 0;
-    for (Carrier carrier : ALL) {
-      if (!carrier.held(now)) {
-        carrier.core = core++ % CORES;
-      }
-    }
-    return held;
+    held = ALL.size() - free;
   }
 }

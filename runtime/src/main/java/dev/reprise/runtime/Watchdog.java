@@ -92,7 +92,7 @@ final class Watchdog {
             "A task of {} is still running, outside the pipeline's own code", tasks.pipeline());
       }
     }
-    crowdedTicks = Carriers.relieve() >= CROWD ? CROWDED_TICKS : Math.max(0, crowdedTicks - 1);
+    crowdedTicks = Carriers.held() >= CROWD ? CROWDED_TICKS : Math.max(0, crowdedTicks - 1);
     Poll.arm(!doomed.isEmpty() || crowdedTicks > 0);
   }
 
