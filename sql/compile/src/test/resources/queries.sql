@@ -103,3 +103,15 @@ SELECT id, buyer FROM orders WHERE id < 3 UNION ALL SELECT rate, cur FROM rates;
 CREATE TEMPORARY VIEW big (who, amount) AS SELECT buyer, total FROM orders WHERE total > 10;
 WITH named AS (SELECT * FROM big) SELECT who, amount FROM named;
 --> [ann, 21.00]
+
+SELECT REGEXP(REPEAT('a', 100000 * CAST(id AS INT)), '^(a|b)*$'), REPEAT(buyer, 50000) SIMILAR TO '(a|n)*' FROM orders WHERE id = 1;
+--> [TRUE, TRUE]
+
+CREATE TABLE t (b BOOLEAN, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT * FROM t;
+-- in: {"b":1}
+-- in: {"b":"yes"}
+-- in: {"b":" True","s":[1.50,1e2]}
+--> [FALSE, null]
+--> [FALSE, null]
+--> [TRUE, [1.5,100.0]]

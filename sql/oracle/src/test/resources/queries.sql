@@ -317,3 +317,14 @@ SELECT id, i FROM c LEFT JOIN LATERAL TABLE(up_to(k)) AS a (i) ON TRUE
 -- plain-aggregate-function
 CREATE FUNCTION squares AS 'dev.reprise.sql.oracle.FlinkFunctions$Squares';
 SELECT k, squares(n), squares(id) FILTER (WHERE n > 3) FROM c GROUP BY k
+
+-- long-values-in-joins
+CREATE VIEW wide AS SELECT k, s, REPEAT('é', 70000) || s AS text FROM c WHERE id < 30;
+SELECT a.k, MD5(a.text), MD5(b.text) FROM wide a FULL JOIN wide b ON a.text = b.text AND a.k < b.k
+
+-- long-values-in-aggregates
+CREATE VIEW wide AS SELECT k, REPEAT('a', 35000 * MOD(id, 3)) || s AS text FROM c;
+SELECT k, COUNT(DISTINCT text), MD5(MIN(text)), MD5(MAX(text)) FROM wide GROUP BY k
+
+-- long-values-as-keys
+SELECT MD5(text), n FROM (SELECT REPEAT('a', 70000) || s AS text, COUNT(*) AS n FROM c GROUP BY REPEAT('a', 70000) || s)

@@ -4,6 +4,7 @@ import static dev.reprise.data.bytes.LittleEndian.lowBytes;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.internal.PlainJson;
 import dev.reprise.data.bytes.Unchecked;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -45,6 +46,9 @@ final class JsonInput {
 
   /** Whether Reprise wrote the line, so that the limits of input don't apply. */
   boolean isOwn;
+
+  /** Whether the line is read as {@link PlainJson} says. */
+  boolean plainOnly;
 
   /** Where the line's last unknown field that may hold an object has its value. */
   int lastUnknownObject;
@@ -192,10 +196,12 @@ final class JsonInput {
 
   private boolean readOtherBoolean() {
     int next = peek();
-    if (!oldRules && next == '"') {
+    if (oldRules || plainOnly) {
+      throw expected("true or false");
+    } else if (next == '"') {
       return (Boolean) JsonToAvro.parse(this, "true or false", ScalarText::parseBoolean);
     }
-    if (oldRules || (next | 1) != '1' || ",]} \t\r\n".indexOf(array[position + 1]) < 0) {
+    if ((next | 1) != '1' || ",]} \t\r\n".indexOf(array[position + 1]) < 0) {
       throw expected("true or false");
     }
     position++;

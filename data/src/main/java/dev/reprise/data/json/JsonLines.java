@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.api.internal.PlainJson;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
@@ -55,7 +56,13 @@ public final class JsonLines {
 
   /** Reads by that version of the rules, so that old captures replay. */
   public static <T> LineReader<T> reader(Class<T> type, int rules) {
-    return converting(type, it -> new Reader<>(parser(it, FieldDefaults.of(it, rules)), rules));
+    return converting(
+        type,
+        it ->
+            new Reader<>(
+                parser(it, FieldDefaults.of(it, rules)),
+                rules,
+                it.isAnnotationPresent(PlainJson.class)));
   }
 
   private static RecordReader.Parser parser(Class<?> type, FieldDefaults defaults) {
@@ -125,8 +132,9 @@ public final class JsonLines {
     /** Where the input's last line feed with padding after it was. Checked before each use. */
     private int lastFeed = -1;
 
-    Reader(RecordReader.Parser parser, int rules) {
+    Reader(RecordReader.Parser parser, int rules, boolean plainOnly) {
       this.json = new JsonInput(rules);
+      json.plainOnly = plainOnly;
       this.parser = parser;
     }
 

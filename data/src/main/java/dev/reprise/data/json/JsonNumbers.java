@@ -76,7 +76,11 @@ final class JsonNumbers {
       return negative ? -value : value;
     }
     in.position(start);
-    return exactly(readText(in, "a whole number"));
+    String text = readText(in, "a whole number");
+    if (in.plainOnly && text.chars().anyMatch(it -> it == '.' || it > '9')) {
+      throw new BadLine("expected a whole number, but found " + abbreviated(text));
+    }
+    return exactly(text);
   }
 
   private static long exactly(String text) {

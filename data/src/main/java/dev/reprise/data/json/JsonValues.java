@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.api.internal.PlainJson;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Shape;
@@ -26,6 +27,11 @@ public final class JsonValues {
 
   private final JsonInput in = new JsonInput(JsonRule.ALL);
   private final ByteWriter scratch = new ByteWriter();
+
+  /** Reads from now on as the general parser does in the lines of this type. */
+  public void readAsIn(Class<?> type) {
+    in.plainOnly = type.isAnnotationPresent(PlainJson.class);
+  }
 
   /** Where the value that was last read ends. */
   public int end() {

@@ -78,7 +78,7 @@ public final class WrapperCheck {
 
   /** Asks {@link #ofEnvelope} of a valid object, as {@link #refuse} looks at one. */
   static void refuseEnvelope(JsonInput in, int start, MemberNames names) {
-    if (!in.follows(JsonRule.DECODING) || !hasInnerBrace(in, start)) {
+    if (in.plainOnly || !in.follows(JsonRule.DECODING) || !hasInnerBrace(in, start)) {
       return;
     }
     int end = in.position();
@@ -153,7 +153,7 @@ public final class WrapperCheck {
    * @param start its opening brace, or the comma after the name of its case
    */
   static void refuse(JsonInput in, int start, MemberNames names) {
-    if (in.hasOldRules() || !hasInnerBrace(in, start)) {
+    if (in.plainOnly || in.hasOldRules() || !hasInnerBrace(in, start)) {
       return;
     }
     int end = in.position();

@@ -38,7 +38,7 @@ public final class SkeletonLearner {
         }
       };
 
-  private final Class<?> type;
+  final Class<?> type;
   private volatile @Nullable Skeleton skeleton;
   private volatile boolean wantsLines = true;
 

@@ -41,6 +41,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
     this.learner = learner;
     this.packer = packer;
     this.cursor = packer.cursor;
+    cursor.general.readAsIn(learner.type);
   }
 
   /** Precedes the lines of each read, and follows {@link LinePacker#begin}. */

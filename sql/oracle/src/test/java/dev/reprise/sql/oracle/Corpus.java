@@ -48,6 +48,7 @@ final class Corpus {
             questions.add(
                 new Question(
                     name, setup, text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v")))));
+    questions.addAll(Spellings.questions(dir));
 
     return questions;
   }
@@ -81,7 +82,7 @@ final class Corpus {
     return blocks;
   }
 
-  private static String read(String file) throws IOException {
+  static String read(String file) throws IOException {
     try (InputStream in = Corpus.class.getResourceAsStream("/" + file)) {
       return new String(in.readAllBytes(), UTF_8);
     }

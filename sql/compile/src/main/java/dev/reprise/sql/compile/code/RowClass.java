@@ -54,30 +54,28 @@ public record RowClass(
                   source.declaredType(fields.get(i).type()),
                   accessors.get(i)));
     }
-    String methods = "";
+    String methods =
+        " public List<Object> all() { return Arrays.asList(new Object[] {%s}); }"
+            .formatted(
+                JavaSource.list(
+                    weighted ? PlanStep.concat(accessors, List.of("weight")) : accessors));
     if (weighted) {
       components.add("@JsonName(%s) int weight".formatted(JavaSource.quote(shown.getLast())));
-      methods =
+      methods +=
           " public # withWeight(int w) { return w == weight ? this : new #(%s); }"
               .formatted(JavaSource.list(PlanStep.concat(accessors, List.of("w"))));
     }
     if (fields.stream().map(Field::type).anyMatch(RowClass::hasBytes)) {
       methods +=
           """
-           private List<Object> all() { return Arrays.<Object>asList(%s); }
-          public boolean equals(Object o) { return o instanceof # it && NestedValues.equal(all(), it.all()); }
+           public boolean equals(Object o) { return o instanceof # it && NestedValues.equal(all(), it.all()); }
           public int hashCode() { return NestedValues.hash(all()); }\
-          """
-              .formatted(
-                  JavaSource.list(PlanStep.concat(accessors, List.of(weighted ? "weight" : "1"))));
+          """;
     }
     String text =
-        "%spublic record #(%s)%s {%s }"
+        "@PlainJson %spublic record #(%s) implements Row%s {%s }"
             .formatted(
-                annotations,
-                JavaSource.list(components),
-                weighted ? " implements Weighted<#>" : "",
-                methods);
+                annotations, JavaSource.list(components), weighted ? ", Weighted<#>" : "", methods);
     return new RowClass(source, source.member("Row", text), fields, accessors, weighted);
   }
 

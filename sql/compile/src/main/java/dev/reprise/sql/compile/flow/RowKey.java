@@ -3,7 +3,11 @@ package dev.reprise.sql.compile.flow;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Divides a flow by some of its columns. */
@@ -17,14 +21,42 @@ public final class RowKey {
         .record(columns.stream().map(flow.row().fields()::get).toList(), false);
   }
 
-  /** The code of a {@code KeyedFlow} whose keys are of {@link #type}. */
+  /** The code of a {@code KeyedFlow} whose keys only tell groups apart, and so may be shortened. */
   public static String keyBy(RowFlow flow, List<Integer> columns) {
-    return keyBy(flow, columns, type(flow, columns));
+    List<JavaValue> values =
+        columns.stream()
+            .map(it -> shortened(flow.row().source(), flow.row().get("r", it)))
+            .toList();
+    RowClass key =
+        flow.row()
+            .source()
+            .record(
+                IntStream.range(0, values.size())
+                    .mapToObj(i ->
+                        new Field(
+                            flow.row().fields().get(columns.get(i)).name(), values.get(i).type()))
+                    .toList(),
+                false);
+    return "%s.keyBy(%s, r -> %s)".formatted(flow, key.token(), key.create(values));
   }
 
-  /** The code of a {@code KeyedFlow} whose keys are of a class that another flow may share. */
-  public static String keyBy(RowFlow flow, List<Integer> columns, RowClass key) {
+  /** The code of a {@code KeyedFlow} whose keys are of {@link #type}. */
+  public static String keyByWhole(RowFlow flow, List<Integer> columns) {
+    RowClass key = type(flow, columns);
     return "%s.keyBy(%s, r -> %s)".formatted(flow, key.token(), of(flow.row(), columns, key));
+  }
+
+  /** A value that fits in a key, and is equal just for equal values. */
+  public static JavaValue shortened(JavaSource source, JavaValue value) {
+    if (!SqlTypeUtil.isString(value.type()) && SqlTypes.parts(value.type()).isEmpty()) {
+      return canonical(source, value);
+    }
+    String method = SqlTypeUtil.isCharacter(value.type()) ? "shortened" : "digest";
+    return source.strict(
+        value,
+        it ->
+            JavaValue.notNull(
+                "LongValues.%s(%s)".formatted(method, it), SqlTypes.of(SqlTypeName.VARCHAR)));
   }
 
   /** The code for the key of the row in the variable {@code r}. */

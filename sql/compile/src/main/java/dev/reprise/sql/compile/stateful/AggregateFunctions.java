@@ -139,6 +139,9 @@ record AggregateFunctions(
               "values_" + number,
               SqlTypeUtil.isCharacter(type()) ? "byte[]" : t.source().boxedType(type()),
               "Long");
+      if (SqlTypeUtil.isCharacter(type())) {
+        values += ", " + totals.map("map", "long_values_" + number, "byte[]", "String");
+      }
       totals.when(
           counts,
           "%s = Accumulators.extreme(%s, %1$s, %s, w, %s)"

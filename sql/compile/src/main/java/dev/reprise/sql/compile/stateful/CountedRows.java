@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
@@ -57,17 +58,18 @@ final class CountedRows {
         bits.add("(%s ? %dL : 0)".formatted(conditions.get(index), bit));
         conditions.set(index, "(%s & %dL) != 0".formatted(name, bit));
       }
+      List<JavaValue> values =
+          columns.stream().map(it -> RowKey.shortened(t.source(), row.get("r", it))).toList();
       // The names are positions, so that renaming a column keeps the state.
       RowClass key =
           t.source()
               .record(
                   IntStream.range(0, columns.size())
-                      .mapToObj(i ->
-                          new Field("value_" + (i + 1), row.fields().get(columns.get(i)).type()))
+                      .mapToObj(i -> new Field("value_" + (i + 1), values.get(i).type()))
                       .toList(),
                   false);
       String seen = totals.map("map", name, key.name(), retracts ? "long[]" : "Long");
-      String value = RowKey.of(row, columns, key);
+      String value = key.create(values);
       totals.statement("long %s = %s".formatted(name, String.join(" | ", bits)));
       totals.when(
           name + " != 0",

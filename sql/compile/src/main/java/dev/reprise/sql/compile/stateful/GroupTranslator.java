@@ -56,7 +56,7 @@ final class GroupTranslator {
             result.type(),
             "WindowAggregates.assigned(%s, %s, %s, %s, %s, (k, a) -> %s)"
                 .formatted(
-                    RowKey.keyBy(input, keys),
+                    RowKey.keyByWhole(input, keys),
                     t.operator("window", state(totals, "open window")),
                     window.closesAt(t),
                     totals,

@@ -130,7 +130,7 @@ record JoinSides(Translation t, RowFlow left, RowFlow right, RexNode condition) 
   private List<JavaValue> keyValues(List<Equality> keys, boolean isLeft) {
     return keys.stream()
         .map(it ->
-            RowKey.canonical(
+            RowKey.shortened(
                 t.source(),
                 t.casts()
                     .cast(

@@ -111,7 +111,7 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
         result,
         "WindowAggregates.inPanes(%s, %s, new Windows(%dL, %dL, %dL, null), %s"
             .formatted(
-                RowKey.keyBy(input, step.keys()),
+                RowKey.keyByWhole(input, step.keys()),
                 operator(totals),
                 spec.sizeMillis(),
                 spec.slideMillis(),
@@ -153,7 +153,7 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
         result,
         "SessionWindows.aggregate(%s, %s, %s, %dL, %s"
             .formatted(
-                RowKey.keyBy(input, step.keys()),
+                RowKey.keyByWhole(input, step.keys()),
                 operator(totals),
                 input.dueAt(time),
                 spec.sizeMillis(),
@@ -172,7 +172,7 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
         result(step, key, bounds(), totals),
         "WindowAggregates.onTheClock(%s, %s, %s, %s, r -> %s, %s"
             .formatted(
-                RowKey.keyBy(input, step.keys()),
+                RowKey.keyByWhole(input, step.keys()),
                 operator(totals),
                 cuts(),
                 t.casts().zoneRules(),

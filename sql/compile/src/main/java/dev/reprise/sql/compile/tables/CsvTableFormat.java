@@ -58,7 +58,7 @@ final class CsvTableFormat implements TableFormat {
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
     JavaValue cell =
-        SqlTypeUtil.isCharacter(scalar) || SqlTypeUtil.isBoolean(scalar)
+        SqlTypeUtil.isString(scalar) || SqlTypeUtil.isBoolean(scalar)
             ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
             : wire;
     if (texts.ignoresErrors()) {
@@ -67,10 +67,21 @@ final class CsvTableFormat implements TableFormat {
     if (nullLiteral != null) {
       cell = nullIf(cell, JavaSource.quote(nullLiteral));
     }
-    if (SqlTypeUtil.isDate(scalar)) {
-      cell = source.strict(cell, it -> new JavaValue("WireTimes.padded(" + it + ")", it.type()));
-    }
-    return texts.read(cell, scalar);
+    return switch (scalar.getSqlTypeName()) {
+      case DATE ->
+          texts.read(cell, it -> JavaValue.notNull("WireTimes.readCsvDate(" + it + ")", scalar));
+      case TIME ->
+          texts.read(
+              cell,
+              it ->
+                  JavaValue.notNull(
+                      "TimeObjects.from(LocalTime.parse(%s)) / %d * %2$d"
+                          .formatted(it, (int) Math.pow(10, 3 - scalar.getPrecision())),
+                      scalar));
+      case TIMESTAMP, TIMESTAMP_WITH_LOCAL_TIME_ZONE ->
+          texts.read(source.strict(cell, it -> new JavaValue(it + ".trim()", it.type())), scalar);
+      default -> texts.read(cell, scalar);
+    };
   }
 
   private JavaValue nullIf(JavaValue cell, String text) {
@@ -90,7 +101,7 @@ final class CsvTableFormat implements TableFormat {
   }
 
   @Override
-  public String reader(RowClass wire) {
+  public String reader(RowClass wire, RelDataType declared) {
     return texts.ignoresErrors()
         ? "Format.mended(%s, new CsvMender((char) %s, %s))"
             .formatted(writer(wire), (int) separator, wire.fields().size())

@@ -37,6 +37,7 @@ final class DebeziumEnvelope {
           "source.table");
 
   final RowClass row;
+  final RelDataType declared;
   private final JavaSource source;
   private final RelDataType type;
   private final boolean inPayload;
@@ -44,20 +45,25 @@ final class DebeziumEnvelope {
   DebeziumEnvelope(WireRecord rows, boolean withMetadata) {
     source = rows.row.source();
     inPayload = rows.format instanceof JsonTableFormat json && json.isInPayload();
+    type = around(rows.type(), withMetadata);
+    declared = around(rows.declared, withMetadata);
+    row = source.record(type);
+  }
+
+  private RelDataType around(RelDataType rows, boolean withMetadata) {
     RelDataType change =
         WireRecord.rowOf(
             PlanStep.concat(
                 List.of(
-                    new Field("before", rows.type()),
-                    new Field("after", rows.type()),
+                    new Field("before", rows),
+                    new Field("after", rows),
                     new Field("op", TextValues.STRING)),
                 withMetadata
                     ? List.of(
                         new Field("ts_ms", SqlTypes.of(SqlTypeName.BIGINT)),
                         new Field("source", SOURCE))
                     : List.of()));
-    type = inPayload ? WireRecord.rowOf(List.of(new Field("payload", change))) : change;
-    row = source.record(type);
+    return inPayload ? WireRecord.rowOf(List.of(new Field("payload", change))) : change;
   }
 
   static boolean hasMetadata(String key) {

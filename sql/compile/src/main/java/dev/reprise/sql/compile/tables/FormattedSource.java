@@ -83,7 +83,10 @@ final class FormattedSource implements RecordSource {
   @Override
   public String arguments() {
     RowClass value = envelope == null ? rows.row : envelope.row;
-    String arguments = value.token() + ", " + rows.format.reader(value);
+    String arguments =
+        value.token()
+            + ", "
+            + rows.format.reader(value, envelope == null ? rows.declared : envelope.declared);
     String corrupt =
         envelope != null && rows.format instanceof JsonTableFormat json && json.ignoresErrors()
             ? " || TableChecks.fault(%s, %s, %s) != null"
@@ -112,7 +115,8 @@ final class FormattedSource implements RecordSource {
                 .formatted(
                     translation.local(
                         "pipeline.codec(%s, %s)"
-                            .formatted(keys.row.token(), keys.format.reader(keys.row))));
+                            .formatted(
+                                keys.row.token(), keys.format.reader(keys.row, keys.declared))));
     return "%s.class, Format.messages(%s, (m, v) -> %snew %1$s(%s, v, m.timestamp(), %s))"
         .formatted(
             message,

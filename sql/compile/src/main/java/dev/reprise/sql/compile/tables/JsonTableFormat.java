@@ -8,6 +8,7 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -40,7 +41,11 @@ final class JsonTableFormat implements TableFormat {
 
   @Override
   public RelDataType wireType(RelDataType scalar) {
-    return SqlTypeUtil.isDatetime(scalar) ? TextValues.STRING : scalar;
+    return isText(scalar) ? TextValues.STRING : scalar;
+  }
+
+  private static boolean isText(RelDataType scalar) {
+    return SqlTypeUtil.isDatetime(scalar) || SqlTypeUtil.isBinary(scalar);
   }
 
   @Override
@@ -48,12 +53,12 @@ final class JsonTableFormat implements TableFormat {
     if (SqlTypeUtil.isDecimal(scalar)) {
       return CastCode.fitted(wire, scalar);
     }
-    return SqlTypeUtil.isDatetime(scalar) ? texts.read(wire, scalar) : wire;
+    return isText(scalar) ? texts.read(wire, scalar) : wire;
   }
 
   @Override
   public JavaValue encode(JavaValue scalar) {
-    return SqlTypeUtil.isDatetime(scalar.type()) ? texts.write(scalar) : scalar;
+    return isText(scalar.type()) ? texts.write(scalar) : scalar;
   }
 
   @Override
@@ -62,13 +67,27 @@ final class JsonTableFormat implements TableFormat {
   }
 
   @Override
-  public String reader(RowClass wire) {
+  public String reader(RowClass wire, RelDataType declared) {
+    RelDataType type = WireRecord.rowOf(wire.fields());
     return "Format.mended(Format.json(), %s.ofRecords(%s))"
-        .formatted(mender(WireRecord.rowOf(wire.fields()), wire.source()), ignoresErrors());
+        .formatted(mender(type, declared, hasDecimal(type), wire.source()), ignoresErrors());
   }
 
-  private static String mender(RelDataType type, JavaSource source) {
-    List<String> parts = SqlTypes.parts(type).stream().map(it -> mender(it, source)).toList();
+  private static boolean hasDecimal(RelDataType type) {
+    return SqlTypeUtil.isDecimal(type)
+        || SqlTypes.parts(type).stream().anyMatch(JsonTableFormat::hasDecimal);
+  }
+
+  private static String mender(
+      RelDataType type, RelDataType declared, boolean decimals, JavaSource source) {
+    List<String> parts = new ArrayList<>();
+    for (RelDataType part : SqlTypes.parts(type)) {
+      int index =
+          type.isStruct()
+              ? declared.getFieldNames().indexOf(type.getFieldNames().get(parts.size()))
+              : parts.size();
+      parts.add(mender(part, SqlTypes.parts(declared).get(index), decimals, source));
+    }
     return "JsonMender."
         + switch (type.getSqlTypeName()) {
           case ROW ->
@@ -86,13 +105,11 @@ final class JsonTableFormat implements TableFormat {
                               parts)));
           case ARRAY -> "array(" + parts.getLast() + ")";
           case MAP -> "map(" + parts.getLast() + ")";
-          case CHAR, VARCHAR -> "text()";
-          case BINARY, VARBINARY -> "bytes()";
+          case CHAR, VARCHAR -> isText(declared) ? "string()" : "text(" + decimals + ")";
+          case BOOLEAN -> "truth()";
           case DECIMAL -> "scalar(BigDecimal::new)";
-          default ->
-              (SqlTypeUtil.isIntType(type) ? "whole(" : "scalar(")
-                  + source.boxedType(type)
-                  + "::valueOf)";
+          case INTEGER, BIGINT -> "whole(" + source.boxedType(type) + "::valueOf)";
+          default -> "scalar(" + source.boxedType(type) + "::valueOf)";
         };
   }
 

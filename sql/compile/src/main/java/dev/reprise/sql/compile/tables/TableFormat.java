@@ -21,7 +21,8 @@ interface TableFormat {
   /** The code of the {@code Format} that writes such wire records. */
   String writer(RowClass wire);
 
-  default String reader(RowClass wire) {
+  /** {@code declared} is the row that the record stands for. */
+  default String reader(RowClass wire, RelDataType declared) {
     return writer(wire);
   }
 

@@ -1,9 +1,11 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -13,40 +15,43 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
   static final RelDataType STRING = SqlTypes.of(SqlTypeName.VARCHAR);
 
   JavaValue read(JavaValue text, RelDataType type) {
-    if (SqlTypeUtil.isCharacter(type)) {
-      return text;
-    }
+    return SqlTypeUtil.isCharacter(type) ? text : read(text, it -> parse(it, type));
+  }
+
+  /** What {@code parser} makes of a text that is not NULL. */
+  JavaValue read(JavaValue text, UnaryOperator<JavaValue> parser) {
     JavaSource source = translation.source();
-    return source.strict(
-        text,
-        given -> ignoresErrors ? source.orNull(given, it -> parse(it, type)) : parse(given, type));
+    return source.strict(text, ignoresErrors ? given -> source.orNull(given, parser) : parser);
   }
 
   private JavaValue parse(JavaValue text, RelDataType type) {
     if (SqlTypeUtil.isDecimal(type)) {
-      return translation.casts().cast(text, type);
+      return CastCode.fitted(JavaValue.notNull("new BigDecimal(" + text + ")", type), type);
     }
     String template =
         switch (type.getSqlTypeName()) {
           case DATE -> "TimeObjects.from(LocalDate.parse(%s))";
-          case TIME -> "TimeObjects.from(LocalTime.parse(%s))";
-          case TIMESTAMP -> timestamps() + ".timestamp(%s)";
-          case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> timestamps() + ".instant(%s)";
-          case BINARY, VARBINARY -> "Base64.getDecoder().decode(%s)";
+          case TIME -> "WireTimes.readTime(%s)";
+          case TIMESTAMP -> timestamps("") + ".read(%s)";
+          case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> timestamps("Z") + ".read(%s)";
+          case BINARY, VARBINARY -> "WireBytes.read(%s)";
           default ->
               "(("
                   + translation.source().type(SqlTypes.nullable(type, false))
                   + ") "
                   + translation.source().boxedType(type)
-                  + ".valueOf(%s))";
+                  + ".valueOf(%s.trim()))";
         };
-    return JavaValue.notNull(template.formatted(text + ".trim()"), type);
+    return JavaValue.notNull(template.formatted(text), type);
   }
 
-  private String timestamps() {
+  private String timestamps(String ending) {
     return translation
         .source()
-        .member("timestamps", "private final TimestampReader # = new TimestampReader();");
+        .member(
+            "timestamps",
+            "private final TimestampReader # = new TimestampReader('%s', \"%s\", %s);"
+                .formatted(beforeTime, ending, !ignoresErrors));
   }
 
   JavaValue write(JavaValue value) {

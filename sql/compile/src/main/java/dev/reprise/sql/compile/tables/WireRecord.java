@@ -17,12 +17,17 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class WireRecord {
   final TableFormat format;
   final RowClass row;
+
+  /** The columns that it stands for, with their own types. */
+  final RelDataType declared;
+
   private final JavaSource source;
 
   WireRecord(JavaSource source, TableFormat format, List<Field> columns, NeededFields needed) {
     this.source = source;
     this.format = format;
     format.check(columns);
+    declared = rowOf(columns);
     List<Field> fields = wireFields(columns, format.skipsFields() ? needed : NeededFields.ALL);
     row = RowClass.declare(source, fields, false, format.annotations(columns));
   }

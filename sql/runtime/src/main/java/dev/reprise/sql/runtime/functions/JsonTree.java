@@ -19,7 +19,12 @@ public final class JsonTree {
   private static final int MAX_DEPTH = 250;
 
   /** A number or a boolean, as it was written. */
-  public record Atom(String text) {}
+  public record Atom(String text) {
+    /** Whether it is a number with a point or an exponent. */
+    public boolean isFraction() {
+      return text.charAt(0) <= '9' && text.chars().anyMatch(it -> it == '.' || it > '9');
+    }
+  }
 
   private final String text;
   private int at;

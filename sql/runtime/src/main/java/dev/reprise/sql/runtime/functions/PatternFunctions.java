@@ -31,15 +31,14 @@ public final class PatternFunctions {
 
   @SqlFunction("REGEXP(STRING, STRING) BOOLEAN")
   public static boolean regexp(String text, Regex regex) {
-    Matcher matcher = regex.matcher(text);
-    return matcher != null && !matcher.pattern().pattern().isEmpty() && matcher.find();
+    return Boolean.TRUE.equals(
+        regex.match(text, it -> !it.pattern().pattern().isEmpty() && it.find()));
   }
 
   /** The replacement is plain text, in which {@code $1} means nothing. */
   @SqlFunction("REGEXP_REPLACE(STRING, STRING, STRING) STRING")
   public static @Nullable String replace(String text, Regex regex, String replacement) {
-    Matcher matcher = regex.matcher(text);
-    return matcher == null ? null : matcher.replaceAll(Matcher.quoteReplacement(replacement));
+    return regex.match(text, it -> it.replaceAll(Matcher.quoteReplacement(replacement)));
   }
 
   @SqlFunction("REGEXP_EXTRACT(STRING, STRING) STRING")
@@ -50,10 +49,7 @@ public final class PatternFunctions {
 
   @SqlFunction("REGEXP_EXTRACT(STRING, STRING, INT) STRING")
   public static @Nullable String extract(String text, Regex regex, int group) {
-    Matcher matcher = regex.matcher(text);
-    return matcher != null && hasGroup(matcher, group) && matcher.find()
-        ? matcher.group(group)
-        : null;
+    return regex.match(text, it -> hasGroup(it, group) && it.find() ? it.group(group) : null);
   }
 
   @SqlFunction("REGEXP_EXTRACT_ALL(STRING, STRING) ARRAY<STRING>")
@@ -63,10 +59,10 @@ public final class PatternFunctions {
 
   @SqlFunction("REGEXP_EXTRACT_ALL(STRING, STRING, INT) ARRAY<STRING>")
   public static @Nullable List<@Nullable String> extractAll(String text, Regex regex, int group) {
-    Matcher matcher = regex.matcher(text);
-    if (matcher == null || !hasGroup(matcher, group)) {
-      return null;
-    }
+    return regex.match(text, it -> hasGroup(it, group) ? allOf(it, group) : null);
+  }
+
+  private static List<@Nullable String> allOf(Matcher matcher, int group) {
     List<@Nullable String> found = new ArrayList<>();
     while (matcher.find()) {
       found.add(matcher.group(group));
@@ -76,17 +72,12 @@ public final class PatternFunctions {
 
   @SqlFunction("REGEXP_COUNT(STRING, STRING) INT")
   public static @Nullable Integer count(String text, Regex regex) {
-    Matcher matcher = regex.matcher(text);
-    return matcher == null ? null : (int) matcher.results().count();
+    return regex.match(text, it -> (int) it.results().count());
   }
 
   @SqlFunction("REGEXP_INSTR(STRING, STRING) INT")
   public static @Nullable Integer instr(String text, Regex regex) {
-    Matcher matcher = regex.matcher(text);
-    if (matcher == null) {
-      return null;
-    }
-    return matcher.find() ? matcher.start() + 1 : 0;
+    return regex.match(text, it -> it.find() ? it.start() + 1 : 0);
   }
 
   @SqlFunction("STR_TO_MAP(STRING) MAP<STRING, STRING>")

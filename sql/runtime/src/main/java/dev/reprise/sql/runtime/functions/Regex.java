@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.functions;
 
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -21,15 +22,19 @@ public final class Regex {
     }
   }
 
-  /** Null if the expression is not valid. */
-  @Nullable Matcher matcher(String text) {
-    return pattern == null ? null : pattern.matcher(text);
+  /** What {@code use} makes of a matcher, or null if the expression is not valid. */
+  <T> @Nullable T match(String text, Function<Matcher, @Nullable T> use) {
+    Pattern valid = pattern;
+    return valid == null
+        ? null
+        : DeepStack.<@Nullable T>match(valid, () -> use.apply(valid.matcher(text)));
   }
 
   String[] split(String text, int limit) {
     if (pattern == null) {
       throw new IllegalArgumentException("a delimiter is not a valid regular expression");
     }
-    return pattern.split(text, limit);
+    Pattern valid = pattern;
+    return DeepStack.match(valid, () -> valid.split(text, limit));
   }
 }

@@ -48,6 +48,6 @@ public final class SimilarPattern {
   }
 
   boolean matches(String text) {
-    return pattern.matcher(text).matches();
+    return DeepStack.match(pattern, () -> pattern.matcher(text).matches());
   }
 }

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.api.MapState;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.sql.runtime.functions.StringFunctions;
+import dev.reprise.sql.runtime.values.LongValues;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps that generated {@link Aggregator}s are made of. */
 public final class Accumulators {
+  private static final int SORTED_BYTES = 4000;
+
   private Accumulators() {}
 
   /**
@@ -73,22 +78,49 @@ public final class Accumulators {
     return gone && value.equals(before) ? end(counts, greatest) : before;
   }
 
-  /** Counts a text in or out by its UTF-8, and returns the extreme, which was {@code before}. */
+  /**
+   * Counts a text in or out by its UTF-8, and returns the extreme, which was {@code before}. A long
+   * text is counted under its start and its digest, and {@code wholes} has the rest.
+   */
   public static @Nullable String extreme(
       SortedMapState<byte[], Long> counts,
+      MapState<byte[], String> wholes,
       @Nullable String before,
       String value,
       int weight,
       boolean greatest) {
-    boolean gone = count(counts, value.getBytes(UTF_8), weight);
+    byte[] key = value.getBytes(UTF_8);
+    if (key.length > SORTED_BYTES) {
+      byte[] digest = LongValues.digest(value).getBytes(UTF_8);
+      key =
+          ByteBuffer.allocate(SORTED_BYTES + digest.length)
+              .put(key, 0, SORTED_BYTES)
+              .put(digest)
+              .array();
+    }
+    boolean gone = count(counts, key, weight);
+    if (key.length > SORTED_BYTES && gone) {
+      wholes.remove(key);
+    } else if (key.length > SORTED_BYTES) {
+      wholes.put(key, value);
+    }
     if (weight > 0) {
       return extreme(before, value, greatest);
-    }
-    if (!gone) {
+    } else if (!gone || !value.equals(before)) {
       return before;
     }
     byte[] end = end(counts, greatest);
-    return end == null ? null : new String(end, UTF_8);
+    if (end == null || end.length <= SORTED_BYTES) {
+      return end == null ? null : new String(end, UTF_8);
+    }
+    byte[] last = Arrays.copyOf(end, SORTED_BYTES + 1);
+    last[SORTED_BYTES] = Byte.MAX_VALUE;
+    String best = null;
+    for (Map.Entry<byte[], Long> alike :
+        counts.subMap(Arrays.copyOf(end, SORTED_BYTES), false, last, false)) {
+      best = extreme(best, wholes.get(alike.getKey()), greatest);
+    }
+    return best;
   }
 
   /** A copy of the list with the value added last, or with its first occurrence taken out. */

@@ -32,7 +32,8 @@ public final class RegularJoin {
     Side<R, L, O> right = new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair);
     return lefts
         .connect(rights)
-        .keeping(leftRows.field(), rightRows.field())
+        .keeping(leftRows.fields())
+        .keeping(rightRows.fields())
         .process(
             name,
             Boolean.class,

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.runtime.functions.JsonTree;
 import java.math.BigDecimal;
-import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +55,35 @@ public interface JsonMender {
     return value instanceof String text ? text : JsonTree.print(value);
   }
 
-  static JsonMender text() {
-    return (value, _) -> textOf(value);
+  /**
+   * Within an object or an array, Flink spells each fraction anew: as a decimal if it reads any
+   * DECIMAL from the table, and otherwise as a double.
+   */
+  static JsonMender text(boolean asDecimals) {
+    return (value, _) ->
+        textOf(value instanceof JsonTree.Atom ? value : requireNonNull(respelt(value, asDecimals)));
+  }
+
+  private static @Nullable Object respelt(@Nullable Object value, boolean asDecimals) {
+    return switch (value) {
+      case List<?> list -> list.stream().map(it -> respelt(it, asDecimals)).toList();
+      case Map<?, ?> object -> {
+        Map<Object, @Nullable Object> copy = new LinkedHashMap<>(object);
+        copy.replaceAll((_, it) -> respelt(it, asDecimals));
+        yield copy;
+      }
+      case JsonTree.Atom atom when atom.isFraction() ->
+          new JsonTree.Atom(
+              asDecimals
+                  ? new BigDecimal(atom.text()).stripTrailingZeros().toString()
+                  : Double.valueOf(atom.text()).toString());
+      case null, default -> value;
+    };
+  }
+
+  /** For a type that only a string can give. */
+  static JsonMender string() {
+    return (value, _) -> (String) value;
   }
 
   /**
@@ -72,14 +98,17 @@ public interface JsonMender {
     return (value, ignoring) ->
         scalar(parser)
             .mend(
-                value instanceof JsonTree.Atom(String number) && !number.matches("-?\\d+")
-                    ? BigDecimal.valueOf(Double.parseDouble(number)).toBigInteger().toString()
+                value instanceof JsonTree.Atom number && number.isFraction()
+                    ? BigDecimal.valueOf(Double.parseDouble(number.text()))
+                        .toBigInteger()
+                        .toString()
                     : value,
                 ignoring);
   }
 
-  static JsonMender bytes() {
-    return scalar(text -> Base64.getEncoder().encodeToString(Base64.getDecoder().decode(text)));
+  /** Whatever is not {@code true}, or its text in any case, is false. */
+  static JsonMender truth() {
+    return (value, _) -> new JsonTree.Atom(Boolean.valueOf(textOf(value).trim()).toString());
   }
 
   static JsonMender array(JsonMender element) {

@@ -2,10 +2,27 @@ package dev.reprise.sql.runtime.tables;
 
 import dev.reprise.sql.runtime.functions.Micros;
 import dev.reprise.sql.runtime.functions.TimeText;
+import dev.reprise.sql.runtime.values.TimeObjects;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Times as Flink's JSON and CSV write them. */
 public final class WireTimes {
   private static final int DATE_LENGTH = "0000-00-00".length();
+
+  private static final Pattern CSV_DATE = Pattern.compile("(\\d{4})-(\\d\\d?)-(\\d\\d?)");
+
+  static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .appendPattern("HH:mm:ss")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .toFormatter(Locale.ROOT);
 
   private WireTimes() {}
 
@@ -19,9 +36,21 @@ public final class WireTimes {
     return text.substring(0, text.charAt(end - 1) == '.' ? end - 1 : end).replace(' ', beforeTime);
   }
 
-  /** Gives a date's month and day two digits each, which in CSV they need not have. */
-  public static String padded(String date) {
-    return date.length() >= DATE_LENGTH ? date : date.replaceAll("-(?=\\d\\b)", "-0");
+  /** Milliseconds of a day, as JSON has them. */
+  public static int readTime(String text) {
+    return TimeObjects.from(LocalTime.parse(text, TIME));
+  }
+
+  /** In CSV, a month or a day may have one digit, and days past a month's end run into the next. */
+  public static int readCsvDate(String text) {
+    Matcher date = CSV_DATE.matcher(text);
+    if (!date.matches()) {
+      throw new IllegalArgumentException("'" + text + "' is not a date such as 2027-01-31");
+    }
+    return TimeObjects.from(
+            LocalDate.of(Integer.parseInt(date.group(1)), Integer.parseInt(date.group(2)), 1))
+        + ChronoField.DAY_OF_MONTH.checkValidIntValue(Integer.parseInt(date.group(3)))
+        - 1;
   }
 
   public static String writeTime(int millis) {

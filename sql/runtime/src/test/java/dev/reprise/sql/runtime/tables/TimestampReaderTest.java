@@ -12,19 +12,20 @@ import org.junit.jupiter.api.Test;
 class TimestampReaderTest {
   @Test
   void itAgreesWithTheJdkWhateverCameBefore() {
-    var reader = new TimestampReader();
+    var reader = new TimestampReader('T', "", true);
+    var instants = new TimestampReader('T', "Z", true);
     var random = new Random(1);
     long micros = 0;
     for (int i = 0; i < 20_000; i++) {
       micros += random.nextLong() >> random.nextInt(16, 64);
       char[] chars =
           WireTimes.writeTimestamp(micros, random.nextBoolean() ? ' ' : 'T').toCharArray();
-      assertThat(reader.instant(new String(chars) + "Z")).isEqualTo(micros);
+      assertThat(instants.read(new String(chars) + "Z")).isEqualTo(micros);
       chars[random.nextInt(chars.length)] = "01369:-.x".charAt(random.nextInt(9));
       String damaged = new String(chars);
       Long expected = orNull(() -> Micros.of(LocalDateTime.parse(damaged.replace(' ', 'T'))));
-      assertThat(orNull(() -> reader.timestamp(damaged))).as(damaged).isEqualTo(expected);
-      assertThat(orNull(() -> reader.timestamp(damaged))).as(damaged).isEqualTo(expected);
+      assertThat(orNull(() -> reader.read(damaged))).as(damaged).isEqualTo(expected);
+      assertThat(orNull(() -> reader.read(damaged))).as(damaged).isEqualTo(expected);
     }
   }
 

@@ -1,0 +1,95 @@
+package dev.reprise.sql.oracle;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+
+/**
+ * Reads every odd spelling in {@code spellings.txt} as every type, in JSON and in CSV. Errors are
+ * ignored, so what Flink can't read must be NULL here too.
+ */
+final class Spellings {
+  private static final List<String> SCALARS =
+      List.of(
+          "BOOLEAN",
+          "TINYINT",
+          "SMALLINT",
+          "INT",
+          "BIGINT",
+          "FLOAT",
+          "DOUBLE",
+          "DECIMAL(5, 2)",
+          "DECIMAL(38, 10)",
+          "STRING",
+          "VARCHAR(3)",
+          "CHAR(3)",
+          "BYTES",
+          "DATE",
+          "TIME",
+          "TIME(3)",
+          "TIMESTAMP(0)",
+          "TIMESTAMP(3)",
+          "TIMESTAMP(6)",
+          "TIMESTAMP_LTZ(3)",
+          "TIMESTAMP_LTZ(6)");
+  private static final List<String> NESTED =
+      List.of("ARRAY<BOOLEAN>", "ARRAY<INT>", "MAP<STRING, BOOLEAN>", "ROW<a BOOLEAN, b TINYINT>");
+
+  private Spellings() {}
+
+  static List<Question> questions(Path dir) throws IOException {
+    List<String> spellings = Corpus.read("spellings.txt").lines().toList();
+    List<String> all = Stream.concat(SCALARS.stream(), NESTED.stream()).toList();
+    List<String> json = new ArrayList<>();
+    List<String> csv = new ArrayList<>();
+    for (int column = 0; column < all.size(); column++) {
+      for (String spelling : spellings) {
+        String id = all.get(column) + " of " + spelling.replace('"', '\'').replace('\\', '/');
+        // Flink loses its place in a line that has an object or an array for another kind of value.
+        if (spelling.startsWith("[")
+            ? id.matches("(ARRAY|STRING).*")
+            : !spelling.startsWith("{") || id.matches("(MAP|ROW|STRING).*")) {
+          json.add("{\"id\":\"%s\",\"c%d\":%s}".formatted(id, column, spelling));
+        }
+        if (column < SCALARS.size() && !spelling.matches("[\\[{].*")) {
+          csv.add(
+              '"'
+                  + id
+                  + '"'
+                  + ",".repeat(column + 1)
+                  + spelling
+                  + ",".repeat(SCALARS.size() - column)
+                  + "end");
+        }
+      }
+    }
+    Path jsonFolder = SampleTables.folderOf(dir.resolve("spelt-json"), json);
+    Path csvFolder = SampleTables.folderOf(dir.resolve("spelt-csv"), csv);
+    return List.of(
+        question("json", jsonFolder, all, ""),
+        question("json-iso", jsonFolder, all, ", 'json.timestamp-format.standard' = 'ISO-8601'"),
+        question("csv", csvFolder, SCALARS, ""),
+        question("csv-null", csvFolder, SCALARS, ", 'csv.null-literal' = 'null'"));
+  }
+
+  private static Question question(String name, Path folder, List<String> types, String options) {
+    var columns = new StringJoiner(", ");
+    for (int i = 0; i < types.size(); i++) {
+      columns.add("c" + i + " " + types.get(i));
+    }
+    String table =
+        """
+        CREATE TABLE spelt (id STRING, %s, tail STRING) WITH ('connector' = 'filesystem', 'path' = '%s',
+          'format' = '%s', '%3$s.ignore-parse-errors' = 'true'%s)
+        """
+            .formatted(columns, folder, name.replaceFirst("-.*", ""), options);
+    // Flink also loses its place after bad Base64, and drops the row.
+    return new Question(
+        "spellings-" + name,
+        List.of(table),
+        "SELECT * FROM spelt WHERE id NOT LIKE 'BYTES%' OR c12 IS NOT NULL");
+  }
+}

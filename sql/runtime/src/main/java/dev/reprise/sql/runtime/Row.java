@@ -1,0 +1,10 @@
+package dev.reprise.sql.runtime;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A generated record. */
+public interface Row {
+  /** Its columns' values, and then its weight if it has one. */
+  List<@Nullable Object> all();
+}
