@@ -214,10 +214,10 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** As {@link #upgrade}, with the code and the state that {@code reprise repair} has written. */
-  public PipelineStatus upgradeRepaired(String name, Path folder, Upgrade change)
+  public PipelineStatus upgradeRepaired(String name, Path folder, Upgrade change, boolean apply)
       throws IOException {
     return untilCurrent(
-        () -> new Upgrader(this, store, history(name), name, change).runRepaired(folder));
+        () -> new Upgrader(this, store, history(name), name, change).runRepaired(folder, apply));
   }
 
   /** Starts a pipeline called {@code fork} from the state of another. */

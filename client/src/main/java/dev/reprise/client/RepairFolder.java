@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** What {@code reprise repair} has written, as an upgrade starts from it. */
@@ -95,5 +96,12 @@ record RepairFolder(Path path, Store files, RepairedState state) {
             "the start of epoch %s has expired since the repair was made from it; repair again, from a later epoch"
                 .formatted(state.firstEpoch()));
     return new Request.Origin(state.name(), state.plan(), copies, state.lastEpoch());
+  }
+
+  /** The same origin, whose epoch also publishes each key's right last value. */
+  Request.Origin withLastValues(Request.Origin origin, Store store, Map<String, String> urls)
+      throws IOException {
+    List<TaskSnapshot> staged = new LastValues(store, state, urls).stage(path, origin.snapshots());
+    return new Request.Origin(origin.name(), origin.plan(), staged, origin.afterEpoch());
   }
 }

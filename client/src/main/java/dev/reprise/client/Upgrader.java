@@ -1,5 +1,7 @@
 package dev.reprise.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.InputUrl;
 import dev.reprise.engine.graph.Dataflow;
@@ -45,6 +47,10 @@ final class Upgrader {
   private final Version current;
   private final boolean forks;
   private @Nullable RepairFolder repair;
+
+  /** Whether the repair's epoch publishes each key's right last value. */
+  private boolean applies;
+
   private @Nullable ForkClaim claim;
   private boolean inputsWhole;
 
@@ -65,12 +71,13 @@ final class Upgrader {
   }
 
   /** Carries on from the state in a repair's folder, unless the pipeline already has. */
-  PipelineStatus runRepaired(Path folder) throws IOException {
+  PipelineStatus runRepaired(Path folder, boolean apply) throws IOException {
     if (change.fromEpoch() > 0 || change.jar() != null) {
       throw new IllegalArgumentException(
           "a repair has its own jar and its own epoch to carry on from; leave those out");
     }
     try (Store files = new DirectoryStore(folder)) {
+      applies = apply;
       repair = RepairFolder.open(folder, files, history);
       return repair.state().wasAppliedTo(history) ? client.status(name) : run(repair.jar());
     }
@@ -182,7 +189,7 @@ final class Upgrader {
         new ZoneSurvey(code, parameters)
             .check(client, plan, keepsOldState ? keptZones(start) : Map.of());
       }
-      if (keepsOldState) {
+      if (keepsOldState && !wasTriedByRepair()) {
         checkMeanings(start, jar, submission, plan);
       }
 
@@ -191,6 +198,10 @@ final class Upgrader {
           other == null
               ? null
               : repair == null ? other.copy(store, name, id, job) : repair.copy(other, store, id);
+      if (applies) {
+        origin =
+            requireNonNull(repair).withLastValues(requireNonNull(origin), store, job.outputs());
+      }
     } catch (IOException | IllegalArgumentException e) {
       if (!sameJar) {
         store.delete(code.name());
@@ -228,6 +239,11 @@ final class Upgrader {
       }
       throw refused;
     }
+  }
+
+  /** The trials take up to a minute, for which the pipeline would be stopped. */
+  private boolean wasTriedByRepair() {
+    return repair != null && repair.state().tried() && change.parameters().isEmpty();
   }
 
   /** New places must not let a store that has lost history skip input, or repeat output. */

@@ -10,12 +10,16 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
+import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.decoding.SchemaId;
 import dev.reprise.formats.protobuf.WholeMessages;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,29 @@ public final class OutgoingValues {
             it.values().schema(), prefix.toArray(), new ProtobufWriter(it.values()), receiver);
       }
       case null, default -> receiver;
+    };
+  }
+
+  /** What throws {@link BadLine} for a staged message that a port's sink could not be given. */
+  public static Consumer<Message> trial(Plan.Port port) {
+    if (port.rows() != null) {
+      var rows = new StagedRows(port.rows());
+      return message -> rows.read("", message);
+    }
+    String schema =
+        switch (port.encoding()) {
+          case Encoding.Avro it -> it.schema();
+          case Encoding.RegistryAvro it -> it.schema();
+          case Encoding.Protobuf it -> it.schema();
+          case Encoding.RegistryProtobuf it -> it.values().schema();
+          case null, default -> null;
+        };
+    AsText text = schema == null ? null : new AsText(shape(schema));
+    return message -> {
+      byte[] value = message.value();
+      if (text != null && value != null && WholeMessages.in(value) == null) {
+        text.parseJson(Bytes.of(value), new ByteWriter());
+      }
     };
   }
 

@@ -44,7 +44,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
   }
 
   /**
-   * Runs from the start of a range.
+   * Runs from the start of a range. The caller checks what the state means, as an upgrade would.
    *
    * @param folder must be empty
    * @param stopper null if the pipeline must have been stopped already
@@ -212,7 +212,8 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
                           task.runs().stream()
                               .map(it -> it.in(saved.getOrDefault(it.object(), it.object())))
                               .toList()))
-                  .toList())
+                  .toList(),
+              true)
           .write(folder);
     }
   }

@@ -10,18 +10,28 @@ import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.LastValues;
+import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
 import dev.reprise.history.EpochRange;
 import dev.reprise.history.Repair;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.RepairedState;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,14 +41,17 @@ import picocli.CommandLine.Option;
     description = {
       "Run fixed code over a pipeline's history up to its last epoch, and write the corrections to"
           + " its output and the corrected state to a folder.",
-      "`upgrade --repair` then carries on from that state. A gap in the range is refused."
+      "With --apply, the pipeline carries on from that state, and its tables and topics get each"
+          + " key's right value. A gap in the range is refused."
     },
     sortOptions = false,
     footer = {
       "",
-      "Example:",
+      "Examples:",
+      "  reprise repair eta --code fixed.jar --from-epoch 41 --apply -o mended",
+      "",
       "  reprise repair eta --code fixed.jar --from-epoch 41 --stop -o mended",
-      "  reprise upgrade eta --repair mended",
+      "  reprise upgrade eta --repair mended --apply",
       "  reprise resume eta"
     })
 public final class RepairCommand extends PipelineCommand {
@@ -48,6 +61,15 @@ public final class RepairCommand extends PipelineCommand {
       names = "--stop",
       description = "Stop the pipeline once the repair has caught up with it.")
   boolean stop;
+
+  @Option(
+      names = "--apply",
+      description =
+          "Stop it, upgrade it to the repair, write each key's right value, and resume it.")
+  boolean apply;
+
+  /** When this command stopped the pipeline, if it did. */
+  private @Nullable Instant stoppedAt;
 
   @Option(names = "-o", required = true, paramLabel = "DIR", description = "A new or empty folder.")
   Path folder;
@@ -69,10 +91,22 @@ public final class RepairCommand extends PipelineCommand {
     Urls.refuseCredentials(options.answers.read().parameters());
     var range = new EpochRange(options.from, null, options.fromEpoch, null, null);
     History history = Archive.open(store, name).history();
+    if (apply && history.ended()) {
+      throw new IllegalArgumentException(
+          name
+              + " has ended, so it publishes nothing more; leave out --apply to get the"
+              + " corrections");
+    }
     if (!history.ended() && range.in(history).first() > 1) {
       CapturedMeanings.check(
           store, history, options.jar(), options.answers.read().parameters(), kept);
     }
+    try (Closeable _ = () -> resume(store)) {
+      return repair(store, range);
+    }
+  }
+
+  private int repair(Store store, EpochRange range) throws CannotVerify, IOException {
     Repair repair =
         Repair.run(
             store,
@@ -80,10 +114,15 @@ public final class RepairCommand extends PipelineCommand {
             options.subject(),
             range,
             EmptyFolder.create(folder),
-            stop ? () -> stop(store) : null,
+            stop || apply ? () -> stop(store) : null,
             new ProgressNotes());
     String more = kept.stream().map(it -> " --keep-state " + it).collect(joining());
-    Terminal.print(format.json ? format.of(repair) : repair.text(more));
+    boolean applies = apply && repair.folder() != null;
+    Terminal.print(
+        format.json ? format.of(repair) : applies ? repair.trial().toString() : repair.text(more));
+    if (applies) {
+      apply(store);
+    }
     if (repair.lacksLastValues()) {
       return Verdict.Outcome.CANNOT_VERIFY.exitCode();
     }
@@ -91,9 +130,55 @@ public final class RepairCommand extends PipelineCommand {
   }
 
   private void stop(Store store) throws IOException {
-    Terminal.note("stopping %s; it stays stopped until `reprise resume %s`".formatted(name, name));
+    Terminal.note(
+        (apply
+                ? "stopping %s; if this command is interrupted, run `reprise resume %s`"
+                : "stopping %s; it stays stopped until `reprise resume %s`")
+            .formatted(name, name));
+    stoppedAt = Instant.now();
     try (var client = ClusterClient.connect(store)) {
       client.stop(name);
+    }
+  }
+
+  private void apply(Store store) throws CannotVerify, IOException {
+    try (var client = ClusterClient.connect(store)) {
+      client.upgradeRepaired(name, folder, Upgrade.of(null, Map.of(), Map.of()), true);
+    }
+    boolean wasRunning = stoppedAt != null;
+    resume(store);
+    var count =
+        LastValues.count(
+            folder, Archive.open(store, name).history().version().submission().outputs());
+    count
+        .keys()
+        .forEach((output, keys) ->
+            Terminal.note(
+                "%s gets the right value for %s".formatted(output, Plurals.of(keys, "key"))));
+    count
+        .left()
+        .forEach((output, lines) ->
+            Terminal.note(
+                "%s is a folder or has lines with no key; apply its %s in %s by hand"
+                    .formatted(
+                        output,
+                        Plurals.of(lines, "correction"),
+                        folder.resolve(RepairedState.CORRECTIONS))));
+    if (!wasRunning) {
+      Terminal.note("%s was stopped, and stays so until `reprise resume %1$s`".formatted(name));
+    }
+  }
+
+  /** If the repair has failed, the pipeline goes on as it was. */
+  private void resume(Store store) throws IOException {
+    Instant since = stoppedAt;
+    stoppedAt = null;
+    if (apply && since != null) {
+      try (var client = ClusterClient.connect(store)) {
+        client.resume(name);
+      }
+      double seconds = Duration.between(since, Instant.now()).toMillis() / 1e3;
+      Terminal.note(String.format(Locale.ROOT, "%s runs again, after %.1f s", name, seconds));
     }
   }
 }

@@ -56,6 +56,12 @@ public final class UpgradeCommand extends ControlCommand {
       description = "Carry on with the code and the corrected state that `reprise repair` wrote.")
   @Nullable Path repair;
 
+  @Option(
+      names = "--apply",
+      description =
+          "With --repair, also write each key's right value to the outputs that have keys.")
+  boolean apply;
+
   /** An earlier --out may have overruled the script, or the script may have been edited. */
   private void refuseUnaskedMoves(ClusterClient client, PipelineFile script) throws IOException {
     Map<String, String> unasked = new TreeMap<>(script.outputs());
@@ -71,6 +77,9 @@ public final class UpgradeCommand extends ControlCommand {
 
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
+    if (apply && repair == null) {
+      throw new IllegalArgumentException("--apply goes with --repair DIR");
+    }
     PipelineFile code = jar == null ? null : PipelineFile.of(jar);
     if (code != null && !code.outputs().isEmpty()) {
       refuseUnaskedMoves(client, code);
@@ -80,6 +89,6 @@ public final class UpgradeCommand extends ControlCommand {
         change ->
             repair == null
                 ? client.upgrade(name, change.redirecting(redirected))
-                : client.upgradeRepaired(name, repair, change.redirecting(redirected)));
+                : client.upgradeRepaired(name, repair, change.redirecting(redirected), apply));
   }
 }

@@ -154,7 +154,9 @@ final class Collector {
           (decided && !captured)
               || (object.attempt() == history.attempt() && forfeited.contains(object.epoch()));
       case OUTPUT ->
-          decided && !captured && (epoch == null || epoch.number() <= history.published());
+          object.attempt() == 0
+              ? isSpentRepair(object)
+              : decided && !captured && (epoch == null || epoch.number() <= history.published());
       // A commit covers all that was seen by earlier attempts, and by its own up to its barrier.
       case SEEN ->
           (history.ended() && pinned.isEmpty())
@@ -170,6 +172,14 @@ final class Collector {
       case STATE ->
           object.attempt() == 0 ? history.ended() && pinned.isEmpty() : over && orphan(object);
     };
+  }
+
+  /** A client stages a repair's output for one epoch, and no later one can commit it. */
+  private boolean isSpentRepair(Layout.Data part) {
+    return part.epoch() > history.lastEpoch()
+        ? history.ended()
+        : part.epoch() <= history.published()
+            && history.epoch(part.epoch()).filter(it -> backedUp(history, it, nowMillis)).isEmpty();
   }
 
   /**

@@ -180,7 +180,7 @@ final class EpochDelivery {
     for (Target target : targets(history, epoch)) {
       String name = target.output();
       Version to = history.destination(epoch, name);
-      if (OutputUrl.parse(requireNonNull(submission.outputs().get(name))).atOnce()) {
+      if (wasSentAtOnce(submission, epoch, name)) {
         parts.remove(name);
       } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
         parts.put(name, OutgoingPart.registeredAsIn(to.plan(), name, parts.get(name)));
@@ -190,6 +190,12 @@ final class EpochDelivery {
       }
     }
     return parts;
+  }
+
+  /** Whether an output's records left as they were made. No task made those of a repair. */
+  static boolean wasSentAtOnce(Submission own, Epoch epoch, String output) {
+    return OutputUrl.parse(requireNonNull(own.outputs().get(output))).atOnce()
+        && !epoch.isRestored();
   }
 
   /** Whether messages have been redirected to files, which hold values alone. */

@@ -185,8 +185,8 @@ final class Publisher {
       Submission own = history.version(epoch.attempt()).submission();
       for (Target waiting : EpochDelivery.targets(history, epoch)) {
         if (epoch.number() > history.published(waiting.output())
-            && !own.equals(history.version().submission())
-            && !OutputUrl.parse(requireNonNull(own.outputs().get(waiting.output()))).atOnce()
+            && (epoch.isRestored() || !own.equals(history.version().submission()))
+            && !EpochDelivery.wasSentAtOnce(own, epoch, waiting.output())
             && atOnce.stream().anyMatch(url -> EpochDelivery.samePlace(url, waiting.url()))) {
           return true;
         }

@@ -146,7 +146,10 @@ final class RestoreGuard {
 
   /** A process's id is random, and it leads under each fence once, so no token comes twice. */
   String token(Fence fence, long attempt) {
-    String unique = context.self.id() + "/" + fence + "/" + attempt;
+    return token(context.self.id() + "/" + fence + "/" + attempt);
+  }
+
+  static String token(String unique) {
     return HexFormat.of()
         .toHexDigits(
             UUID.nameUUIDFromBytes(unique.getBytes(UTF_8)).getLeastSignificantBits(), TOKEN_DIGITS);

@@ -102,9 +102,14 @@ final class Upgrades {
             ? origin.snapshots()
             : ReadSince.addLast(origin.snapshots(), submission.inputs(), history);
     String reason = Epoch.RESTORED + origin.name();
+    // Output with no token would count as that of an earlier release.
+    String token =
+        snapshots.stream().allMatch(it -> it.staged().isEmpty())
+            ? null
+            : RestoreGuard.token(request);
     return List.of(
         new Entry.Submitted(request, submission, written),
-        new Entry.AttemptStarted(attempt, history.nodes(), reason, history.seats(), null),
+        new Entry.AttemptStarted(attempt, history.nodes(), reason, history.seats(), token),
         new Entry.EpochCommitted(attempt, epoch, nowMillis, snapshots),
         PendingCaptures.gap(
             new Version(attempt, request, submission, written), epoch, reason + Epoch.NO_EVENTS),

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     0.3.0
  * @param parameters those that replaced the pipeline's own
  * @param plan the one that took the snapshots
+ * @param tried whether the repair made the trials by which an upgrade checks what the state means
  */
 public record RepairedState(
     String id,
@@ -38,7 +39,8 @@ public record RepairedState(
     StoredObject code,
     Map<String, String> parameters,
     Plan plan,
-    List<TaskSnapshot> snapshots) {
+    List<TaskSnapshot> snapshots,
+    boolean tried) {
   public static final String CORRECTIONS = "corrections.jsonl";
   public static final String CODE = "code.jar";
   public static final String RUNS = "state/";

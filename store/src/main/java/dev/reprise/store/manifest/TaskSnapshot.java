@@ -116,7 +116,10 @@ public record TaskSnapshot(
 
   /** The same, with its staged output in one of so many shares. */
   public TaskSnapshot sharedAmong(int shares) {
-    List<StagedPart> parts = staged.stream().map(it -> it.inShare(index % shares)).toList();
+    return withStaged(staged.stream().map(it -> it.inShare(index % shares)).toList());
+  }
+
+  public TaskSnapshot withStaged(List<StagedPart> parts) {
     return new TaskSnapshot(
         operator,
         index,

@@ -1,0 +1,202 @@
+package dev.reprise.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.Message;
+import dev.reprise.connect.Connectors;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.OutgoingValues;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.RepairedState;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages each key's right last value, from a repair's corrections, as the output of the epoch that
+ * the repair commits. So it is published exactly once, after the wrong lines and before any new
+ * ones.
+ */
+public final class LastValues {
+  private static final int PART_BYTES = 8 << 20;
+
+  private final Store store;
+  private final RepairedState repair;
+  private final Map<String, String> urls;
+  private final Map<String, Route> routes = new TreeMap<>();
+
+  /**
+   * How many of a repair's corrections each output has.
+   *
+   * @param keys those that get their last values
+   * @param left the lines that only a reader can correct: those with no key, and those in folders
+   */
+  public record Count(Map<String, Long> keys, Map<String, Long> left) {}
+
+  private interface Taker {
+    void take(String output, Message message) throws IOException;
+  }
+
+  LastValues(Store store, RepairedState repair, Map<String, String> urls) {
+    this.store = store;
+    this.repair = repair;
+    this.urls = urls;
+  }
+
+  /** {@code urls} says where each output goes. */
+  public static Count count(Path folder, Map<String, String> urls) throws IOException {
+    return read(folder, urls, (_, _) -> {});
+  }
+
+  private static Count read(Path folder, Map<String, String> urls, Taker taker) throws IOException {
+    var count = new Count(new TreeMap<>(), new TreeMap<>());
+    try (var all =
+        Json.MAPPER
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(folder.resolve(RepairedState.CORRECTIONS).toFile())) {
+      while (all.hasNextValue()) {
+        JsonNode next = all.nextValue();
+        String output = next.path("output").asText();
+        String url = urls.get(output);
+        if (!next.has("key") || (url != null && Connectors.isFolder(url))) {
+          count.left.merge(output, 1L, Long::sum);
+        } else if (next.path("action").asText().equals("add") && !next.has("superseded")) {
+          count.keys.merge(output, 1L, Long::sum);
+          taker.take(output, message(next));
+        }
+      }
+    }
+    return count;
+  }
+
+  private static Message message(JsonNode correction) throws IOException {
+    List<Message.Header> headers = new ArrayList<>();
+    for (JsonNode header : correction.path("headers")) {
+      headers.add(new Message.Header(header.path("name").asText(), bytes(header.path("value"))));
+    }
+    return new Message(
+        bytes(correction.path("key")),
+        bytes(correction.path("line")),
+        headers,
+        correction.path("timestamp").asLong(Message.NO_TIMESTAMP));
+  }
+
+  private static byte @Nullable [] bytes(JsonNode value) throws IOException {
+    return value.isTextual() ? value.asText().getBytes(UTF_8) : value.path("base64").binaryValue();
+  }
+
+  /** Stores the parts, and returns the snapshots with them. */
+  List<TaskSnapshot> stage(Path folder, List<TaskSnapshot> snapshots) throws IOException {
+    read(
+        folder,
+        urls,
+        (output, message) -> routes.computeIfAbsent(output, this::routeTo).add(message));
+    for (Route route : routes.values()) {
+      route.cut();
+    }
+    return snapshots.stream()
+        .map(task ->
+            task.withStaged(
+                routes.values().stream()
+                    .filter(it -> task.index() == 0 && it.operator.equals(task.operator()))
+                    .flatMap(it -> it.parts.stream())
+                    .toList()))
+        .toList();
+  }
+
+  /** A correction does not say which of an output's routes it is from, so they must be alike. */
+  private Route routeTo(String output) {
+    Plan plan = repair.plan();
+    List<Route> found = new ArrayList<>();
+    for (Plan.Operator operator : plan.operators()) {
+      List<Plan.Route> own = plan.routes(plan.tasks(operator.name()).getFirst());
+      for (int i = 0; i < own.size(); i++) {
+        Plan.Port port = operator.ports().get(own.get(i).port());
+        if (port.sink() && port.target().equals(output)) {
+          found.add(new Route(operator.name(), i, port));
+        }
+      }
+    }
+    if (found.isEmpty()) {
+      throw refusal(
+          output, "the fix no longer has that output. Rename or remove it in a later upgrade");
+    } else if (found.stream().map(it -> it.port.encoding()).distinct().count() > 1) {
+      throw refusal(output, "it is written in several formats. Apply the corrections by hand");
+    }
+    return found.getFirst();
+  }
+
+  private static IllegalArgumentException refusal(String output, String why) {
+    return new IllegalArgumentException(
+        "can't apply the repair to '%s': %s".formatted(output, why));
+  }
+
+  /** One route of an operator's first task. */
+  private final class Route {
+    final String operator;
+    final Plan.Port port;
+    final List<StagedPart> parts = new ArrayList<>();
+    private final int number;
+    private final Consumer<Message> trial;
+    private final ByteWriter lines = new ByteWriter();
+    private long count;
+
+    Route(String operator, int number, Plan.Port port) {
+      this.operator = operator;
+      this.number = number;
+      this.port = port;
+      trial = OutgoingValues.trial(port);
+    }
+
+    void add(Message message) throws IOException {
+      try {
+        trial.accept(message);
+      } catch (BadLine e) {
+        throw refusal(
+            port.target(),
+            "a key's earlier line does not fit the fix's records (%s). Change their fields in a later upgrade"
+                .formatted(e.getMessage()));
+      }
+      MessageLines.write(MessageLines.NO_OFFSET, message, lines);
+      count++;
+      if (lines.size() >= PART_BYTES) {
+        cut();
+      }
+    }
+
+    void cut() throws IOException {
+      if (count == 0) {
+        return;
+      }
+      String name =
+          Layout.data(
+              repair.pipeline(),
+              0,
+              repair.lastEpoch() + 1,
+              Layout.Kind.OUTPUT,
+              UUID.randomUUID().toString());
+      StoredObject object = Checked.describe(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
+      store.put(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
+      parts.add(new StagedPart(port.target(), number, object, count).inShare(0));
+      lines.clear();
+      count = 0;
+    }
+  }
+}
