@@ -52,6 +52,7 @@
     <module>bench/referee</module>
     <module>cli</module>
     <module>plugins</module>
+    <module>plugins/postgres</module>
     <module>bench/profiles</module>
     <module>bench/nexmark</module>
     <module>bench/traffic</module>

@@ -66,6 +66,13 @@ public interface Lookup<Q, A> {
 
     Lookup<Q, A> opening(Opener<Q, A> opener);
 
+    /**
+     * Asks the table at a connector's URL, such as {@code postgres://…}. The question's fields name
+     * the columns to match, and the answer's those to read. It is null if no row matches, and fails
+     * if several do, unless it is an array, which has them all.
+     */
+    Lookup<Q, A> inTable(String url);
+
     default Lookup<Q, A> calling(Client<Q, A> client) {
       return opening(_ -> client);
     }

@@ -5,6 +5,7 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.RowFinder;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.host.Secrets;
@@ -41,6 +42,10 @@ final class ConnectorGuard {
 
   CursorWriter around(CursorWriter writer) {
     return around(CursorWriter.class, writer);
+  }
+
+  RowFinder around(RowFinder finder) {
+    return around(RowFinder.class, finder);
   }
 
   Sink around(Sink sink) {

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.source.FolderSource;
+import dev.reprise.effects.TableClient;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.host.Secrets;
 import dev.reprise.store.Stores;
 import dev.reprise.store.Url;
@@ -73,6 +76,19 @@ public final class Connectors {
     Address address = address(name, OutputUrl.parse(url).url());
     var guard = new ConnectorGuard(connector);
     return guard.around(guard.call(() -> connector.sink(address)));
+  }
+
+  /** Opens a table for a lookup, whose questions and rows are of these classes. */
+  public TableClient.Table table(String name, String url, Class<?> questionType, Class<?> rowType)
+      throws IOException {
+    Connector connector = connector(url);
+    Address address = address(name, url);
+    StagedRows questions = LookupTable.rowsOf(questionType);
+    RowSchema answers = LookupTable.rowsOf(rowType).schema();
+    var guard = new ConnectorGuard(connector);
+    return new LookupTable(
+        guard.around(guard.call(() -> connector.finder(address, questions.schema(), answers))),
+        questions);
   }
 
   private Connector connector(String url) throws IOException {

@@ -9,6 +9,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
@@ -79,6 +80,25 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
     public Builder<Q, A> cache(int answers, Duration lifetime) {
       return new Settings<>(
           name, questionType, answerType, timeout, retries, concurrency, answers, lifetime);
+    }
+
+    @Override
+    public Lookup<Q, A> inTable(String url) {
+      require(name, url.contains("://"), "a table that is not a URL");
+      require(
+          name,
+          !url.matches("(?is).*password=(?!\\$\\{).*"),
+          "a password in its URL; use ${secret:NAME}");
+      for (Class<?> type :
+          List.of(questionType, answerType.isArray() ? answerType.componentType() : answerType)) {
+        require(
+            name,
+            Shape.of(Codecs.of(type).schema()).kind() == Kind.RECORD,
+            "a "
+                + type.getSimpleName()
+                + " for a table; use a record whose fields name its columns");
+      }
+      return opening(new TableClient.At<>(url));
     }
 
     @Override

@@ -62,6 +62,7 @@ final class LookupCaller<Q, A> {
 
   private final DeclaredLookup.Settings<Q, A> settings;
   private final Lookup.Opener<Q, A> opener;
+  private final TableClient.Tables tables;
   private final AtomicLong ended;
   private final long lifetimeNanos;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -78,7 +79,8 @@ final class LookupCaller<Q, A> {
   private int workers;
   private boolean watched;
 
-  LookupCaller(DeclaredLookup<Q, A> lookup, AtomicLong ended) {
+  LookupCaller(DeclaredLookup<Q, A> lookup, AtomicLong ended, TableClient.Tables tables) {
+    this.tables = tables;
     this.settings = lookup.settings;
     this.opener = lookup.opener;
     this.ended = ended;
@@ -263,11 +265,17 @@ final class LookupCaller<Q, A> {
     opening.lockInterruptibly();
     try {
       open = client;
-      client = open = open == null ? opener.open(this::resolve) : open;
+      client = open = open == null ? openClient() : open;
       return open;
     } finally {
       opening.unlock();
     }
+  }
+
+  private Lookup.Client<Q, A> openClient() throws Exception {
+    return opener instanceof TableClient.At<Q, A>(String url)
+        ? new TableClient<>(settings, url, tables)
+        : opener.open(this::resolve);
   }
 
   private String resolve(String text) throws IOException {

@@ -11,6 +11,15 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class LookupCalls {
   private final Map<String, LookupCaller<?, ?>> callers = new HashMap<>();
   private final AtomicLong ended = new AtomicLong();
+  private TableClient.Tables tables =
+      (_, _, _, _) -> {
+        throw new IllegalStateException("only a node can look in a table");
+      };
+
+  /** Call it before the first question. */
+  public void useTables(TableClient.Tables ofConnectors) {
+    tables = ofConnectors;
+  }
 
   boolean inUse() {
     return !callers.isEmpty();
@@ -19,7 +28,7 @@ public final class LookupCalls {
   /** A call that always completes normally, unless the task stops. */
   public CompletableFuture<Answer> start(DeclaredLookup<?, ?> lookup, Question question) {
     return callers
-        .computeIfAbsent(question.lookup(), _ -> new LookupCaller<>(lookup, ended))
+        .computeIfAbsent(question.lookup(), _ -> new LookupCaller<>(lookup, ended, tables))
         .ask(question);
   }
 

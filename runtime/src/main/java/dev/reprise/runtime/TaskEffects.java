@@ -44,6 +44,7 @@ final class TaskEffects {
       @Nullable KeyedState state,
       BiFunction<Dataflow, @Nullable KeyedState, Task> tasks) {
     if (dataflow.hasLookups()) {
+      outside.calls.useTables(runner.owner.connectors()::table);
       scout =
           new LookupScout(
               outside, start, state, draft -> tasks.apply(runner.define(), draft), runner::wake);

@@ -38,4 +38,15 @@ public interface Connector {
   default Sink sink(Address address) throws IOException {
     throw new IllegalArgumentException(scheme() + ":// can't be an output");
   }
+
+  /**
+   * Opens a table for a lookup.
+   *
+   * @param question the columns that are matched
+   * @param answer those that are wanted
+   */
+  default RowFinder finder(Address address, RowSchema question, RowSchema answer)
+      throws IOException {
+    throw new IllegalArgumentException(scheme() + ":// can't answer a lookup");
+  }
 }

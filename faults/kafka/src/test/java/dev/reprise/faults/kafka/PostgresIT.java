@@ -1,0 +1,149 @@
+package dev.reprise.faults.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.faults.kafka.accounts.Accounts;
+import dev.reprise.faults.rig.Wait;
+import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.fixtures.PostgresServer;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pipelines between Kafka and PostgreSQL, on a real node with the packaged plug-in. */
+@EnabledIf(PostgresServer.INSTALLED)
+class PostgresIT {
+  private static final String PASSWORD = "s3cret&of-the-database";
+
+  @TempDir static Path dir;
+  private static Rig rig;
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void start() throws Exception {
+    server = PostgresServer.start();
+    server.sql(
+        "CREATE USER reprise REPLICATION PASSWORD '%s'; ALTER DATABASE postgres OWNER TO reprise"
+            .formatted(PASSWORD));
+    rig = new Rig(dir);
+    Files.writeString(rig.secrets.resolve("db"), PASSWORD);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    try (var _ = server) {
+      rig.close();
+    }
+  }
+
+  @Test
+  void oneCommandPutsABugsWrongRowsRightInATableAndATopic() throws Exception {
+    sql(
+        """
+        CREATE TABLE owners AS SELECT 1 account, 'Ann' AS name;
+        CREATE TABLE balances (account int PRIMARY KEY, owner text, cents bigint CHECK (cents < 1000),
+          reprise_id text)\
+        """);
+    rig.topics("accounts", 1);
+    reprise(
+        "submit",
+        PipelineJar.of(dir, Accounts.class),
+        "--name=accounts",
+        "--parallelism=2",
+        "--epoch=300ms",
+        "--set=fee=1",
+        "--set=owners=" + url("owners"),
+        "--in=postings=" + rig.broker.url("accounts-in"),
+        "--out=table=" + url("balances"),
+        "--out=topic=" + rig.broker.url("accounts-out"));
+    // The bug leaves the first account wrong, the second open and the third closed.
+    post(1, 100, 1, -10, 2, 5, 2, -5, 3, 8, 3, -7, 4, 40);
+    String balances = "SELECT account, owner, cents FROM balances ORDER BY 1";
+    awaitRows(balances, "1|Ann|89", "2||-1", "4||40");
+
+    post(5, 5000, 4, 2);
+    rig.awaitProblem("accounts", "refuses the row balance.");
+    reprise(
+        "upgrade",
+        "accounts",
+        "--out=table=" + url("balances") + "&refused=set-aside",
+        "--redirect=table");
+    awaitRows(balances, "1|Ann|89", "2||-1", "4||42");
+    assertThat(sql("SELECT record FROM reprise_refused"))
+        .containsExactly("{\"account\":5,\"owner\":null,\"cents\":5000}");
+    String wrongId = sql("SELECT reprise_id FROM balances WHERE account = 1").getFirst();
+
+    rig.client.stop("accounts"); // This waits for every capture to be listed.
+    rig.client.resume("accounts");
+    reprise(
+        "repair",
+        "accounts",
+        "--set=fee=0",
+        "--from-epoch=1",
+        "--apply",
+        "-o",
+        dir.resolve("mended"));
+    rig.restartNode();
+    post(4, -1);
+    awaitRows(balances, "1|Ann|90", "3||1", "4||41");
+    rig.client.stop("accounts");
+    List<String> topic =
+        rig.kafka.records("accounts-out").stream()
+            .map(it -> new String(it.value() == null ? it.key() : it.value(), UTF_8))
+            .toList();
+    assertThat(topic).hasSize(13).endsWith("{\"account\":4,\"owner\":null,\"cents\":41}");
+    assertThat(topic.subList(9, 12))
+        .containsExactlyInAnyOrder(
+            "{\"account\":1,\"owner\":\"Ann\",\"cents\":90}",
+            "{\"account\":2}",
+            "{\"account\":3,\"owner\":null,\"cents\":1}");
+
+    sql("DROP TABLE owners, balances");
+    assertThat(reprise("trace", "accounts", wrongId)).contains("-10");
+    assertThat(rig.cluster.cli().run("audit", "accounts").out()).contains(" 0 diverged");
+    assertThat(new Manifest(rig.cluster.store(), "accounts").read().versions().toString())
+        .doesNotContain(PASSWORD);
+  }
+
+  private static String url(String table) {
+    return "postgres://127.0.0.1:%d/postgres/%s?user=reprise&password=${secret:db}"
+        .formatted(server.port(), table);
+  }
+
+  private static List<String> sql(String statements) throws IOException {
+    return server.sql("SET ROLE reprise; " + statements);
+  }
+
+  private static void awaitRows(String query, String... rows) throws Exception {
+    Wait.until(Duration.ofMinutes(3), () -> sql(query).equals(List.of(rows)));
+    assertThat(sql(query)).containsExactly(rows);
+  }
+
+  private static String reprise(Object... arguments) throws Exception {
+    var result = rig.cluster.cli().run(arguments);
+    result.orThrow();
+    return result.out();
+  }
+
+  private static void post(int... accountsAndCents) throws Exception {
+    for (int i = 0; i < accountsAndCents.length; i += 2) {
+      send(
+          "accounts-in",
+          "{\"account\":%d,\"cents\":%d}".formatted(accountsAndCents[i], accountsAndCents[i + 1]));
+    }
+  }
+
+  private static void send(String topic, String value) throws Exception {
+    rig.producer.send(new ProducerRecord<>(topic, value)).get();
+  }
+}

@@ -1,0 +1,239 @@
+package dev.reprise.plugins.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.plugins.postgres.ChangePosition.Stretch;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/** Reads one table's changes from a stream of {@code pgoutput}'s messages, version 1. */
+final class ChangeLog {
+  private static final long MILLIS_BEFORE_2000 = 946_684_800_000L;
+  private static final Duration PAUSE = Duration.ofMillis(10);
+  private static final Duration PULSE = Duration.ofMillis(500);
+
+  private final PGReplicationStream stream;
+  private final Connection control;
+  private final PostgresTable table;
+  private final PrimaryKey key;
+  private final ChangeQueue queue;
+  private final AtomicLong committed;
+  private final boolean ignoresTruncation;
+  private ChangePosition position;
+  private @Nullable ChangeJson json;
+
+  private boolean inTransaction;
+  private long commitMillis;
+  private long changes;
+
+  /** Whether each stretch's snapshot has this transaction. */
+  private List<Boolean> copied = List.of();
+
+  /** {@code committed} is the place up to which the server may forget its log. */
+  ChangeLog(
+      PGReplicationStream stream,
+      Connection control,
+      PostgresTable table,
+      PrimaryKey key,
+      ChangeQueue queue,
+      AtomicLong committed,
+      boolean ignoresTruncation) {
+    this.stream = stream;
+    this.control = control;
+    this.table = table;
+    this.key = key;
+    this.queue = queue;
+    this.committed = committed;
+    this.ignoresTruncation = ignoresTruncation;
+    position = queue.end();
+  }
+
+  /** Ends only by throwing. */
+  void run() throws SQLException, InterruptedException {
+    Instant askedAt = Instant.now();
+    long end = ReplicationSlot.logEnd(control);
+    for (Instant pulse = askedAt; ; ) {
+      ByteBuffer message = stream.readPending();
+      if (message != null) {
+        take(message);
+      } else {
+        // The server's keepalives say how far it has looked, so other tables' changes pass too.
+        moveTo(stream.getLastReceiveLSN().asLong());
+        Thread.sleep(PAUSE);
+      }
+      if (position.lsn() >= end) {
+        queue.caughtUpAt = askedAt;
+      }
+      if (Instant.now().isAfter(pulse)) {
+        pulse = Instant.now().plus(PULSE);
+        confirm();
+        if (position.lsn() >= end) {
+          askedAt = Instant.now();
+          end = ReplicationSlot.logEnd(control);
+          refuseIfReplaced();
+        }
+      }
+    }
+  }
+
+  private void confirm() throws SQLException {
+    stream.setFlushedLSN(LogSequenceNumber.valueOf(committed.get()));
+    stream.forceUpdateStatus();
+  }
+
+  /** The log says nothing of a table that is dropped. */
+  private void refuseIfReplaced() throws SQLException {
+    if (Sql.texts(control, "SELECT 1 FROM pg_class WHERE oid = ?::oid", table.oid()).isEmpty()) {
+      throw new IllegalArgumentException("the table " + table.name() + " has been dropped");
+    }
+  }
+
+  private void take(ByteBuffer message) throws SQLException, InterruptedException {
+    byte kind = message.get();
+    switch (kind) {
+      case 'B' -> {
+        boolean early = message.getLong() <= position.horizon();
+        commitMillis = message.getLong() / 1000 + MILLIS_BEFORE_2000;
+        int transaction = message.getInt();
+        copied =
+            early
+                ? position.stretches().stream().map(it -> it.has(transaction)).toList()
+                : List.of();
+        inTransaction = true;
+        changes = 0;
+      }
+      case 'C' -> {
+        inTransaction = false;
+        position = changes > 0 ? position.afterChanges(0) : position;
+        moveTo(message.getLong(message.position() + 1 + Long.BYTES));
+      }
+      case 'R' -> {
+        if (isOurs(message)) {
+          readColumns(message);
+        }
+      }
+      case 'I', 'U', 'D' -> {
+        if (isOurs(message) && ++changes > position.skip()) {
+          readChange(kind, message);
+        }
+      }
+      case 'T' -> readTruncation(message);
+      default -> {}
+    }
+  }
+
+  private boolean isOurs(ByteBuffer message) {
+    return Integer.toUnsignedLong(message.getInt()) == table.oid();
+  }
+
+  private void moveTo(long lsn) throws SQLException, InterruptedException {
+    if (!inTransaction && position.skip() == 0 && lsn > position.lsn()) {
+      add(new byte[0], position.at(lsn));
+    }
+  }
+
+  /** The server ends a connection that is silent for long. */
+  private void add(byte[] line, ChangePosition after) throws SQLException, InterruptedException {
+    while (!queue.offer(line, () -> after)) {
+      confirm();
+    }
+    position = after;
+  }
+
+  private void readColumns(ByteBuffer message) throws SQLException {
+    readName(message);
+    readName(message);
+    message.get();
+    List<String> names = new ArrayList<>();
+    List<Long> types = new ArrayList<>();
+    for (int left = message.getShort(); left > 0; left--) {
+      message.get();
+      names.add(readName(message));
+      types.add(Integer.toUnsignedLong(message.getInt()));
+      message.getInt();
+    }
+    json = new ChangeJson(control, table, names, types);
+  }
+
+  private static String readName(ByteBuffer message) {
+    var name = new ByteArrayOutputStream();
+    for (byte next; (next = message.get()) != 0; ) {
+      name.write(next);
+    }
+    return name.toString(UTF_8);
+  }
+
+  private void readChange(byte kind, ByteBuffer message) throws SQLException, InterruptedException {
+    if (kind != 'I' && message.get(message.position()) != 'O') {
+      throw new IllegalArgumentException(
+          "the log lacks a row's old values, as %s lost its REPLICA IDENTITY FULL"
+              .formatted(table.name()));
+    }
+    List<@Nullable String> before = kind == 'I' ? null : readRow(message, null);
+    List<@Nullable String> after = kind == 'D' ? null : readRow(message, before);
+    // A row whose key changes may move from one stretch to another.
+    before = wasCopied(before) ? null : before;
+    after = wasCopied(after) ? null : after;
+    if (before != null || after != null) {
+      char operation = before == null ? 'c' : after == null ? 'd' : 'u';
+      add(
+          requireNonNull(json).line(operation, before, after, commitMillis),
+          position.afterChanges(changes));
+    }
+  }
+
+  /** A large value that has not changed is only in the old row. */
+  private static List<@Nullable String> readRow(
+      ByteBuffer message, @Nullable List<@Nullable String> old) {
+    message.get();
+    int count = message.getShort();
+    List<@Nullable String> row = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      switch (message.get()) {
+        case 'n' -> row.add(null);
+        case 'u' -> row.add(requireNonNull(old).get(i));
+        default -> {
+          var text = new byte[message.getInt()];
+          message.get(text);
+          row.add(new String(text, UTF_8));
+        }
+      }
+    }
+    return row;
+  }
+
+  /** Whether this transaction had committed for the snapshot in which the row's key was read. */
+  private boolean wasCopied(@Nullable List<@Nullable String> row) throws SQLException {
+    if (row == null || !copied.contains(true) || !copied.contains(false)) {
+      return copied.contains(true);
+    }
+    List<String> own = key.in(requireNonNull(json).names, row);
+    // A later snapshot has all that an earlier one has.
+    Stretch lastWithout = position.stretches().get(copied.lastIndexOf(false));
+    return !key.isAtMost(control, own, lastWithout.lastKey());
+  }
+
+  private void readTruncation(ByteBuffer message) {
+    int count = message.getInt();
+    message.get();
+    boolean allCopied = copied.contains(true) && !copied.contains(false);
+    for (int i = 0; i < count; i++) {
+      if (isOurs(message) && !allCopied && !ignoresTruncation) {
+        throw new IllegalArgumentException(
+            "%s was truncated, and the log does not say which rows it had. To go on as if it still had them, add truncate=ignore to the input's URL"
+                .formatted(table.name()));
+      }
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package dev.reprise.plugins.postgres;
+
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Source;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** One partition, which has a table's rows and then its changes. See {@link ChangePosition}. */
+final class ChangeSource implements Source {
+  private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final Map<String, String> FOR_REPLICATION =
+      Map.of(
+          "replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "13");
+
+  private final TableUrl url;
+  private final ReplicationSlot slot;
+  private final boolean copies;
+  private final boolean ignoresTruncation;
+  private final AtomicLong committed = new AtomicLong();
+  private volatile @Nullable String holdUp;
+  private @Nullable Thread reading;
+
+  ChangeSource(Address address) {
+    url = new TableUrl(address, "slot", "publication", "snapshot", "truncate");
+    slot = ReplicationSlot.of(address, url);
+    copies = url.oneOf("snapshot", "true", "false").equals("true");
+    ignoresTruncation = url.oneOf("truncate", "stop", "ignore").equals("ignore");
+  }
+
+  /** Each value must have one text in the rows and in the log, or a retraction would not match. */
+  static Connection connect(TableUrl url, Map<String, String> more) throws SQLException {
+    Map<String, String> all = new HashMap<>(more);
+    all.putAll(Map.of("binaryTransfer", "false", "targetServerType", "primary"));
+    Connection connection = url.connect(all);
+    try {
+      Sql.run(
+          connection,
+          """
+          SET timezone = 'UTC'; SET bytea_output = hex; SET intervalstyle = iso_8601;
+          SET extra_float_digits = 1; SET row_security = off; SET synchronous_commit = local;
+          SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0\
+          """);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+    return connection;
+  }
+
+  @Override
+  public boolean bounded() {
+    return false;
+  }
+
+  /** The slot is made later, since a pipeline that is refused would leave it holding the log. */
+  @Override
+  public List<Partition> plan() throws IOException {
+    try (Connection connection = connect(url, Map.of())) {
+      PostgresTable table = PostgresTable.read(connection, url.table).stored();
+      var _ = PrimaryKey.of(connection, table);
+      Sql.run(connection, "TABLE " + table.quoted() + " LIMIT 0");
+      slot.check(connection, table);
+      connect(url, FOR_REPLICATION).close();
+    } catch (SQLException e) {
+      throw url.failure(e);
+    }
+    return List.of(new Partition("changes", Cursor.START, Long.MAX_VALUE));
+  }
+
+  @Override
+  public Reader open(Partition partition, Cursor from) {
+    var queue = new ChangeQueue(ChangePosition.of(from));
+    reading = Thread.ofVirtual().name("changes of " + url.table).start(() -> keepReading(queue));
+    return queue;
+  }
+
+  /** A server that is away holds up this input, and does not fail the pipeline. */
+  private void keepReading(ChangeQueue queue) {
+    try {
+      while (true) {
+        try (Connection control = connect(url, Map.of())) {
+          read(control, queue);
+        } catch (SQLException e) {
+          queue.caughtUpAt = Instant.MIN;
+          holdUp = url.failure(e).getMessage();
+          Thread.sleep(RETRY);
+        }
+      }
+    } catch (Throwable e) {
+      queue.failure = e;
+    }
+  }
+
+  private void read(Connection control, ChangeQueue queue)
+      throws SQLException, InterruptedException {
+    PostgresTable table = PostgresTable.read(control, url.table);
+    PrimaryKey key = PrimaryKey.of(control, table);
+    slot.publish(control, table, queue.end().isStart());
+    if (queue.end().isStart()) {
+      var start = new ChangePosition(copies, slot.create(control), 0, 0, List.of());
+      awaitOpenTransactions(control);
+      queue.offer(new byte[0], () -> start);
+    }
+    slot.checkHolds(control, queue.end().lsn());
+    if (queue.end().copying()) {
+      holdUp = null;
+      new TableCopy(url, control, table, key, queue).run();
+    }
+    slot.evictEarlierReader(control);
+    try (Connection replication = connect(url, FOR_REPLICATION)) {
+      var stream =
+          replication
+              .unwrap(PGConnection.class)
+              .getReplicationAPI()
+              .replicationStream()
+              .logical()
+              .withSlotName(slot.name())
+              .withStartPosition(LogSequenceNumber.valueOf(queue.end().lsn()))
+              .withSlotOption("proto_version", 1)
+              .withSlotOption("publication_names", slot.publication())
+              .withAutomaticFlush(false)
+              .start();
+      // Only now can nobody else move it.
+      slot.checkHolds(control, queue.end().lsn());
+      holdUp = null;
+      new ChangeLog(stream, control, table, key, queue, committed, ignoresTruncation).run();
+    }
+  }
+
+  /**
+   * A commit is in the log before snapshots have it, and one may lie just before the slot's start.
+   */
+  private void awaitOpenTransactions(Connection control) throws SQLException, InterruptedException {
+    String newest = Sql.texts(control, "SELECT pg_current_xact_id()").getFirst();
+    for (int tries = 0;
+        Sql.texts(
+                control, "SELECT 1 WHERE pg_snapshot_xmin(pg_current_snapshot()) > ?::xid8", newest)
+            .isEmpty();
+        tries++) {
+      holdUp = tries < 100 ? null : "it waits for the database's open transactions to end";
+      Thread.sleep(100);
+    }
+  }
+
+  @Override
+  public Optional<String> holdUp() {
+    return Optional.ofNullable(holdUp);
+  }
+
+  @Override
+  public void committed(Map<String, Cursor> cursors) {
+    cursors.values().forEach(it -> committed.accumulateAndGet(it.offset(), Math::max));
+  }
+
+  /** Interrupting a virtual thread also ends its wait for the network. */
+  @Override
+  public void close() {
+    if (reading != null) {
+      reading.interrupt();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.reprise.plugins.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.RowSchema;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** One {@code COPY FROM STDIN}, in its text format. The server works while rows are still added. */
+final class CopyWriter implements AutoCloseable {
+  private static final int SEND_BYTES = 32 << 10;
+
+  /** No UTF-8 has it, so the server refuses the row. */
+  private static final byte INVALID = (byte) 0xFF;
+
+  private final CopyIn copy;
+  private byte[] buffer = new byte[2 * SEND_BYTES];
+  private int size;
+
+  /** {@code target} is a table with its columns. */
+  CopyWriter(Connection connection, String target) throws SQLException {
+    copy =
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + target + " FROM STDIN");
+  }
+
+  /** Adds a field for each of the columns. */
+  void add(Row row, ColumnFit fit) {
+    List<RowSchema.Field> fields = fit.schema().columns();
+    for (int i = 0; i < fields.size(); i++) {
+      Object value = row.values().get(i);
+      add(value == null ? null : ValueText.of(value, fields.get(i).type(), fit.columns().get(i)));
+    }
+    if (fit.hasId()) {
+      add(row.id());
+    }
+  }
+
+  void add(@Nullable String field) {
+    if (field == null) {
+      reserve(3);
+      addEscape('N');
+    } else {
+      byte[] bytes = field.getBytes(UTF_8);
+      reserve(2 * bytes.length + 2);
+      boolean mayBeReplaced = false;
+      for (byte next : bytes) {
+        switch (next) {
+          case '\\' -> addEscape('\\');
+          case '\n' -> addEscape('n');
+          case '\r' -> addEscape('r');
+          case '\t' -> addEscape('t');
+          default -> {
+            mayBeReplaced |= next == '?';
+            buffer[size++] = next;
+          }
+        }
+      }
+      // The JDK writes a question mark for half a surrogate pair, which would merge keys.
+      if (mayBeReplaced && !new String(bytes, UTF_8).equals(field)) {
+        buffer[size++] = INVALID;
+      }
+    }
+    buffer[size++] = '\t';
+  }
+
+  private void addEscape(char letter) {
+    buffer[size++] = '\\';
+    buffer[size++] = (byte) letter;
+  }
+
+  private void reserve(int bytes) {
+    if (size + bytes > buffer.length) {
+      buffer = Arrays.copyOf(buffer, size + bytes + SEND_BYTES);
+    }
+  }
+
+  void endRow() throws SQLException {
+    buffer[size - 1] = '\n';
+    if (size >= SEND_BYTES) {
+      copy.writeToCopy(buffer, 0, size);
+      size = 0;
+    }
+  }
+
+  /** Throws if the server has refused any row. */
+  void finish() throws SQLException {
+    copy.writeToCopy(buffer, 0, size);
+    copy.endCopy();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    if (copy.isActive()) {
+      copy.cancelCopy();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.reprise.plugins.postgres;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.RowFinder;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.plugins.postgres.PostgresTable.Column;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a lookup from a table or a view. */
+final class PostgresFinder implements RowFinder {
+  private final TableUrl url;
+  private final ConnectionPool pool;
+  private final RowSchema question;
+  private final List<Column> matched;
+  private final String query;
+
+  PostgresFinder(Address address, RowSchema question, RowSchema answer) throws IOException {
+    this.question = question;
+    url = new TableUrl(address, "connections");
+    String connections = requireNonNullElse(url.option("connections"), "8");
+    if (!connections.matches("[1-9]\\d{0,3}")) {
+      throw new IllegalArgumentException("connections takes a number from 1 to 9999");
+    }
+    pool = ConnectionPool.join(url, Integer.parseInt(connections));
+    try {
+      PostgresTable table = ask(connection -> PostgresTable.read(connection, url.table));
+      matched = question.columns().stream().map(it -> table.column(it.name())).toList();
+      query =
+          "SELECT row_to_json(found.*) FROM (SELECT %s FROM %s WHERE %s) found"
+              .formatted(
+                  answer.columns().stream()
+                      .map(it ->
+                          select(table.column(it.name()), it.type())
+                              + " AS "
+                              + Sql.quote(it.name()))
+                      .collect(joining(", ")),
+                  table.quoted(),
+                  matched.stream().map(it -> it.quoted() + " = ?").collect(joining(" AND ")));
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** An expression whose JSON is that of the wanted type. A time with no zone counts as UTC. */
+  private static String select(Column column, RowSchema.Type wanted) {
+    String name = column.quoted();
+    boolean zoned = column.typeName().equals("timestamptz");
+    return switch (wanted.name()) {
+      case STRING -> name + "::text";
+      case BYTES -> "translate(encode(%s, 'base64'), E'\\n', '')".formatted(name);
+      case TIMESTAMP -> zoned ? name + " AT TIME ZONE 'UTC'" : name + "::timestamp";
+      case INSTANT -> zoned ? name : name + "::timestamp AT TIME ZONE 'UTC'";
+      default -> name;
+    };
+  }
+
+  @Override
+  public List<String> find(List<@Nullable Object> values) throws IOException {
+    Object[] texts = new Object[values.size()];
+    for (int i = 0; i < texts.length; i++) {
+      Object value = values.get(i);
+      if (value == null || (value instanceof String text && text.indexOf(0) >= 0)) {
+        return List.of();
+      }
+      Object zoned = value instanceof LocalDateTime time ? time.toInstant(ZoneOffset.UTC) : value;
+      texts[i] = ValueText.of(zoned, question.columns().get(i).type(), matched.get(i));
+    }
+    return ask(connection -> {
+      try {
+        // A column of JSON keeps its own line ends, which stand between its tokens.
+        return Sql.query(connection, query, row -> row.getString(1).replace('\n', ' '), texts);
+      } catch (SQLException e) {
+        if (Sql.errorClass(e).equals("22") && !fitColumns(connection, texts)) {
+          return List.of();
+        }
+        throw e;
+      }
+    });
+  }
+
+  /** No row has a value that its column's type can't hold, such as text that is no UUID. */
+  private boolean fitColumns(Connection connection, Object[] texts) throws SQLException {
+    try {
+      Sql.texts(connection, query + " LIMIT 0", texts);
+      return true;
+    } catch (SQLException e) {
+      if (Sql.errorClass(e).equals("22")) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private <T> T ask(ConnectionPool.Query<T> asked) throws IOException {
+    try {
+      return pool.run(asked);
+    } catch (SQLException e) {
+      throw url.failure(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      pool.leave();
+    } catch (SQLException e) {
+      throw url.failure(e);
+    }
+  }
+}

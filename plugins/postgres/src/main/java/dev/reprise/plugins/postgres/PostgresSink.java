@@ -1,0 +1,175 @@
+package dev.reprise.plugins.postgres;
+
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.BatchSink;
+import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a table up to an epoch in one transaction, which also notes that epoch. So a reader sees
+ * whole epochs, each once, and a writer that has been replaced changes nothing.
+ */
+final class PostgresSink implements BatchSink, Sink.Marks {
+  /**
+   * A deletion must find its rows by the key's index, though the planner knows nothing of the
+   * staged keys. A server that confirms commits before they are durable could lose an epoch.
+   */
+  private static final String BEGIN =
+      """
+      SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL timezone = 'UTC';
+      SET LOCAL lock_timeout = '20s'; SET LOCAL jit = off; SET LOCAL work_mem = '64MB';
+      SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
+      SELECT set_config('synchronous_commit', 'on', true)
+      WHERE current_setting('synchronous_commit') = 'off'\
+      """;
+
+  private interface Work<T> {
+    T on(OwnTables own) throws SQLException, IOException;
+  }
+
+  private final Address address;
+  private final TableUrl url;
+  private final boolean setsAside;
+  private @Nullable Connection connection;
+  private @Nullable OwnTables ownTables;
+
+  PostgresSink(Address address) {
+    this.address = address;
+    url = new TableUrl(address, "id-column", "refused");
+    setsAside = url.oneOf("refused", "stop", "set-aside").equals("set-aside");
+  }
+
+  private <T> T use(Work<T> work) throws IOException {
+    try {
+      return work.on(open());
+    } catch (SQLException e) {
+      throw url.failure(e);
+    }
+  }
+
+  private OwnTables open() throws SQLException {
+    if (ownTables == null) {
+      Connection opened = url.connect(Map.of("targetServerType", "primary"));
+      connection = opened;
+      var own =
+          new OwnTables(opened, PostgresTable.read(opened, url.table).stored(), address.name());
+      begin(opened);
+      own.createMissing();
+      commit(opened);
+      ownTables = own;
+    }
+    return ownTables;
+  }
+
+  private static void begin(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    Sql.run(connection, BEGIN);
+  }
+
+  private static void commit(Connection connection) throws SQLException {
+    connection.commit();
+    connection.setAutoCommit(true);
+  }
+
+  @Override
+  public void check(@Nullable RowSchema schema) throws IOException {
+    use(own -> {
+      begin(own.connection());
+      loader(own, schema).check();
+      commit(own.connection());
+      return true;
+    });
+  }
+
+  /** The table may have been altered since the last call. */
+  private RowLoader loader(OwnTables own, @Nullable RowSchema schema) throws SQLException {
+    var table = PostgresTable.read(own.connection(), own.table().quoted());
+    return new RowLoader(
+        own.connection(), table, ColumnFit.of(table, schema, url.option("id-column")));
+  }
+
+  @Override
+  public @Nullable PublishedEpoch lastPublished(String publisher) throws IOException {
+    return use(own -> Optional.ofNullable(own.lastEpoch(publisher))).orElse(null);
+  }
+
+  @Override
+  public void publishAll(@Nullable PublishedEpoch after, List<Output> outputs) throws IOException {
+    use(own -> {
+      begin(own.connection());
+      own.advance(after, outputs.getLast());
+      var parts = new ArrayDeque<>(outputs.stream().flatMap(it -> it.parts().stream()).toList());
+      while (!parts.isEmpty()) {
+        RowLoader loader = loader(own, parts.getFirst().schema());
+        RowSchema schema = loader.fit.schema();
+        var batches =
+            new RowBatches(
+                own.connection(),
+                loader,
+                (row, reason) -> refuse(own, outputs.getLast().publisher(), row, schema, reason));
+        while (!parts.isEmpty() && schema.equals(parts.getFirst().schema())) {
+          parts
+              .removeFirst()
+              .readRows(row -> {
+                if (batches.add(row)) {
+                  use(_ -> batches.flush());
+                }
+              });
+        }
+        batches.flush();
+        loader.finish();
+      }
+      commit(own.connection());
+      return true;
+    });
+  }
+
+  private void refuse(OwnTables own, String publisher, Row row, RowSchema schema, String reason)
+      throws SQLException {
+    if (!setsAside) {
+      throw new SQLException(
+          "it refuses the row %s: %s. Change the table so that it takes the row, or have such rows go to the table %s: add refused=set-aside to the URL with `reprise upgrade %s --out %s=URL --redirect %5$s`"
+              .formatted(row.id(), reason, OwnTables.REFUSED, address.pipeline(), address.name()));
+    }
+    own.setAside(publisher, row, schema, reason);
+  }
+
+  @Override
+  public Marks marks() {
+    return this;
+  }
+
+  @Override
+  public List<String> read(String family) throws IOException {
+    return use(own -> own.marks(family));
+  }
+
+  @Override
+  public void write(String family, String writer, String mark) throws IOException {
+    use(own -> {
+      own.mark(family, writer, mark);
+      return true;
+    });
+  }
+
+  /** The server rolls back a transaction that is still open. */
+  @Override
+  public void close() throws IOException {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      throw url.failure(e);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.reprise.plugins.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A table as the database's catalog has it now.
+ *
+ * @param kind its {@code relkind}
+ * @param rowSecurity whether policies limit this user's rows, which rules out {@code COPY}
+ */
+record PostgresTable(
+    long oid, String schema, String name, String kind, boolean rowSecurity, List<Column> columns) {
+
+  /**
+   * One column. A domain counts as the type that it is based on.
+   *
+   * @param type as SQL spells it
+   * @param typeName its short name in {@code pg_type}, such as {@code int8}
+   * @param category its {@code typcategory}
+   * @param defaulted whether it gets a value if it is given none
+   */
+  record Column(
+      String name,
+      String type,
+      String typeName,
+      String category,
+      boolean notNull,
+      boolean defaulted,
+      boolean generated,
+      long typeId) {
+    String quoted() {
+      return Sql.quote(name);
+    }
+  }
+
+  /** {@code name} is spelt as in SQL. */
+  static PostgresTable read(Connection connection, String name) throws SQLException {
+    List<PostgresTable> found =
+        Sql.query(
+            connection,
+            """
+            SELECT c.oid, nspname, relname, relkind, row_security_active(c.oid)
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE c.oid = to_regclass(?)\
+            """,
+            row ->
+                new PostgresTable(
+                    row.getLong(1),
+                    row.getString(2),
+                    row.getString(3),
+                    row.getString(4),
+                    row.getBoolean(5),
+                    columns(connection, row.getLong(1))),
+            name);
+    if (found.isEmpty()) {
+      throw new IllegalArgumentException("the database has no table " + name + "; create it first");
+    }
+    return found.getFirst();
+  }
+
+  private static List<Column> columns(Connection connection, long table) throws SQLException {
+    return Sql.query(
+        connection,
+        """
+        SELECT attname, format_type(base.oid, greatest(atttypmod, own.typtypmod)), base.typname,
+          base.typcategory, attnotnull OR own.typnotnull,
+          atthasdef OR attidentity <> '' OR own.typdefault IS NOT NULL, attgenerated <> '', atttypid
+        FROM pg_attribute JOIN pg_type own ON own.oid = atttypid
+          JOIN pg_type base ON base.oid = coalesce(nullif(own.typbasetype, 0), own.oid)
+        WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum\
+        """,
+        row ->
+            new Column(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                row.getString(4),
+                row.getBoolean(5),
+                row.getBoolean(6),
+                row.getBoolean(7),
+                row.getLong(8)),
+        table);
+  }
+
+  /** Refuses a view, or anything else that does not hold its own rows. */
+  PostgresTable stored() {
+    if (!kind.equals("r") && !kind.equals("p")) {
+      throw new IllegalArgumentException(name + " is not an ordinary or a partitioned table");
+    }
+    return this;
+  }
+
+  String quoted() {
+    return beside(name);
+  }
+
+  /** The quoted name of a table in the same schema. */
+  String beside(String other) {
+    return Sql.quote(schema) + "." + Sql.quote(other);
+  }
+
+  /** The column of just that name, or else of that name in lower case. */
+  Optional<Column> find(String column) {
+    return Stream.of(column, column.toLowerCase(Locale.ROOT))
+        .flatMap(spelling -> columns.stream().filter(it -> it.name.equals(spelling)))
+        .findFirst();
+  }
+
+  Column column(String column) {
+    return find(column)
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "the table %s has no column '%s'; it has %s"
+                    .formatted(name, column, columns.stream().map(Column::name).toList())));
+  }
+}

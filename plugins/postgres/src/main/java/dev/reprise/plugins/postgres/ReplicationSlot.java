@@ -1,0 +1,143 @@
+package dev.reprise.plugins.postgres;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.reprise.api.connect.Address;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The slot by which the server keeps its log for one input, and the publication that names the
+ * table.
+ */
+record ReplicationSlot(String name, String publication) {
+  static ReplicationSlot of(Address address, TableUrl url) {
+    String usual =
+        ("reprise_" + address.pipeline() + "_" + address.name())
+            .toLowerCase(Locale.ROOT)
+            .replaceAll("\\W", "_");
+    String name = requireNonNullElse(url.option("slot"), usual);
+    String publication = requireNonNullElse(url.option("publication"), name);
+    for (String each : List.of(name, publication)) {
+      if (!each.matches("[a-z0-9_]{1,63}")) {
+        throw new IllegalArgumentException(
+            "slot and publication take up to 63 small letters, digits and underscores, and not "
+                + each);
+      }
+    }
+    return new ReplicationSlot(name, publication);
+  }
+
+  /** Refuses a table whose changes could not be read. It leaves nothing in the database. */
+  void check(Connection connection, PostgresTable table) throws SQLException {
+    require(
+        Sql.texts(connection, "SHOW wal_level").contains("logical"),
+        "the server needs wal_level = logical");
+    require(
+        Sql.texts(
+                connection,
+                "SELECT 1 FROM pg_class WHERE relreplident <> 'f' AND (oid = ?::oid OR oid IN"
+                    + " (SELECT relid FROM pg_partition_tree(?::oid)))",
+                table.oid(),
+                table.oid())
+            .isEmpty(),
+        "the log must have each row's old values; run ALTER TABLE %s REPLICA IDENTITY FULL, also for any partitions"
+            .formatted(table.quoted()));
+    require(
+        confirmed(connection).isEmpty(),
+        "the slot %s exists, and may be another pipeline's; choose another, or run SELECT pg_drop_replication_slot('%1$s')"
+            .formatted(name));
+    connection.setAutoCommit(false);
+    publish(connection, table, true);
+    connection.rollback();
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+
+  /**
+   * Refuses a publication that lacks any of the table's changes, as after the table is replaced.
+   */
+  void publish(Connection connection, PostgresTable table, boolean mayCreate) throws SQLException {
+    if (mayCreate
+        && Sql.texts(connection, "SELECT 1 FROM pg_publication WHERE pubname = ?", publication)
+            .isEmpty()) {
+      Sql.run(
+          connection,
+          "CREATE PUBLICATION %s FOR TABLE ONLY %s WITH (publish_via_partition_root)"
+              .formatted(Sql.quote(publication), table.quoted()));
+    }
+    // Servers before 15 have no column for a filter.
+    require(
+        !Sql.texts(
+                connection,
+                """
+                SELECT 1 FROM pg_publication JOIN pg_publication_tables t USING (pubname)
+                WHERE pubname = ? AND schemaname = ? AND tablename = ? AND pubinsert AND pubupdate
+                  AND pubdelete AND pubtruncate AND to_jsonb(t) ->> 'rowfilter' IS NULL
+                  AND coalesce(jsonb_array_length(to_jsonb(t) -> 'attnames') >= ?, true)\
+                """,
+                publication,
+                table.schema(),
+                table.name(),
+                table.columns().stream().filter(it -> !it.generated()).count())
+            .isEmpty(),
+        "the publication %s does not have every change of %s".formatted(publication, table.name()));
+  }
+
+  /** Makes it unless an earlier attempt has, and returns where its log begins. */
+  long create(Connection connection) throws SQLException {
+    if (confirmed(connection).isEmpty()) {
+      Sql.texts(connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", name);
+    }
+    return confirmed(connection).orElseThrow();
+  }
+
+  private Optional<Long> confirmed(Connection connection) throws SQLException {
+    return Sql.query(
+            connection,
+            "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = ? AND"
+                + " confirmed_flush_lsn IS NOT NULL",
+            row -> row.getLong(1),
+            name)
+        .stream()
+        .findFirst();
+  }
+
+  /** The server would give what it still has, and no error. */
+  void checkHolds(Connection connection, long lsn) throws SQLException {
+    String advice =
+        ", so changes may be missing. Read the table anew, in a new pipeline or as a new input";
+    Optional<Long> confirmed = confirmed(connection);
+    require(confirmed.isPresent(), "the slot " + name + " has gone" + advice);
+    require(
+        confirmed.get() <= lsn,
+        "the slot "
+            + name
+            + " has moved beyond this pipeline, as after a step back, a fork or a restore"
+            + advice);
+    require(lsn <= logEnd(connection), "the database has lost changes that were read" + advice);
+  }
+
+  static long logEnd(Connection connection) throws SQLException {
+    return Sql.query(connection, "SELECT pg_current_wal_flush_lsn() - '0/0'", row -> row.getLong(1))
+        .getFirst();
+  }
+
+  /** Ends the session of an earlier attempt that still reads the slot, as a paused one does. */
+  void evictEarlierReader(Connection connection) throws SQLException {
+    Sql.texts(
+        connection,
+        """
+        SELECT pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+        WHERE slot_name = ? AND application_name = current_setting('application_name')\
+        """,
+        name);
+  }
+}

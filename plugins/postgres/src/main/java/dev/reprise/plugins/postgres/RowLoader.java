@@ -1,0 +1,151 @@
+package dev.reprise.plugins.postgres;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.api.connect.Row;
+import dev.reprise.plugins.postgres.PostgresTable.Column;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Applies batches of rows to a table, within one transaction. Rows that are only added are copied
+ * straight in. Of those with a key, each key's last goes by way of a temporary table.
+ */
+final class RowLoader {
+  private static final String STAGING = "pg_temp.reprise_staging";
+
+  final ColumnFit fit;
+  private final Connection connection;
+  private final PostgresTable table;
+  private final String columns;
+  private final String key;
+
+  RowLoader(Connection connection, PostgresTable table, ColumnFit fit) throws SQLException {
+    this.connection = connection;
+    this.table = table;
+    this.fit = fit;
+    columns = each(fit.columns(), "%s", ", ");
+    key = each(fit.key(), "%s", ", ");
+    if (stages()) {
+      // A deletion has nulls, which a domain might refuse. So the columns have their base types.
+      Sql.run(
+          connection,
+          "CREATE TEMP TABLE %s ON COMMIT DROP AS SELECT %s, 0 AS reprise_turn, false AS reprise_deleted FROM %s WITH NO DATA"
+              .formatted(STAGING, each(fit.columns(), "%s::%s", ", "), table.quoted()));
+    }
+  }
+
+  /** Formats each column's quoted name and its type. */
+  private static String each(List<Column> columns, String format, String separator) {
+    return columns.stream()
+        .map(it -> format.formatted(it.quoted(), it.type()))
+        .collect(joining(separator));
+  }
+
+  private boolean stages() {
+    return !key.isEmpty() || table.rowSecurity();
+  }
+
+  /** Has the server plan the statements, which checks the user's rights and the key's index. */
+  void check() throws SQLException {
+    if (key.isEmpty()) {
+      Sql.run(
+          connection,
+          "EXPLAIN INSERT INTO %s (%s) VALUES (%s)"
+              .formatted(table.quoted(), columns, each(fit.columns(), "DEFAULT", ", ")));
+      return;
+    }
+    try {
+      Sql.run(connection, "EXPLAIN " + upsert());
+      Sql.run(connection, "EXPLAIN " + delete());
+    } catch (SQLException e) {
+      if ("42P10".equals(e.getSQLState())) {
+        throw new IllegalArgumentException(
+            "the table %s needs a primary key or a unique index on just the output's key, which is %s"
+                .formatted(table.name(), fit.schema().key()));
+      }
+      throw e;
+    }
+  }
+
+  void load(List<Row> rows) throws SQLException {
+    if (!stages()) {
+      try (var copy = new CopyWriter(connection, table.quoted() + " (" + columns + ")")) {
+        for (Row row : rows) {
+          copy.add(row, fit);
+          copy.endRow();
+        }
+        copy.finish();
+      }
+    } else if (key.isEmpty()) {
+      stage(rows);
+      Sql.run(connection, insertFrom(STAGING));
+    } else {
+      Map<String, Row> last = LinkedHashMap.newLinkedHashMap(rows.size());
+      rows.reversed().forEach(row -> last.putIfAbsent(requireNonNull(row.key()), row));
+      List<Row> changes = List.copyOf(last.values()).reversed();
+      stage(changes);
+      if (changes.stream().anyMatch(it -> it.change() == Row.Change.DELETE)) {
+        Sql.run(connection, delete());
+      }
+      Sql.run(connection, upsert());
+    }
+  }
+
+  private void stage(List<Row> rows) throws SQLException {
+    Sql.run(connection, "TRUNCATE " + STAGING);
+    try (var copy = new CopyWriter(connection, STAGING)) {
+      int turn = 0;
+      for (Row row : rows) {
+        copy.add(row, fit);
+        copy.add(Integer.toString(turn++));
+        copy.add(row.change() == Row.Change.DELETE ? "t" : "f");
+        copy.endRow();
+      }
+      copy.finish();
+    }
+  }
+
+  /** The database may take two spellings for one key, as it does 1.0 and 1.00. */
+  private String lastOfEachKey() {
+    return "(SELECT DISTINCT ON (%s) * FROM %s ORDER BY %1$s, reprise_turn DESC) reprise_last"
+        .formatted(key, STAGING);
+  }
+
+  private String delete() {
+    return "DELETE FROM %s reprise_target USING %s WHERE reprise_deleted AND %s"
+        .formatted(
+            table.quoted(),
+            lastOfEachKey(),
+            each(fit.key(), "reprise_target.%1$s = reprise_last.%1$s", " AND "));
+  }
+
+  private String upsert() {
+    List<Column> others = new ArrayList<>(fit.columns());
+    others.removeAll(fit.key());
+    return "%s WHERE NOT reprise_deleted ON CONFLICT (%s) DO %s"
+        .formatted(
+            insertFrom(lastOfEachKey()),
+            key,
+            others.isEmpty()
+                ? "NOTHING"
+                : "UPDATE SET " + each(others, "%1$s = excluded.%1$s", ", "));
+  }
+
+  private String insertFrom(String rows) {
+    return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s"
+        .formatted(table.quoted(), columns, rows);
+  }
+
+  /** Makes way for a loader of other columns in the same transaction. */
+  void finish() throws SQLException {
+    if (stages()) {
+      Sql.run(connection, "DROP TABLE " + STAGING);
+    }
+  }
+}

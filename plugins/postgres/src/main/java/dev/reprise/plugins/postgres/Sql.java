@@ -1,0 +1,77 @@
+package dev.reprise.plugins.postgres;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Runs statements, and quotes the names in them. */
+final class Sql {
+  interface RowMapper<T> {
+    T map(ResultSet row) throws SQLException;
+  }
+
+  private Sql() {}
+
+  static String quote(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Runs statements that have no parameters. */
+  static void run(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns how many rows it changed. */
+  static int update(Connection connection, String sql, Object... values) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return bind(statement, values).executeUpdate();
+    }
+  }
+
+  static <T> List<T> query(Connection connection, String sql, RowMapper<T> mapper, Object... values)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql);
+        ResultSet rows = bind(statement, values).executeQuery()) {
+      List<T> found = new ArrayList<>();
+      while (rows.next()) {
+        found.add(mapper.map(rows));
+      }
+      return found;
+    }
+  }
+
+  /** The first column of each row. */
+  static List<String> texts(Connection connection, String sql, Object... values)
+      throws SQLException {
+    return query(connection, sql, row -> row.getString(1), values);
+  }
+
+  private static PreparedStatement bind(PreparedStatement statement, Object[] values)
+      throws SQLException {
+    for (int i = 0; i < values.length; i++) {
+      statement.setObject(i + 1, values[i]);
+    }
+    return statement;
+  }
+
+  /** The first two characters of a failure's SQLSTATE. */
+  static String errorClass(SQLException failure) {
+    String state = failure.getSQLState();
+    return state == null || state.length() < 2 ? "" : state.substring(0, 2);
+  }
+
+  /** The server's words without their details, which quote the whole row. */
+  static String reason(SQLException failure) {
+    ServerErrorMessage said =
+        failure instanceof PSQLException it ? it.getServerErrorMessage() : null;
+    return String.valueOf(said == null ? failure.getMessage() : said.getMessage());
+  }
+}

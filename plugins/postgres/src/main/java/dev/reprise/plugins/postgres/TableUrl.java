@@ -1,0 +1,90 @@
+package dev.reprise.plugins.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.connect.Address;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/** A table, and how to reach its database. */
+final class TableUrl {
+  /** As it would be written in SQL, with or without its schema. */
+  final String table;
+
+  private final Address address;
+  private final String servers;
+  private final String jdbcUrl;
+  private final Map<String, String> properties = new HashMap<>();
+
+  /** Any option that is not among the connector's {@code own} must be one of the driver's. */
+  TableUrl(Address address, String... own) {
+    this.address = address;
+    String[] parts = address.place().split("/", 3);
+    if (parts.length < 3 || List.of(parts).contains("")) {
+      throw new IllegalArgumentException("the URL must go on with HOST:PORT/DATABASE/TABLE");
+    }
+    servers = parts[0];
+    table = parts[2];
+    jdbcUrl = "jdbc:postgresql://" + servers + "/" + URLEncoder.encode(parts[1], UTF_8);
+    properties.put("ApplicationName", "reprise " + address.pipeline() + " " + address.name());
+    properties.put("tcpKeepAlive", "true");
+    properties.put("loginTimeout", "20");
+    properties.put("socketTimeout", "120");
+    address
+        .options()
+        .forEach((name, value) -> {
+          if (PGProperty.forName(name) != null) {
+            properties.put(name, value);
+          } else if (!List.of(own).contains(name)) {
+            throw new IllegalArgumentException(
+                "there is no option '%s'; the options are %s, and the JDBC driver's, such as user, password and sslmode"
+                    .formatted(name, String.join(", ", own)));
+          }
+        });
+  }
+
+  @Nullable String option(String name) {
+    return address.options().get(name);
+  }
+
+  /** The option's value, which is the first of those allowed unless it is given. */
+  String oneOf(String name, String... allowed) {
+    String value = address.options().getOrDefault(name, allowed[0]);
+    if (!List.of(allowed).contains(value)) {
+      throw new IllegalArgumentException(
+          "%s=%s is a bad option: it takes %s"
+              .formatted(name, value, String.join(" or ", allowed)));
+    }
+    return value;
+  }
+
+  /** Equal for URLs whose connections are alike. It has the password, so it must not be shown. */
+  Object connectionKey() {
+    return List.of(jdbcUrl, properties);
+  }
+
+  /** The URL's own options overrule the {@code defaults}. */
+  Connection connect(Map<String, String> defaults) throws SQLException {
+    var all = new Properties();
+    all.putAll(defaults);
+    all.putAll(properties);
+    Connection connection = new Driver().connect(jdbcUrl, all);
+    if (connection == null) {
+      throw new IllegalArgumentException(servers + " is not a list of HOST:PORT");
+    }
+    return connection;
+  }
+
+  IOException failure(SQLException cause) {
+    return new IOException("%s at %s: %s".formatted(table, servers, Sql.reason(cause)));
+  }
+}

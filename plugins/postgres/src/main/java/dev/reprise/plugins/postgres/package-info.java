@@ -1,0 +1,2 @@
+/** PostgreSQL's tables as outputs, in lookups, and as streams of changes. */
+package dev.reprise.plugins.postgres;

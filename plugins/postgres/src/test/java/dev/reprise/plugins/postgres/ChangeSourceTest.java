@@ -1,0 +1,283 @@
+package dev.reprise.plugins.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Source;
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.fixtures.PostgresServer;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledIf(PostgresServer.INSTALLED)
+@Tag("slow")
+class ChangeSourceTest {
+  private static PostgresServer server;
+  private static int tables;
+
+  private final String table = "t" + ++tables;
+  private final List<JsonNode> changes = new ArrayList<>();
+  private Source source;
+  private Source.Reader reader;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    if (source != null) {
+      source.close();
+    }
+  }
+
+  private List<String> sql(String statements) throws IOException {
+    return server.sql(statements.replace("#", table));
+  }
+
+  private Source newSource() {
+    return new PostgresCdcConnector()
+        .source(
+            new Address(
+                "127.0.0.1:" + server.port() + "/postgres/" + table,
+                Map.of("user", "postgres"),
+                "p",
+                table));
+  }
+
+  private void open(Cursor from) throws IOException {
+    close();
+    source = newSource();
+    reader = source.open(new Source.Partition("changes", Cursor.START, 0), from);
+  }
+
+  private Source.Status read(int limit) throws Exception {
+    Source.Status status =
+        reader.read(
+            limit,
+            new Source.Receiver() {
+              @Override
+              public void lines(byte[] array, int from, int to) {
+                try {
+                  changes.addAll(
+                      Json.MAPPER
+                          .readerFor(JsonNode.class)
+                          .<JsonNode>readValues(array, from, to - from)
+                          .readAll());
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              }
+
+              @Override
+              public void message(long offset, Message message) {
+                throw new AssertionError();
+              }
+
+              @Override
+              public void context(byte[] context) {}
+
+              @Override
+              public long recordsBefore() {
+                return changes.size();
+              }
+            });
+    if (status != Source.Status.MORE) {
+      Thread.sleep(5);
+    }
+    return status;
+  }
+
+  private void readUpTo(int count) throws Exception {
+    while (changes.size() < count) {
+      read(count - changes.size());
+    }
+  }
+
+  /**
+   * The model is a set of rows, to which no change may add one twice, or take one that it lacks.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void rowsAndChangesMeetWithNoGapOrRepeatWhereverTheReaderStartsAgain(long seed) throws Exception {
+    sql(
+        """
+        CREATE TABLE # (a text, b int, n int, PRIMARY KEY (b, a)); ALTER TABLE # REPLICA IDENTITY FULL;
+        INSERT INTO # SELECT 'k /' || i % 3, i, 0 FROM generate_series(1, 300) i\
+        """);
+    assertThat(newSource().plan()).hasSize(1);
+    var random = new Random(seed);
+    var stop = new AtomicBoolean();
+    try (var threads = Executors.newFixedThreadPool(2)) {
+      var writers =
+          List.of(
+              threads.submit(() -> write(seed, stop)), threads.submit(() -> write(-seed, stop)));
+      try {
+        Cursor committed = Cursor.START;
+        for (int round = 0; round < 14; round++) {
+          int kept = changes.size();
+          open(committed);
+          source.committed(Map.of("changes", committed));
+          readUpTo(kept + 1 + random.nextInt(round < 6 ? 100 : 1000));
+          if (round == 3 * seed) {
+            server.crash();
+          }
+          if (random.nextInt(4) == 0) {
+            changes.subList(kept, changes.size()).clear();
+          } else {
+            committed = reader.cursor();
+          }
+        }
+        open(committed);
+      } finally {
+        stop.set(true);
+      }
+      for (Future<?> writer : writers) {
+        writer.get();
+      }
+    }
+    sql("INSERT INTO # VALUES ('end', 0, 0)");
+    while (changes.isEmpty() || !changes.getLast().at("/after/a").asText().equals("end")) {
+      read(1000);
+    }
+    Set<String> rows = new HashSet<>();
+    for (JsonNode change : changes) {
+      assertThat(change.get("before").isNull() || rows.remove(change.get("before").toString()))
+          .as("%s", change)
+          .isTrue();
+      assertThat(change.get("after").isNull() || rows.add(change.get("after").toString()))
+          .as("%s", change)
+          .isTrue();
+    }
+    assertThat(rows).isEqualTo(Set.copyOf(sql("SELECT row_to_json(#) FROM #")));
+  }
+
+  private boolean write(long seed, AtomicBoolean stop) throws InterruptedException {
+    var random = new Random(seed);
+    List<String> statements =
+        List.of(
+            "UPDATE # SET n = n + 1 WHERE b BETWEEN %d AND %1$d + 9",
+            "UPDATE # SET b = %d WHERE b = %d",
+            "DELETE FROM # WHERE b = %d",
+            "INSERT INTO # VALUES ('new', %d, %d)");
+    while (!stop.get()) {
+      try (Connection connection =
+          DriverManager.getConnection(
+              "jdbc:postgresql://127.0.0.1:" + server.port() + "/postgres?user=postgres")) {
+        while (!stop.get()) {
+          Sql.run(
+              connection,
+              statements
+                  .get(random.nextInt(4))
+                  .replace("#", table)
+                  .formatted(random.nextInt(400), random.nextInt(400)));
+          Thread.sleep(1);
+        }
+      } catch (SQLException _) {
+        Thread.sleep(5); // A key was taken, or the server is restarting.
+      }
+    }
+    return true;
+  }
+
+  @Test
+  void aValueIsSpeltAlikeInTheRowsAndInTheLog() throws Exception {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, flag bool, real float8, bytes bytea, at timestamptz, local timestamp,
+          tags text[], grid int[], doc jsonb, large text);
+        ALTER TABLE # REPLICA IDENTITY FULL, ALTER large SET STORAGE EXTERNAL;
+        INSERT INTO # VALUES (1, true, 'NaN', '\\x00ff', '2027-01-31 03:00+01', '2027-01-31 03:00:00.5',
+          ARRAY['a b', NULL, 'NULL', '"\\,', '😀'], '{{1,2},{3,4}}', '{"a":1}', repeat('x', 50000))\
+        """);
+    open(Cursor.START);
+    readUpTo(1);
+    sql("UPDATE # SET id = 1");
+    readUpTo(2);
+    JsonNode row = changes.getFirst().get("after");
+    assertThat(changes.getLast().get("before")).isEqualTo(row);
+    assertThat(changes.getLast().get("after")).isEqualTo(row);
+    assertThat(row.toString())
+        .startsWith(
+            """
+            {"id":1,"flag":true,"real":"NaN","bytes":"AP8=","at":"2027-01-31T02:00:00Z","local":"2027-01-31T03:00:00.5",\
+            "tags":["a b",null,"NULL","\\"\\\\,","😀"],"grid":[[1,2],[3,4]],"doc":"{\\"a\\": 1}","large":"xxx\
+            """);
+  }
+
+  @Test
+  void theSlotFollowsCommitsEvenOfAQuietTableAndAnEarlierCursorIsRefused() throws Exception {
+    sql("CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL");
+    open(Cursor.START);
+    while (read(10) != Source.Status.CAUGHT_UP) {}
+    Cursor early = reader.cursor();
+    String later = sql("CREATE TABLE #_other (); SELECT pg_current_wal_flush_lsn()").getFirst();
+    while (sql("SELECT confirmed_flush_lsn >= '"
+            + later
+            + "' FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'")
+        .contains("f")) {
+      read(10);
+      source.committed(Map.of("changes", reader.cursor()));
+    }
+    open(early);
+    assertThatIOException().isThrownBy(() -> readUpTo(1)).withMessageContaining("has moved beyond");
+    assertThatIllegalArgumentException()
+        .isThrownBy(newSource()::plan)
+        .withMessageContaining("may be another pipeline's");
+  }
+
+  @Test
+  void aTruncationStopsTheInput() throws Exception {
+    sql(
+        "CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO #"
+            + " VALUES (1)");
+    open(Cursor.START);
+    readUpTo(1);
+    sql("TRUNCATE #");
+    assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("truncate=ignore");
+  }
+
+  @Test
+  void aTableThatCannotBeFollowedIsRefusedAndLeavesNoSlot() throws Exception {
+    sql("CREATE TABLE # (id int)");
+    assertThatIllegalArgumentException()
+        .isThrownBy(newSource()::plan)
+        .withMessageContaining("needs a primary key");
+    sql("ALTER TABLE # ADD PRIMARY KEY (id)");
+    assertThatIllegalArgumentException()
+        .isThrownBy(newSource()::plan)
+        .withMessageContaining("REPLICA IDENTITY FULL");
+    assertThat(sql("SELECT 1 FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'")).isEmpty();
+  }
+}

@@ -1,0 +1,308 @@
+package dev.reprise.plugins.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.JsonName;
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.fixtures.PostgresServer;
+import dev.reprise.formats.Formats;
+import dev.reprise.formats.table.StagedRows;
+import dev.reprise.junit.connectors.SinkKit;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledIf(PostgresServer.INSTALLED)
+@Tag("slow")
+class PostgresSinkTest {
+  record Person(long id, @Nullable String name) {}
+
+  private static PostgresServer server;
+  private long epoch;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @BeforeEach
+  void empty() throws IOException {
+    server.sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+  }
+
+  private static Sink sink(String table, String... options) {
+    Map<String, String> all = new HashMap<>(Map.of("user", "postgres"));
+    for (int i = 0; i < options.length; i += 2) {
+      all.put(options[i], options[i + 1]);
+    }
+    return new PostgresConnector()
+        .sink(new Address("127.0.0.1:" + server.port() + "/postgres/" + table, all, "p", "out"));
+  }
+
+  private static List<SinkKit.Item> items() throws IOException {
+    return server.sql("SELECT item, amount FROM t").stream()
+        .map(it -> it.split("\\|", -1))
+        .map(it -> new SinkKit.Item(Long.parseLong(it[0]), Long.parseLong(it[1])))
+        .toList();
+  }
+
+  /** Publishes one epoch by way of the lines that a task would stage, and closes the sink. */
+  private <T> void publish(Sink sink, Format<? super T> format, Class<T> type, List<T> records)
+      throws IOException {
+    var staged = new StagedRows(Formats.rows(format, type));
+    var writer = Formats.writer(format, type);
+    var part =
+        new Sink.Part() {
+          @Override
+          public String name() {
+            return "part";
+          }
+
+          @Override
+          public int task() {
+            return 0;
+          }
+
+          @Override
+          public long records() {
+            return records.size();
+          }
+
+          @Override
+          public RowSchema schema() {
+            return staged.schema();
+          }
+
+          @Override
+          public void readInto(Sink.Receiver receiver) throws IOException {
+            for (int i = 0; i < records.size(); i++) {
+              var line = new ByteWriter();
+              writer.write(records.get(i), line);
+              receiver.accept(
+                  "e" + epoch + "." + i,
+                  new MessageLines.Reader().read(new ByteReader(line.toArray())).message());
+            }
+          }
+
+          @Override
+          public void readRows(Row.Receiver receiver) throws IOException {
+            readInto((id, message) -> receiver.accept(staged.read(id, message)));
+          }
+        };
+    try (sink) {
+      sink.check(staged.schema());
+      sink.publish(new Sink.Output("p-1", ++epoch, Instant.EPOCH, List.of(part)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void appendsOnceThroughFaults(long seed) throws Exception {
+    server.sql("CREATE TABLE t (item bigint, amount bigint)");
+    SinkKit.assertAppendsOnce(() -> sink("t"), PostgresSinkTest::items, seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void keepsEachKeysLastRowThroughFaults(long seed) throws Exception {
+    server.sql("CREATE TABLE t (item bigint PRIMARY KEY, amount bigint NOT NULL)");
+    SinkKit.assertKeepsLastRows(() -> sink("t"), PostgresSinkTest::items, seed);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Everything(
+      @JsonName("a \"?%s") String text,
+      boolean flag,
+      double real,
+      BigDecimal price,
+      byte[] bytes,
+      UUID uuid,
+      LocalDate day,
+      LocalTime time,
+      LocalDateTime local,
+      Instant instant,
+      List<@Nullable String> tags,
+      Map<Integer, Person> people) {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyTypeAndAnyTextArrivesAsItWas(boolean keyed) throws IOException {
+    server.sql(
+        """
+        CREATE TABLE "T; --" ("a ""?%s" text PRIMARY KEY, flag bool, real float8, price numeric, bytes bytea,
+          uuid uuid, day date, time time, local timestamp, instant timestamptz, tags text[], people jsonb,
+          reprise_id text)\
+        """);
+    var noon = LocalDateTime.of(2027, 1, 31, 12, 0);
+    var all =
+        new Everything(
+            "\\.\t'é😀?\\N",
+            true,
+            Double.NEGATIVE_INFINITY,
+            new BigDecimal("1E+3"),
+            new byte[] {0, -1},
+            new UUID(0, 1),
+            noon.toLocalDate(),
+            noon.toLocalTime(),
+            noon,
+            Instant.ofEpochSecond(1, 2000),
+            Arrays.asList("NULL", null, "\"\\,"),
+            Map.of(1, new Person(2, "\"\n")));
+    var rows = Format.<Everything>rows();
+    publish(sink("\"T; --\""), keyed ? rows.key("a \"?%s") : rows, Everything.class, List.of(all));
+    assertThat(server.sql("TABLE \"T; --\"").getFirst().split("\\|", -1))
+        .containsExactly(
+            all.text,
+            "t",
+            "-Infinity",
+            "1000",
+            "\\x00ff",
+            all.uuid.toString(),
+            "2027-01-31",
+            "12:00:00",
+            "2027-01-31 12:00:00",
+            "1970-01-01 00:00:01.000002+00",
+            "{\"NULL\",NULL,\"\\\"\\\\,\"}",
+            "{\"1\": {\"id\": 2, \"name\": \"\\\"\\n\"}}",
+            "e1.0");
+  }
+
+  @Test
+  void aRefusedRowIsNamedAndCanBeSetAside() throws IOException {
+    server.sql("CREATE TABLE t (id int, name varchar(4) NOT NULL)");
+    List<Person> people =
+        List.of(
+            new Person(1, "Ann"),
+            new Person(2, "a\0"),
+            new Person(3, null),
+            new Person(4, "Bob"),
+            new Person(1L << 40, "Cy"),
+            new Person(6, "\ud800"),
+            new Person(7, "Dorothy"));
+    assertThatIOException()
+        .isThrownBy(() -> publish(sink("t"), Format.json(), Person.class, people))
+        .withMessageContainingAll("refuses the row e1.1", "0x00", "refused=set-aside");
+    assertThat(server.sql("TABLE t; TABLE reprise_epochs")).isEmpty();
+
+    publish(sink("t", "refused", "set-aside"), Format.json(), Person.class, people);
+    assertThat(server.sql("TABLE t")).containsExactly("1|Ann", "4|Bob");
+    assertThat(server.sql("SELECT id, record FROM reprise_refused ORDER BY id"))
+        .hasSize(5)
+        .contains("e2.2|{\"id\":3,\"name\":null}");
+  }
+
+  record Price(BigDecimal amount, boolean gone) {}
+
+  @Test
+  void keysThatTheDatabaseTakesForEqualKeepTheirOrder() throws IOException {
+    server.sql(
+        "CREATE DOMAIN truth bool NOT NULL; CREATE TABLE t (amount numeric PRIMARY KEY, gone"
+            + " truth)");
+    publish(
+        sink("t"),
+        Format.<Price>rows().key("amount").deletedIf(Price::gone),
+        Price.class,
+        List.of(
+            new Price(new BigDecimal("1.0"), false),
+            new Price(new BigDecimal("1.00"), true),
+            new Price(new BigDecimal("2.0"), true),
+            new Price(new BigDecimal("2.00"), false)));
+    assertThat(server.sql("TABLE t")).containsExactly("2.00|f");
+  }
+
+  @Test
+  void valuesMaySwapByWayOfAThirdThoughTheyAreUnique() throws IOException {
+    server.sql(
+        "CREATE TABLE t (id int PRIMARY KEY, name text UNIQUE); INSERT INTO t VALUES (1, 'a'), (2,"
+            + " 'b')");
+    publish(
+        sink("t"),
+        Format.<Person>rows().key("id"),
+        Person.class,
+        List.of(new Person(1, "c"), new Person(2, "a"), new Person(1, "b")));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|b", "2|a");
+  }
+
+  @Test
+  void anEpochOfSeveralBatchesEndsWithEachKeysLastRow() throws IOException {
+    server.sql("CREATE TABLE t (id int PRIMARY KEY, name text)");
+    publish(
+        sink("t"),
+        Format.<Person>rows().key("id"),
+        Person.class,
+        IntStream.range(0, 400).mapToObj(i -> new Person(i % 2, i + " ".repeat(100_000))).toList());
+    assertThat(server.sql("SELECT trim(name) FROM t ORDER BY id")).containsExactly("398", "399");
+  }
+
+  @Test
+  void aTableThatDoesNotFitIsRefusedByTheCheck() throws IOException {
+    assertRefused("VIEW t AS SELECT 1 id", "not an ordinary");
+    assertRefused("TABLE u ()", "has no table t");
+    assertRefused("TABLE t (id int PRIMARY KEY)", "no column 'name'");
+    assertRefused("TABLE t (id date PRIMARY KEY, name text)", "can't hold a LONG");
+    assertRefused(
+        "TABLE t (id int PRIMARY KEY, name text, age int NOT NULL)", "the output lacks it");
+    assertRefused("TABLE t (id int, name text, PRIMARY KEY (id, name))", "needs a primary key");
+  }
+
+  private void assertRefused(String definition, String words) throws IOException {
+    empty();
+    server.sql("CREATE " + definition);
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> publish(sink("t"), Format.<Person>rows().key("id"), Person.class, List.of()))
+        .withMessageContaining(words);
+  }
+
+  @Test
+  void aUserNeedsTheRightToInsertAndIsHeldToRowSecurity() throws IOException {
+    server.sql(
+        """
+        CREATE USER ann PASSWORD 'x'; GRANT ALL ON SCHEMA public TO ann;
+        CREATE TABLE t (id int, name text)\
+        """);
+    Supplier<Sink> asAnn = () -> sink("t", "user", "ann", "password", "x");
+    assertThatIOException()
+        .isThrownBy(() -> publish(asAnn.get(), Format.json(), Person.class, List.of()))
+        .withMessageContaining("permission denied");
+    assertThat(epoch).as("epochs tried").isZero();
+    server.sql(
+        "GRANT ALL ON t TO ann; ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON t"
+            + " USING (id < 5)");
+    publish(asAnn.get(), Format.json(), Person.class, List.of(new Person(1, "a")));
+    assertThat(server.sql("TABLE t")).containsExactly("1|a");
+  }
+}
