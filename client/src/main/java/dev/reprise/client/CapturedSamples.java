@@ -1,5 +1,9 @@
 package dev.reprise.client;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.LogReader;
@@ -25,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An operator's records from its listed captures, newest first, for as long as there is time. */
-record CapturedSamples(Store store, History history) implements StateMeaningCheck.Samples {
+/**
+ * An operator's records from its listed captures, newest first, for as long as there is time.
+ * Captures may expire while a check runs, so it takes those that the manifest lists at each turn.
+ */
+final class CapturedSamples implements StateMeaningCheck.Samples {
   private static final Logger LOG = LoggerFactory.getLogger(CapturedSamples.class);
 
   /** For each operator, from its first record. Captures may hold days of traffic. */
@@ -34,34 +41,72 @@ record CapturedSamples(Store store, History history) implements StateMeaningChec
 
   private static final int SAMPLE_BYTES = 128 << 10;
 
+  /** Captures that keep expiring before they can be read must not hold a command for ever. */
+  private static final int MOST_LISTINGS = 5;
+
+  private final Store store;
+  private final Manifest manifest;
+
+  /** The operators for which every epoch that the pipeline has had was offered. */
+  private final Set<String> covered = new HashSet<>();
+
+  /** The last epoch whose state the check is to judge. */
+  private final long lastEpoch;
+
+  private History history;
+
+  CapturedSamples(Store store, History history) {
+    this.store = store;
+    this.history = history;
+    lastEpoch = history.lastEpoch();
+    manifest = new Manifest(store, history.version().submission().name());
+  }
+
   @Override
   public void offer(String operator, StateMeaningCheck.Trial trial) throws IOException {
-    var manifest = new Manifest(store, history.version().submission().name());
     var timed = new Timed(trial);
-    for (Epoch epoch : history.epochs().reversed()) {
-      if (epoch.status() != Epoch.Status.LISTED
-          || !epoch.operators().contains(operator)
-          || epoch.sizes().events() == 0) {
-        continue;
-      }
-      Plan plan = history.version(epoch.attempt()).plan();
-      try {
-        for (TaskLog log : manifest.capture(epoch).logs()) {
-          if (log.operator().equals(operator) && !read(plan, log, timed)) {
-            if (timed.over) {
-              LOG.warn(
-                  "In {} s, the records of {} were tried only back to a part of epoch {}",
-                  PATIENCE.toSeconds(),
-                  operator,
-                  epoch.number());
-            }
+    NavigableSet<Long> offered = new TreeSet<>();
+    boolean missed = true;
+    for (int listings = 0; missed && listings < MOST_LISTINGS; listings++) {
+      missed = false;
+      history = manifest.refresh(history);
+      for (Epoch epoch : history.epochs().reversed()) {
+        if (epoch.status() != Epoch.Status.LISTED
+            || !epoch.operators().contains(operator)
+            || offered.contains(epoch.number())) {
+          continue;
+        }
+        try {
+          if (epoch.sizes().events() > 0 && !offerEpoch(operator, epoch, timed)) {
             return;
           }
+          offered.add(epoch.number());
+        } catch (NoSuchFileException _) {
+          missed = true; // An older one may be held, and newer ones may have been listed since.
         }
-      } catch (NoSuchFileException e) {
-        // It has just expired or been purged, but an older one may be held.
       }
     }
+    if (offered.headSet(lastEpoch, true).size() == lastEpoch) {
+      covered.add(operator);
+    }
+  }
+
+  /** Returns whether the trial wants more. */
+  private boolean offerEpoch(String operator, Epoch epoch, Timed trial) throws IOException {
+    Plan plan = history.version(epoch.attempt()).plan();
+    for (TaskLog log : manifest.capture(epoch).logs()) {
+      if (log.operator().equals(operator) && !read(plan, log, trial)) {
+        if (trial.over) {
+          LOG.warn(
+              "In {} s, the records of {} were tried only back to a part of epoch {}",
+              PATIENCE.toSeconds(),
+              operator,
+              epoch.number());
+        }
+        return false;
+      }
+    }
+    return true;
   }
 
   private static final class Timed implements StateMeaningCheck.Trial {
@@ -83,10 +128,7 @@ record CapturedSamples(Store store, History history) implements StateMeaningChec
 
   @Override
   public boolean coverAllOf(String operator) {
-    return history.lastEpoch()
-        == history.epochs().stream()
-            .filter(it -> it.status() == Epoch.Status.LISTED && it.operators().contains(operator))
-            .count();
+    return covered.contains(operator);
   }
 
   /** Returns whether the trial wants more. */

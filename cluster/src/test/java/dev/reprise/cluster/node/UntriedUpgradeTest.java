@@ -1,5 +1,8 @@
 package dev.reprise.cluster.node;
 
+import java.time.Instant;
+import dev.reprise.client.CapturedMeanings;
+import dev.reprise.store.manifest.Epoch;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -238,6 +241,27 @@ class UntriedUpgradeTest {
         .isThrownBy(() -> upgrade(cluster.jar(Measuring.Throwing.class)))
         .withMessageContainingAll("no captured record of words reached it", "--keep-state one");
     upgrade(cluster.jar(Measuring.Rewritten.class));
+  }
+
+  @Test
+  void aCheckWhoseCapturesWentAfterItLookedTakesThoseListedSince() throws Exception {
+    run(Job.EVERY_OPERATOR);
+    History seen = history();
+    cluster.client.purge("words", Instant.EPOCH, Instant.now());
+    cluster.client.resume("words");
+    String logs = ".*/data/%010d/.*/LOG-.*".formatted(seen.attempt());
+    eventually(() ->
+        cluster.store.list("pipelines/", "").stream().noneMatch(it -> it.name().matches(logs)));
+    eventually(() ->
+        history().epochs().stream()
+            .anyMatch(it -> it.status() == Epoch.Status.LISTED && it.sizes().events() > 0));
+
+    Path wrong = cluster.jar(Measuring.Capitalized.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> CapturedMeanings.check(cluster.store, seen, wrong, Map.of(), List.of()))
+        .withMessageContaining("now has \"W");
+    Path right = cluster.jar(Measuring.Rewritten.class);
+    CapturedMeanings.check(cluster.store, seen, right, Map.of(), List.of());
   }
 
   @Test
