@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.*;
 import java.util.zip.CRC32C;
 
 /**
- * The part of S3 that Reprise uses, on loopback, with S3's delays and little CPU. Usage: PORT DIR
- * KEEP-LOGS. Each request waits a uniform time, and each body moves at a capped speed. GET
+ * The part of S3 that Reprise uses, with S3's delays and little CPU. Usage: PORT DIR
+ * KEEP-LOGS HOST. It checks no signatures. Each request waits a uniform time, and each body moves at a capped speed. GET
  * /delay?set=MIN,MAX,MBPS changes both. It writes requests.log, and visible.log with each output
  * file as it comes into view. Unless KEEP-LOGS is true, capture logs are received and checked but
  * their bytes are dropped, to save disk.
@@ -51,7 +51,7 @@ public class SlowS3 {
         .scheduleAtFixedRate(requests::flush, 200, 200, TimeUnit.MILLISECONDS);
     var server =
         ServerSocketChannel.open()
-            .bind(new InetSocketAddress("127.0.0.1", Integer.parseInt(args[0])), 4096);
+            .bind(new InetSocketAddress(args[3], Integer.parseInt(args[0])), 4096);
     var threads = Executors.newCachedThreadPool(job -> new Thread(null, job, "s3", 256 << 10));
     while (true) {
       var socket = server.accept();
