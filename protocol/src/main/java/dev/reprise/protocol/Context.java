@@ -12,6 +12,12 @@ public final class Context {
   /** How long a node may be silent before it is given up. */
   public static final long SILENCE_MILLIS = 4_500;
 
+  /** The same for a node among prompt ones, if waiting is costly. */
+  public static final long SHORT_SILENCE_MILLIS = 1_500;
+
+  /** A node that is silent for longer is not prompt. */
+  public static final long LATE_MILLIS = 1_000;
+
   private static final long STORE_SILENCE_MILLIS = 9_000;
 
   private static final long TROUBLE_MILLIS = 6_000;

@@ -122,6 +122,12 @@ public sealed interface ControlMessage {
 
   record Canvassed(long term, boolean lost) implements ControlMessage {}
 
+  /**
+   * From a node of a pressed attempt whose leader has stopped steering it. It goes to the
+   * controller, or to the electors if that leader is the controller.
+   */
+  record Missed(Member leader) implements ControlMessage {}
+
   /** Between the nodes of one attempt, to show that the link works. */
   record Ping() implements ControlMessage {}
 
@@ -152,9 +158,11 @@ public sealed interface ControlMessage {
   /**
    * Whether the tasks should be running, the newest barrier, and what has committed. Answered by
    * {@link Progress}.
+   *
+   * @param pressed whether to report the leader as {@link Missed} after only a short silence
    */
   record Steer(
-      String pipeline, long attempt, boolean start, @Nullable Barrier barrier, WantedLogs wanted)
+      String pipeline, long attempt, boolean start, @Nullable Barrier barrier, WantedLogs wanted, boolean pressed)
       implements ToWorker {}
 
   /** {@code lastCommit} is the last epoch that the attempt committed, or 0. */

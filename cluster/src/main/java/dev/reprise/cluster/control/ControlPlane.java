@@ -61,7 +61,7 @@ public final class ControlPlane {
     election = new Election(context, this::termChanged, this::dispatch);
     joining = new Joining(context, this::heartbeat);
     heldLogs = new HeldLogs(context, () -> lastController);
-    workers = new Workers(context, heldLogs);
+    workers = new Workers(context, heldLogs, election::reportMissed);
     warmLists = new WarmLists(context);
     errands = new ErrandRunner(context);
     checkupTaker = new CheckupTaker(context, this::heartbeat);
@@ -90,6 +90,12 @@ public final class ControlPlane {
       case Orders orders -> obey(from, orders);
       case ControlMessage.Canvass canvass -> election.receive(from, canvass);
       case ControlMessage.Canvassed answer -> election.receive(from, answer);
+      case ControlMessage.Missed(var leader) -> {
+        election.missed(leader);
+        if (controller != null) {
+          controller.missed(leader);
+        }
+      }
       case ControlMessage.Ping _ -> workers.pinged(from);
       case ControlMessage.Warm order -> warmLists.receive(from, order);
       case ControlMessage.ToWorker order -> workers.receive(from, order);

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import java.util.HashMap;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.protocol.Context;
@@ -89,6 +90,10 @@ final class Controller {
   private final Set<String> vacant = new LinkedHashSet<>();
   private final Map<String, Rest> resting = new TreeMap<>();
   private final CutOffCheck cutOffCheck = new CutOffCheck();
+
+  /** By address, the last process that was given up early. It gets the full wait if it returns. */
+  private final Map<String, Member> givenUpEarly = new HashMap<>();
+
   private final Set<Member> awaited;
   private final boolean inherited;
   private final long electedAt;
@@ -270,6 +275,21 @@ final class Controller {
       context.env.send(peer, summons());
     } else {
       remove(peer, "closed its connection");
+      step();
+    }
+  }
+
+  /** Gives up a leader that a pressed attempt misses, if it alone has stopped talking here too. */
+  void missed(Member leader) {
+    long now = context.now();
+    Node node = nodes.get(leader);
+    if (node != null
+        && now - node.heardAt > Context.SHORT_SILENCE_MILLIS
+        && !leader.equals(givenUpEarly.get(leader.address()))
+        && nodes.values().stream().filter(it -> now - it.heardAt > Context.LATE_MILLIS).count()
+            == 1) {
+      givenUpEarly.put(leader.address(), leader);
+      remove(leader, "has gone silent");
       step();
     }
   }

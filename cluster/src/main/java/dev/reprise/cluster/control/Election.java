@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.protocol.ControlMessage.Missed;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
@@ -58,6 +59,9 @@ final class Election {
 
   /** Whether the connection to the controller has failed since it last spoke. */
   private boolean closed;
+
+  /** Until then a pressed attempt waits for the controller, so a short silence is enough. */
+  private long pressedUntil;
 
   private long pulseSeenAt;
   private long polledAt = -QUIET_POLL_MILLIS;
@@ -161,6 +165,24 @@ final class Election {
     }
   }
 
+  /** Tells those who could replace it that a pressed attempt's leader is silent. */
+  void reportMissed(Member leader) {
+    if (term != null) {
+      List<Member> judges =
+          leader.equals(term.controller()) ? electors() : List.of(term.controller());
+      judges.forEach(judge -> context.env.send(judge, new Missed(leader)));
+    }
+  }
+
+  void missed(Member leader) {
+    if (term != null && leader.equals(term.controller())) {
+      pressedUntil = context.now() + 2 * BEAT_MILLIS;
+      if (context.now() - canvassedAt >= Context.TICK_MILLIS / 2) {
+        canvass();
+      }
+    }
+  }
+
   void receive(Member from, Canvass canvass) {
     boolean lost = term != null && term.number() == canvass.term() && lost();
     context.env.send(from, new Canvassed(canvass.term(), lost));
@@ -176,9 +198,10 @@ final class Election {
   }
 
   private boolean lost() {
+    long limit = context.now() < pressedUntil ? Context.SHORT_SILENCE_MILLIS : SILENCE_MILLIS;
     return term != null
         && !term.controller().equals(context.self)
-        && (closed || silentMillis() > SILENCE_MILLIS);
+        && (closed || silentMillis() > limit);
   }
 
   /** None unless this node has had a roster from the present controller. */

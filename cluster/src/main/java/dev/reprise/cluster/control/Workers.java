@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import java.util.function.Consumer;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
@@ -50,6 +51,7 @@ final class Workers {
     @Nullable Deployment deployment;
     HeldLogs.@Nullable Part logs;
     long steeredAt = context.now();
+    boolean pressed;
     long startedAt = -1;
     long injected;
     long weighedAt;
@@ -78,11 +80,14 @@ final class Workers {
 
   private final Context context;
   private final HeldLogs heldLogs;
+  private final Consumer<Member> missed;
   private final Map<String, Share> shares = new TreeMap<>();
   private Map<Member, Long> pingedAt = new LinkedHashMap<>();
   private long beatAt;
 
-  Workers(Context context, HeldLogs heldLogs) {
+  /** {@code missed} is told at each tick of a pressed attempt's leader that is silent. */
+  Workers(Context context, HeldLogs heldLogs, Consumer<Member> missed) {
+    this.missed = missed;
     this.heldLogs = heldLogs;
     this.context = context;
   }
@@ -135,6 +140,11 @@ final class Workers {
 
   void tick() {
     long now = context.now();
+    shares.values().stream()
+        .filter(share -> share.pressed && now - share.steeredAt > Context.SHORT_SILENCE_MILLIS)
+        .map(share -> share.leader)
+        .distinct()
+        .forEach(missed);
     if (now - beatAt < BEAT_MILLIS) {
       return;
     }
@@ -191,6 +201,7 @@ final class Workers {
 
   private void steer(Share share, Steer steer) {
     share.steeredAt = context.now();
+    share.pressed = steer.pressed();
     Deployment deployment = share.deployment;
     if (deployment != null && steer.start()) {
       if (share.startedAt < 0) {

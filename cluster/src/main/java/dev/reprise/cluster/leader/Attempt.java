@@ -111,6 +111,7 @@ final class Attempt {
   private @Nullable String moving;
 
   private boolean hurried;
+  private boolean pressed;
   private boolean overloaded;
   private long stopBy = Long.MAX_VALUE;
 
@@ -409,10 +410,11 @@ final class Attempt {
         gauges(),
         context.env.monotonicMillis());
     weighedAt = now;
-    boolean pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
+    pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
     Member stopped = pressed ? liveness.stopped() : null;
     if (stopped != null && phase != Phase.OVER) {
       context.placement.setAside(stopped, now);
+      context.env.schedule(0, () -> context.errands.disconnected(stopped));
       fail(stopped + " has gone silent");
     }
     if (phase != Phase.OVER && (pressed || now - steeredAt >= BEAT_MILLIS)) {
@@ -523,7 +525,7 @@ final class Attempt {
   private void steer() {
     steeredAt = context.now();
     var steer =
-        new ControlMessage.Steer(pipeline, number, phase != Phase.DEPLOYING, barrier, wanted);
+        new ControlMessage.Steer(pipeline, number, phase != Phase.DEPLOYING, barrier, wanted, pressed && liveness.allPrompt());
     nodes.keySet().forEach(member -> context.env.send(member, steer));
   }
 

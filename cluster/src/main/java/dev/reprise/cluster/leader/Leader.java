@@ -1,5 +1,8 @@
 package dev.reprise.cluster.leader;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.reprise.store.Parallel;
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.cluster.leader.Attempt.Phase;
 import dev.reprise.protocol.BlockingJob;
@@ -296,14 +299,23 @@ public final class Leader {
     long wall = context.env.wallMillis();
     writer.run(
         () -> {
-          if (Term.current(store).orElseThrow().number() > fence.term()) {
+          var term = new AtomicLong();
+          var found = new CompletableFuture<History>();
+          var evidence = new CompletableFuture<RestoreGuard.Evidence>();
+          Parallel.run(
+              context.env.threads(),
+              List.of(
+                  () -> term.set(Term.current(store).orElseThrow().number()),
+                  () -> found.complete(manifest.read()),
+                  () -> evidence.complete(guard.gather())));
+          if (term.get() > fence.term()) {
             return Optional.<Loaded>empty();
           }
-          History read = manifest.read();
+          History read = found.resultNow();
           if (read.fence().term() > fence.term()) {
             Term.reach(store, read.fence().term(), wall);
           }
-          return Optional.of(new Loaded(read, guard.gather()));
+          return Optional.of(new Loaded(read, evidence.resultNow()));
         },
         read ->
             read.ifPresentOrElse(

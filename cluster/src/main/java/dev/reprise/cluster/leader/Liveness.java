@@ -1,5 +1,7 @@
 package dev.reprise.cluster.leader;
 
+import static dev.reprise.protocol.Context.LATE_MILLIS;
+import static dev.reprise.protocol.Context.SHORT_SILENCE_MILLIS;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import java.util.LinkedHashMap;
@@ -15,10 +17,6 @@ import org.jspecify.annotations.Nullable;
  * rest go on may be given up early. Once any has been late, each gets the full wait.
  */
 final class Liveness {
-  /** How long a node may be silent among prompt ones, if waiting is costly. */
-  static final long SHORT_SILENCE_MILLIS = 1_500;
-
-  private static final long LATE_MILLIS = 1_000;
   private static final long STARVED_MILLIS = 2_000;
 
   /** For how long all must have been prompt: since the start, and since one was late. */
@@ -69,10 +67,15 @@ final class Liveness {
     return silentFor(Context.SILENCE_MILLIS);
   }
 
+  /** Whether every node has long been prompt, so that a short silence means something. */
+  boolean allPrompt() {
+    return context.now() >= promptFrom;
+  }
+
   /** The one node that has stopped among prompt ones, if there is one. */
   @Nullable Member stopped() {
     List<Member> silent = silentFor(SHORT_SILENCE_MILLIS);
-    return context.now() >= promptFrom
+    return allPrompt()
             && silent.size() == 1
             && silentFor(LATE_MILLIS).size() == 1
             && !context.placement.hasLetDown(silent.getFirst())

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.Capacity;
@@ -175,6 +176,44 @@ class AdaptingTest {
     node.resume();
     rig.time.run(10_000);
     assertThat(ledger.history().attempt()).isEqualTo(attempt);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,4,true", "4,4,false", "12,3,true", "12,3,false"})
+  void aBusyPipelinesSilentLeaderIsReplacedWithinThreeSeconds(
+      int nodes, int parallelism, boolean isController) {
+    startWithLeader(nodes, parallelism, isController);
+    SimulatedNode leader = rig.leader("p");
+    leader.pause();
+
+    assertThat(rig.timeToResume(ledger)).isLessThan(3_000);
+    assertThat(ledger.history().attempt()).isEqualTo(2);
+    assertThat(ledger.history().nodes()).doesNotContain(leader.member.address());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWorkerThatAloneMissesItsLeaderUnseatsNobody(boolean isController) {
+    startWithLeader(4, 4, isController);
+    SimulatedNode leader = rig.leader("p");
+    rig.world.network.cut(leader.member, worker().member);
+    rig.time.run(20_000);
+
+    assertThat(rig.leader("p")).isEqualTo(leader);
+    assertThat(rig.world.term().number()).isOne();
+  }
+
+  private void startWithLeader(int nodes, int parallelism, boolean isController) {
+    rig = new Rig(1, nodes);
+    input = rig.world.input = new ModelLoad(rig.world, 1.5);
+    ledger = rig.start("p", parallelism);
+    if (!isController) {
+      String controller = rig.controller().member.address();
+      rig.world.call(new Request.Drain(controller, false));
+      rig.world.call(new Request.Drain(controller, true));
+    }
+    rig.time.run(20_000);
+    assertThat(rig.leader("p").equals(rig.controller())).isEqualTo(isController);
   }
 
   @Test
