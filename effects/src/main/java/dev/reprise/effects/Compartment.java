@@ -52,6 +52,7 @@ public final class Compartment implements Closeable {
   volatile boolean mayRead;
 
   public final OwnThreads threads = new OwnThreads();
+  public final Residue residue = new Residue();
   final OwnDefaults defaults = new OwnDefaults();
   final OwnSettings settings = new OwnSettings();
   final OwnProviders providers = new OwnProviders();
@@ -101,8 +102,16 @@ public final class Compartment implements Closeable {
         .orElse(null);
   }
 
+  /** That of code which is about to use it, and so may leave something in it. */
   static Compartment of(Lookup caller) {
-    return ((Owner) caller.lookupClass().getClassLoader()).compartment();
+    Compartment own = ((Owner) caller.lookupClass().getClassLoader()).compartment();
+    own.residue.assume();
+    return own;
+  }
+
+  /** For code that only polls them. */
+  static OwnThreads threadsOf(Lookup caller) {
+    return ((Owner) caller.lookupClass().getClassLoader()).compartment().threads;
   }
 
   private static boolean isJdks(String name) {

@@ -15,17 +15,17 @@ public final class Initializing {
   private final @Nullable Initializing outer = INNERMOST.get();
   private final @Nullable Outside outside = Outside.current();
   private final ContextLoader context;
-  private final String type;
+  private final Class<?> type;
 
   private Initializing(Class<?> type) {
-    this.type = type.getName();
+    this.type = type;
     context = new ContextLoader(type.getClassLoader());
   }
 
   /** The name of the class that this thread is initialising, or null. */
   static @Nullable String innermost() {
     Initializing running = INNERMOST.get();
-    return running == null ? null : running.type;
+    return running == null ? null : running.type.getName();
   }
 
   public static void begin(Lookup caller) {
@@ -37,11 +37,28 @@ public final class Initializing {
   }
 
   public static void end() {
+    Class<?> type = leave();
+    // Only a node uses classes again.
+    if (type.getClassLoader() instanceof Compartment.Owner owner
+        && owner.compartment().hasNeighbours) {
+      owner.compartment().residue.initialized(type);
+    }
+  }
+
+  /** A class whose initializer threw can never be used, though a fresh copy's might. */
+  public static void fail() {
+    if (leave().getClassLoader() instanceof Compartment.Owner owner) {
+      owner.compartment().residue.assume();
+    }
+  }
+
+  private static Class<?> leave() {
     Initializing ended = Objects.requireNonNull(INNERMOST.get());
     INNERMOST.set(ended.outer);
     ended.context.close();
     if (ended.outside != null) {
       ended.outside.initializerEnded();
     }
+    return ended.type;
   }
 }

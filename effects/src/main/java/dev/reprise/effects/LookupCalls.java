@@ -27,9 +27,15 @@ public final class LookupCalls {
 
   /** A call that always completes normally, unless the task stops. */
   public CompletableFuture<Answer> start(DeclaredLookup<?, ?> lookup, Question question) {
-    return callers
-        .computeIfAbsent(question.lookup(), _ -> new LookupCaller<>(lookup, ended, tables))
-        .ask(question);
+    return callers.computeIfAbsent(question.lookup(), _ -> open(lookup)).ask(question);
+  }
+
+  private LookupCaller<?, ?> open(DeclaredLookup<?, ?> lookup) {
+    Compartment calling = Compartment.calling();
+    if (calling != null) {
+      calling.residue.assume(); // A call may outlast its task.
+    }
+    return new LookupCaller<>(lookup, ended, tables);
   }
 
   void close() {

@@ -162,7 +162,12 @@ public sealed interface ControlMessage {
    * @param pressed whether to report the leader as {@link Missed} after only a short silence
    */
   record Steer(
-      String pipeline, long attempt, boolean start, @Nullable Barrier barrier, WantedLogs wanted, boolean pressed)
+      String pipeline,
+      long attempt,
+      boolean start,
+      @Nullable Barrier barrier,
+      WantedLogs wanted,
+      boolean pressed)
       implements ToWorker {}
 
   /** {@code lastCommit} is the last epoch that the attempt committed, or 0. */

@@ -150,10 +150,14 @@ final class HeapGuard {
       return new WeakReference<>(null);
     }
     LOG.warn("The heap is full: stopping {} to see whether it is the cause", tasks.pipeline());
+    Compartment code = tasks.loader.get() instanceof Compartment.Owner it ? it.compartment() : null;
+    if (code != null) {
+      code.residue.assume();
+    }
     tasks.fail("its node's heap was full");
     stop.accept(tasks);
-    if (tasks.loader.get() instanceof Compartment.Owner code) {
-      code.compartment().threads.endNow();
+    if (code != null) {
+      code.threads.endNow();
     }
     return tasks.loader;
   }

@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.runtime.exchange.Peer;
+import java.util.concurrent.CompletableFuture;
 
 /** A deployment whose tasks run in this process. */
 public interface LocalTasks extends Deployment {
@@ -9,4 +10,7 @@ public interface LocalTasks extends Deployment {
 
   /** Whether a source here has a backlog. Any thread may ask. */
   boolean behind();
+
+  /** Completes once the tasks have been closed, have stopped, and have freed their memory. */
+  CompletableFuture<Void> stopped();
 }

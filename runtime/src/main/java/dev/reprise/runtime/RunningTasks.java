@@ -226,8 +226,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     return closed;
   }
 
-  /** Completes once the tasks have stopped and their memory is free. */
-  CompletableFuture<Void> stopped() {
+  @Override
+  public CompletableFuture<Void> stopped() {
     return stopped;
   }
 

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.control;
 
-import java.util.HashMap;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.protocol.Context;
@@ -19,6 +18,7 @@ import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Manifest;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

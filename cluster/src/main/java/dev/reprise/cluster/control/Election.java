@@ -1,12 +1,12 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.protocol.ControlMessage.Missed;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Canvass;
 import dev.reprise.protocol.ControlMessage.Canvassed;
+import dev.reprise.protocol.ControlMessage.Missed;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.OpenRequest;

@@ -525,7 +525,13 @@ final class Attempt {
   private void steer() {
     steeredAt = context.now();
     var steer =
-        new ControlMessage.Steer(pipeline, number, phase != Phase.DEPLOYING, barrier, wanted, pressed && liveness.allPrompt());
+        new ControlMessage.Steer(
+            pipeline,
+            number,
+            phase != Phase.DEPLOYING,
+            barrier,
+            wanted,
+            pressed && liveness.allPrompt());
     nodes.keySet().forEach(member -> context.env.send(member, steer));
   }
 

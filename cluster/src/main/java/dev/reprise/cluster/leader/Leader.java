@@ -1,8 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.reprise.store.Parallel;
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.cluster.leader.Attempt.Phase;
 import dev.reprise.protocol.BlockingJob;
@@ -15,6 +12,7 @@ import dev.reprise.protocol.Rest;
 import dev.reprise.protocol.Seating;
 import dev.reprise.protocol.Term;
 import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
@@ -28,6 +26,8 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

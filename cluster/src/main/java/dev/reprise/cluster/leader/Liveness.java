@@ -2,6 +2,7 @@ package dev.reprise.cluster.leader;
 
 import static dev.reprise.protocol.Context.LATE_MILLIS;
 import static dev.reprise.protocol.Context.SHORT_SILENCE_MILLIS;
+
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import java.util.LinkedHashMap;

@@ -17,20 +17,21 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gives the engine's deployments their code and their connections, and takes both back afterwards.
  */
 final class Deployer {
-  private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
+  /** Compiling a pipeline's code again would cost more than this wait. */
+  private static final long STOP_MILLIS = 1_000;
+
+  /** Long enough for a new leader to take over. */
+  private static final long KEPT_MILLIS = 8_000;
 
   private final Worker worker;
-  private final JarCache jars;
+  private final KeptCode code;
   private final KeptFootprints footprints;
   private final Transport transport;
-  private final Executor background;
 
   Deployer(
       Worker worker,
@@ -39,10 +40,9 @@ final class Deployer {
       Transport transport,
       Executor background) {
     this.worker = worker;
-    this.jars = jars;
+    this.code = new KeptCode(jars, background, STOP_MILLIS, KEPT_MILLIS);
     this.footprints = footprints;
     this.transport = transport;
-    this.background = background;
   }
 
   /**
@@ -71,7 +71,7 @@ final class Deployer {
       Consumer<Report> reports,
       Consumer<String> onLoss)
       throws IOException {
-    var loaded = new LoanedCode(jars, assignment.submission().code());
+    var loaded = code.take(assignment.submission().name(), assignment.submission().code());
     Exchange exchange = null;
     try {
       String attempt = assignment.submission().name() + "/" + assignment.attempt();
@@ -90,19 +90,13 @@ final class Deployer {
       if (exchange != null) {
         exchange.close();
       }
-      release(loaded);
+      code.discard(loaded);
       throw e;
     }
   }
 
-  private void release(LoanedCode loaded) {
-    background.execute(() -> {
-      try {
-        loaded.close();
-      } catch (IOException e) {
-        LOG.warn("Could not release a pipeline's code", e);
-      }
-    });
+  void close() {
+    code.close();
   }
 
   /** Only the control thread uses it. */
@@ -167,7 +161,7 @@ final class Deployer {
         closed = true;
         tasks.close();
         exchange.close();
-        release(loaded);
+        code.giveBack(assignment.submission().name(), loaded, tasks.stopped());
       }
     }
   }

@@ -396,6 +396,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       sayFarewell(members.join());
     }
     transport.close();
+    deployer.close();
     threads.shutdownNow();
     try {
       if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {

@@ -7,13 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * A pipeline's jar from the node's cache, in a class loader of its own. No two attempts share one,
- * since static fields would carry what a lost epoch wrote into the epoch that runs it again.
+ * A pipeline's jar from the node's cache, in a class loader of its own. It passes from one attempt
+ * to the next only through {@link KeptCode}, since static fields must not carry what a lost epoch
+ * wrote into the epoch that runs it again.
  */
 final class LoanedCode implements Closeable {
   final PipelineCode code;
   private final JarCache jars;
-  private final StoredObject jar;
+  final StoredObject jar;
   private final Path file;
 
   /** Blocks while the jar is fetched. */

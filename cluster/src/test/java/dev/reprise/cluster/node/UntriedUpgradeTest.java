@@ -1,12 +1,10 @@
 package dev.reprise.cluster.node;
 
-import java.time.Instant;
-import dev.reprise.client.CapturedMeanings;
-import dev.reprise.store.manifest.Epoch;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.Job;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Cookies;
@@ -15,11 +13,13 @@ import dev.reprise.cluster.pipelines.Daily;
 import dev.reprise.cluster.pipelines.Measuring;
 import dev.reprise.cluster.pipelines.Spelling;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.Capacity;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a pipeline does by itself about its load, and about nodes that are slow or silent. */
@@ -184,10 +184,11 @@ class AdaptingTest {
       int nodes, int parallelism, boolean isController) {
     startWithLeader(nodes, parallelism, isController);
     SimulatedNode leader = rig.leader("p");
+    long attempt = ledger.history().attempt();
     leader.pause();
 
     assertThat(rig.timeToResume(ledger)).isLessThan(3_000);
-    assertThat(ledger.history().attempt()).isEqualTo(2);
+    assertThat(ledger.history().attempt()).isEqualTo(attempt + 1);
     assertThat(ledger.history().nodes()).doesNotContain(leader.member.address());
   }
 

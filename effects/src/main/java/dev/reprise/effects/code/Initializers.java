@@ -43,7 +43,7 @@ final class Initializers {
       }
     }
     Label thrown = code.newBoundLabel();
-    code.invokestatic(INITIALIZING, "end", MTD_void).athrow();
+    code.invokestatic(INITIALIZING, "fail", MTD_void).athrow();
     code.exceptionCatchAll(start, thrown, thrown);
     MethodBodies.keepStackMaps(
         body,

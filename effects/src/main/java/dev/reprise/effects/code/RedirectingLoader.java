@@ -39,6 +39,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
           "dev.reprise.types.MapInKeyOrder$Mapping");
 
   private final Compartment compartment = new Compartment();
+  private final ReuseCheck reuse = new ReuseCheck(this);
   private final boolean confined;
 
   /** If {@code confined}, the classes can change nothing outside the process. */
@@ -61,6 +62,11 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   @Override
   public Compartment compartment() {
     return compartment;
+  }
+
+  /** Whether nothing could tell a node's classes from fresh ones. None of them may be running. */
+  public boolean isAsNew() {
+    return compartment.hasNeighbours && compartment.residue.isNone() && reuse.passes();
   }
 
   @Override
@@ -120,6 +126,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
           origin = URI.create(url.toString().replace(path, "")).toURL();
         }
         var source = new CodeSource(origin, (CodeSigner[]) null);
+        reuse.loaded(name);
         return defineClass(name, bytes, 0, bytes.length, source);
       }
     } catch (IOException e) {

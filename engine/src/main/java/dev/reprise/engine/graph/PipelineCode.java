@@ -113,7 +113,12 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
     return maySetDefaults;
   }
 
-  /** Loads the jar anew, as a node does for each attempt. The caller closes that copy. */
+  /** As {@link RedirectingLoader#isAsNew}. */
+  public boolean isAsNew() {
+    return loader.isAsNew();
+  }
+
+  /** Loads the jar anew, so that its static fields start afresh. The caller closes that copy. */
   public PipelineCode again() throws IOException {
     return load(jar, confined);
   }
