@@ -98,3 +98,9 @@ CREATE TABLE o LIKE t;
 INSERT INTO o /*+ OPTIONS('format' = 'csv', 'csv.field-delimiter' = '|') */ SELECT x.* FROM t /*+ OPTIONS('format' = 'csv') */ AS x;
 -- in: 1,b
 --> 1|b
+
+CREATE TABLE t (k INT, p DECIMAL(5, 2), ts TIMESTAMP(3)) WITH ('connector' = 'url', 'url' = 'own://t');
+CREATE TABLE o (k INT PRIMARY KEY NOT ENFORCED, p DECIMAL(9, 2), ts TIMESTAMP(3)) WITH ('connector' = 'url', 'url' = 'own://o');
+INSERT INTO o SELECT k, SUM(p), MAX(ts) FROM t GROUP BY k;
+-- in: {"k":1,"p":1.5,"ts":"2027-01-31T03:00:00"}
+--> {"k":1,"p":1.50,"ts":"2027-01-31T03:00:00"}

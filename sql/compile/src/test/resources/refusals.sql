@@ -90,7 +90,7 @@ CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), WATERMARK FOR a AS b);
 
 CREATE TABLE t (a INT) WITH ('connector' = 'jdbc');
 SELECT * FROM t;
---> line 2, column 30: the option 'connector' can't be 'jdbc'; it supports filesystem, kafka, upsert-kafka, datagen, print, blackhole
+--> line 2, column 30: the option 'connector' can't be 'jdbc'; it supports filesystem, kafka, upsert-kafka, url, datagen, print, blackhole
 
 CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'parquet');
 SELECT * FROM t;

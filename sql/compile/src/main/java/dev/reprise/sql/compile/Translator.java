@@ -88,9 +88,12 @@ final class Translator implements Translation {
         table.primaryKey().stream()
             .map(it -> table.written().indexOf(table.stored().get(it)))
             .toList();
-    boolean upserts = table.changes() == Table.Changes.UPSERTS;
+    boolean upserts = writer.takesUpserts();
     RowFlow rows = translate(query, upserts ? new TreeSet<>(key) : null, !writer.forgets());
-    if (rows.updates() && table.changes() == Table.Changes.INSERTS && !writer.forgets()) {
+    if (rows.updates()
+        && !upserts
+        && table.changes() == Table.Changes.INSERTS
+        && !writer.forgets()) {
       throw new SqlRefused(
           insert.place(),
           "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
@@ -292,6 +295,11 @@ final class Translator implements Translation {
     String name = operatorNames.take(frame.step.origin().owner(), "-" + kind);
     frame.operators.put(name, state);
     return JavaSource.quote(name);
+  }
+
+  @Override
+  public String lookupName(String table) {
+    return JavaSource.quote(operatorNames.take(table, ""));
   }
 
   @Override

@@ -38,6 +38,9 @@ public interface Translation {
    */
   String operator(String kind, String state);
 
+  /** Names a lookup in this table, and returns the name as a literal. */
+  String lookupName(String table);
+
   /** Gives a variable to the flow that this code makes. None of its columns has a role yet. */
   default RowFlow flow(RowClass row, String code) {
     return new RowFlow(local(code), row, Map.of(), null, false);

@@ -29,7 +29,8 @@ final class TemporalJoinTranslator {
   static RowFlow translate(PlanStep.TemporalJoin step, Translation t) {
     RowFlow left = t.translate(step.left());
     if (left.has(step.time(), TimeRole.PROCESSING_TIME)) {
-      return lookup(step, left, t);
+      RowFlow asked = LookupTranslator.translate(step, left, t);
+      return asked == null ? lookup(step, left, t) : asked;
     } else if (!left.has(step.time(), TimeRole.EVENT_TIME)) {
       throw left.noTime("FOR SYSTEM_TIME AS OF", step.time());
     } else if (left.updates()) {
@@ -93,11 +94,7 @@ final class TemporalJoinTranslator {
    * drop a version that is on time, if a newer one happened to arrive first.
    */
   private static RowFlow versions(PlanStep table, Set<Integer> key, Translation t) {
-    PlanStep.Calc calc =
-        table instanceof PlanStep.Calc it
-            ? it
-            : new PlanStep.Calc(
-                table.origin(), table, Rex.TRUE, Rex.columns(table.fields()), Calcs.names(table));
+    PlanStep.Calc calc = Calcs.asCalc(table);
     if (!(calc.input() instanceof PlanStep.Rank rank)
         || rank.last() != 1
         || rank.order().size() != 1

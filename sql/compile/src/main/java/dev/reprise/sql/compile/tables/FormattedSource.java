@@ -42,14 +42,14 @@ final class FormattedSource implements RecordSource {
   private final boolean whole;
 
   FormattedSource(
-      List<PlanStep.Scan> scans, TableOptions options, boolean kafka, Translation translation) {
+      List<PlanStep.Scan> scans,
+      TableOptions options,
+      TableConnector connector,
+      Translation translation) {
     this.table = scans.getFirst().table();
     this.translation = translation;
-    url =
-        kafka
-            ? TableUrls.kafkaInput(
-                options, translation.settings(), table.changes() == Table.Changes.UPSERTS)
-            : TableUrls.folderInput(options, translation.settings());
+    url = connector.input(table, options, translation.settings());
+    boolean kafka = connector.carries(options) == TableConnector.Carries.MESSAGES;
     topic = kafka ? options.required("topic") : null;
     scans.stream()
         .flatMap(it -> it.columns().stream())
@@ -59,7 +59,7 @@ final class FormattedSource implements RecordSource {
     rows =
         new WireRecord(
             translation.source(),
-            TableFormats.ofValues(options, translation),
+            TableFormats.ofValues(connector, options, translation),
             layout.value(),
             NeededFields.by(scans));
     boolean needsKeys =

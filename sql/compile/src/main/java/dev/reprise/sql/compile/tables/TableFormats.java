@@ -9,7 +9,11 @@ final class TableFormats {
   private TableFormats() {}
 
   /** The format of a table's values. */
-  static TableFormat ofValues(TableOptions options, Translation translation) {
+  static TableFormat ofValues(
+      TableConnector connector, TableOptions options, Translation translation) {
+    if (connector.carries(options) == TableConnector.Carries.ROWS) {
+      return new RowTableFormat(translation.source());
+    }
     return of(
         options.get("value.format") == null ? "format" : "value.format", options, translation);
   }

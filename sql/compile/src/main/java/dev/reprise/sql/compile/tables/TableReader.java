@@ -45,15 +45,11 @@ public final class TableReader {
             ? scans
             : PlanStep.concat(scans, List.of((PlanStep.Scan) time.inputs().getFirst()));
     TableOptions options = table.options();
-    String connector = TableUrls.connector(table, options);
+    TableConnector connector = TableConnectors.of(table, options);
     records =
-        switch (connector) {
-          case "datagen" -> new GeneratedSource(table, options, translation);
-          case "print", "blackhole" ->
-              throw options.refusal(
-                  "connector", "is '" + connector + "', so " + table.name() + " can't be read");
-          default -> new FormattedSource(all, options, connector.endsWith("kafka"), translation);
-        };
+        TableConnectors.nameOf(options).equals("datagen")
+            ? new GeneratedSource(table, options, translation)
+            : new FormattedSource(all, options, connector, translation);
     String future = options.flag("scan.allow-future-times") ? ".allowFutureTimes()" : "";
     options.refuseTheRest();
     variable =

@@ -21,21 +21,28 @@ public final class TableWriter {
   private final String name;
   private final Translation translation;
   private final TableOptions options;
-  private final String connector;
+  private final TableConnector connector;
 
   public TableWriter(String name, Table table, Translation translation) {
     this.table = table;
     this.name = JavaSource.quote(name);
     this.translation = translation;
     this.options = table.options();
-    this.connector = TableUrls.connector(table, options);
+    this.connector = TableConnectors.of(table, options);
   }
 
   /**
    * Whether nothing keeps the rows, so that a retraction need not match the row that it retracts.
    */
   public boolean forgets() {
-    return connector.equals("print") || connector.equals("blackhole");
+    return TableConnectors.nameOf(options).matches("print|blackhole");
+  }
+
+  /** Whether the table keeps only the latest row of each primary key. */
+  public boolean takesUpserts() {
+    return table.changes() == Table.Changes.UPSERTS
+        || (connector.carries(options) == TableConnector.Carries.ROWS
+            && !table.primaryKey().isEmpty());
   }
 
   /**
@@ -44,19 +51,21 @@ public final class TableWriter {
   public @Nullable String write(RowFlow given) {
     RowFlow rows = withoutNulls(given);
     String url =
-        switch (connector) {
+        switch (TableConnectors.nameOf(options)) {
           case "blackhole" -> {
             translation.statement(rows + ".filter(new Blackhole())");
             yield null;
           }
           case "print" -> print(rows);
-          case "filesystem" -> {
-            formatted(rows, false);
-            yield TableUrls.folderOutput(options);
-          }
           default -> {
-            formatted(rows, true);
-            yield TableUrls.kafkaOutput(options, rows.updates());
+            String output = connector.output(table, options, rows.updates());
+            TableConnector.Carries carries = connector.carries(options);
+            if (carries == TableConnector.Carries.ROWS) {
+              typed(rows);
+            } else {
+              formatted(rows, carries == TableConnector.Carries.MESSAGES);
+            }
+            yield output;
           }
         };
     options.refuseTheRest();
@@ -110,12 +119,35 @@ public final class TableWriter {
     return columns.stream().map(it -> rows.row().get("r", names.indexOf(it.name()))).toList();
   }
 
+  private void typed(RowFlow rows) {
+    MessageLayout layout = MessageLayout.of(table, options, false);
+    var _ = addressing(rows, layout, false); // Refuses metadata.
+    JavaSource source = translation.source();
+    var wire = new WireRecord(source, new RowTableFormat(source), layout.value(), NeededFields.ALL);
+    var format =
+        new StringBuilder(
+            "Format.rows(%s, (%s r) -> %s)"
+                .formatted(
+                    wire.row.token(), rows.row().name(), wire.write(values(rows, layout.value()))));
+    layout.value().forEach(it -> format.append(RowTableFormat.decimals(it.name(), it.type())));
+    if (takesUpserts()) {
+      List<String> key =
+          table.primaryKey().stream()
+              .map(it -> JavaSource.quote(table.stored().get(it).name().text()))
+              .toList();
+      format.append(
+          ".key(%s).deletedIf(r -> %s < 0)"
+              .formatted(JavaSource.list(key), rows.row().weight("r")));
+    }
+    translation.statement("%s.writeTo(%s, %s)".formatted(rows, name, format));
+  }
+
   private void formatted(RowFlow rows, boolean kafka) {
     MessageLayout layout = MessageLayout.of(table, options, kafka);
     var wire =
         new WireRecord(
             translation.source(),
-            TableFormats.ofValues(options, translation),
+            TableFormats.ofValues(connector, options, translation),
             layout.value(),
             NeededFields.ALL);
     RowClass type = wire.row;

@@ -22,6 +22,13 @@ public final class Calcs {
     return step.fields().stream().map(Field::name).toList();
   }
 
+  /** The step itself if it is one, and otherwise one that passes all its rows on. */
+  public static PlanStep.Calc asCalc(PlanStep step) {
+    return step instanceof PlanStep.Calc it
+        ? it
+        : new PlanStep.Calc(step.origin(), step, Rex.TRUE, Rex.columns(step.fields()), names(step));
+  }
+
   public static PlanStep filter(StepOrigin origin, PlanStep input, RexNode condition) {
     return of(origin, input, condition, Rex.columns(input.fields()), names(input));
   }

@@ -1,0 +1,42 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Finds a connector by its name. */
+final class TableConnectors {
+  private static final Map<String, TableConnector> ALL = new LinkedHashMap<>();
+
+  static {
+    ALL.put("filesystem", new FolderTables());
+    ALL.put("kafka", new KafkaTables());
+    ALL.put("upsert-kafka", new KafkaTables());
+    ALL.put("url", new UrlTables());
+    // These three are generated code, and need no URL.
+    for (String name : List.of("datagen", "print", "blackhole")) {
+      ALL.put(name, _ -> TableConnector.Carries.VALUES);
+    }
+  }
+
+  private TableConnectors() {}
+
+  static String nameOf(TableOptions options) {
+    options.required("connector");
+    return options.oneOf("connector", ALL.keySet().toArray(String[]::new));
+  }
+
+  static TableConnector of(Table table, TableOptions options) {
+    options.ignore("scan.parallelism", "sink.parallelism");
+    TableConnector connector = Objects.requireNonNull(ALL.get(nameOf(options)));
+    if (!table.definition().partitionedBy().isEmpty() && !connector.takesPartitions()) {
+      throw SqlRefused.unsupported(
+          table.definition().partitionedBy().getFirst().place(), "PARTITIONED BY");
+    }
+    return connector;
+  }
+}
