@@ -1,6 +1,7 @@
 package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.InputOrder;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.graph.ZoneHistory;
@@ -501,6 +502,7 @@ public final class ClusterClient implements AutoCloseable {
       if (isNew) {
         Dataflow.of(code.get(), job.parameters()).checkAsNew();
       }
+      Set<String> awaited = InputOrder.awaitedAmong(job.inputs());
       var here = new Connectors(job.name(), Connectors.class.getClassLoader());
       Plan plan =
           Planner.plan(
@@ -513,8 +515,10 @@ public final class ClusterClient implements AutoCloseable {
                   known.containsKey(name)
                       ? known.get(name)
                       : Connectors.isFolder(url)
-                          ? Planner.partitions(here, name, url)
-                          : EndpointSurvey.ofInput(job.name(), jar.get(), name, url).ask(this));
+                          ? Planner.partitions(here, name, url, awaited.contains(name))
+                          : EndpointSurvey.ofInput(
+                                  job.name(), jar.get(), name, url, awaited.contains(name))
+                              .ask(this));
       for (var output : job.outputs().entrySet()) {
         if (!Connectors.isFolder(output.getValue())) {
           new EndpointSurvey(
@@ -523,7 +527,8 @@ public final class ClusterClient implements AutoCloseable {
                   false,
                   output.getKey(),
                   output.getValue(),
-                  plan.rowsOf(output.getKey()))
+                  plan.rowsOf(output.getKey()),
+                  false)
               .ask(this);
         }
       }

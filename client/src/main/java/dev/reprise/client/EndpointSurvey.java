@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * hold its secrets.
  *
  * @param rows an output's, if its records are rows
+ * @param awaited whether another input waits for the end of this one
  */
 public record EndpointSurvey(
     String pipeline,
@@ -21,15 +22,17 @@ public record EndpointSurvey(
     boolean input,
     String name,
     String url,
-    @Nullable OutputRows rows) {
+    @Nullable OutputRows rows,
+    boolean awaited) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '?';
 
   /** An input's partitions, or why the URL can't be used. */
   public record Answer(List<Plan.Partition> partitions, @Nullable String refusal) {}
 
-  static EndpointSurvey ofInput(String pipeline, StoredObject jar, String name, String url) {
-    return new EndpointSurvey(pipeline, jar, true, name, url, null);
+  static EndpointSurvey ofInput(
+      String pipeline, StoredObject jar, String name, String url, boolean awaited) {
+    return new EndpointSurvey(pipeline, jar, true, name, url, null, awaited);
   }
 
   /** The survey that a query is, or null. */

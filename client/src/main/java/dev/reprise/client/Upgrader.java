@@ -407,7 +407,9 @@ final class Upgrader {
         was = Objects.requireNonNull(start.version().submission().inputs().get(of));
       }
       new KafkaInputChange(of, was, is)
-          .check(input.getValue(), url -> EndpointSurvey.ofInput(name, code, of, url).ask(client));
+          .check(
+              input.getValue(),
+              url -> EndpointSurvey.ofInput(name, code, of, url, false).ask(client));
     }
     return known;
   }

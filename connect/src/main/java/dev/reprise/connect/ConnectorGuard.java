@@ -24,7 +24,7 @@ import java.util.concurrent.Callable;
 final class ConnectorGuard {
   private static final int MAX_CAUSES = 8;
   private static final Set<Class<?>> GUARDED_RESULTS =
-      Set.of(Source.Reader.class, Sink.Writer.class, Sink.Marks.class);
+      Set.of(Source.Reader.class, Source.Coordinator.class, Sink.Writer.class, Sink.Marks.class);
 
   private final ClassLoader loader;
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param idle {@code idle=30s}: a partition that has been caught up for so long stops holding the
  *     watermark back; null for {@code idle=never}
  */
-public record InputUrl(String url, long rate, @Nullable Duration idle) {
+public record InputUrl(String url, long rate, @Nullable Duration idle, InputOrder order) {
   private static final Duration DEFAULT_IDLE = Duration.ofMinutes(1);
 
   public static InputUrl parse(String url) {
@@ -19,10 +19,12 @@ public record InputUrl(String url, long rate, @Nullable Duration idle) {
     String rate = options.take("rate", "[1-9][0-9]{0,9}", "records a second");
     String idle =
         options.take("idle", "never|[0-9]{1,6}(ms|s|m|h)", "a time such as 30s or 5m, or never");
+    InputOrder order = InputOrder.take(options);
     return new InputUrl(
         options.rest(),
         rate == null ? 0 : Long.parseLong(rate),
-        idle == null ? DEFAULT_IDLE : duration(idle));
+        idle == null ? DEFAULT_IDLE : duration(idle),
+        order);
   }
 
   /**

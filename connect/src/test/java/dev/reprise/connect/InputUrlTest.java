@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InputUrlTest {
@@ -24,8 +25,10 @@ class InputUrlTest {
     assertThat(FolderUrl.parse(s3)).isEqualTo(new FolderUrl("s3://b/p?endpoint=http://h:1", false));
     assertThat(InputUrl.parse(s3).rate()).isEqualTo(5);
     assertThat(InputUrl.parse("k://t?idle=90s&a=b"))
-        .isEqualTo(new InputUrl("k://t?a=b", 0, Duration.ofSeconds(90)));
-    assertThat(InputUrl.parse("in?idle=never")).isEqualTo(new InputUrl("in", 0, null));
+        .isEqualTo(
+            new InputUrl("k://t?a=b", 0, Duration.ofSeconds(90), new InputOrder(List.of(), null)));
+    assertThat(InputUrl.parse("in?idle=never"))
+        .isEqualTo(new InputUrl("in", 0, null, new InputOrder(List.of(), null)));
   }
 
   @Test

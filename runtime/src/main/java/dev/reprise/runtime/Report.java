@@ -28,6 +28,9 @@ public sealed interface Report {
    */
   record Active(long epoch) implements Report {}
 
+  /** An input waits for the end of this epoch, so that should come soon. */
+  record BarrierWanted(long epoch) implements Report {}
+
   /** Every task here has reached the end of its input and fired its timers. */
   record Drained() implements Report {}
 

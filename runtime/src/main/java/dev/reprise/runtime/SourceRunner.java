@@ -5,6 +5,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
+import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.InputUrl;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.source.FolderSource;
@@ -24,6 +25,8 @@ import dev.reprise.engine.task.WatermarkUse;
 import dev.reprise.formats.SchemaRegistry;
 import dev.reprise.host.Background;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.InputProgress;
+import dev.reprise.store.manifest.CoordinatorState;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
@@ -40,6 +43,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -124,6 +128,13 @@ final class SourceRunner extends TaskRunner {
   @SuppressWarnings("NullAway.Init") // Likewise.
   private SourceIntake intake;
 
+  @SuppressWarnings("NullAway.Init") // Likewise.
+  private SourceCoordination coordination;
+
+  private long openEpoch;
+  private long hurriedEpoch;
+  private long inherited = Long.MIN_VALUE;
+
   /** {@code rank} is how many of the attempt's sources on this node come before it. */
   SourceRunner(RunningTasks owner, Plan.Task self, int rank) {
     super(owner, self);
@@ -164,8 +175,21 @@ final class SourceRunner extends TaskRunner {
         folder.forgetLost();
       }
     }
+    Map<String, String> inputs = owner.assignment.submission().inputs();
+    Set<String> awaited = InputOrder.awaitedAmong(inputs);
+    String name = self.operator().name();
+    if (awaited.contains(name)) {
+      InputOrder.checkAwaited(name, source);
+    }
+    openEpoch = owner.assignment.firstEpoch();
+    coordination =
+        new SourceCoordination(
+            name, input.order(), awaited.contains(name), source, self.index() == 0);
+    coordination.start(InputProgress.of(inputs, owner.assignment.restore()));
     patient =
         bounded
+            && awaited.isEmpty()
+            && !coordination.hasCoordinator()
             && dataflow.stages().stream()
                 .noneMatch(it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null)
             && othersAreBounded();
@@ -233,7 +257,7 @@ final class SourceRunner extends TaskRunner {
     for (var other : owner.assignment.submission().inputs().entrySet()) {
       if (!other.getKey().equals(self.operator().name())) {
         try (Source its = owner.connectors().source(other.getKey(), other.getValue())) {
-          if (!its.bounded()) {
+          if (!its.bounded() || its.coordinator() != null) {
             return false;
           }
         }
@@ -313,7 +337,10 @@ final class SourceRunner extends TaskRunner {
       readUntil = start + 3 * Math.min(System.nanoTime() - start, LONGEST_LISTING_NANOS);
       closed.put(barrier.epoch(), intake.cursors());
       seenFiles.endEpoch();
-      endEpoch(barrier);
+      coordination.atBarrier(barrier.inputs());
+      endEpoch(barrier.withoutInputs());
+      openEpoch = barrier.epoch() + 1;
+      hurry();
       return 0;
     }
     if (task.watermark() == Long.MAX_VALUE) {
@@ -322,6 +349,7 @@ final class SourceRunner extends TaskRunner {
       ended = true;
       return ENDED_POLL_NANOS;
     }
+    inheritWatermark();
     if (now - nextDiscoveryAt >= 0) {
       if (!bounded) {
         intake.discover();
@@ -331,6 +359,13 @@ final class SourceRunner extends TaskRunner {
       held = Objects.requireNonNull(source).holdUp().orElse(null);
       backlog = intake.backlog();
       nextDiscoveryAt = now + DISCOVERY_NANOS;
+    }
+    if (coordination.waits()) {
+      backlog = 0L;
+      caughtUpAt = now;
+      ranOutAt = now;
+      readAll = true;
+      return LONGEST_POLL_NANOS;
     }
     // An idle task still looks for records, or its consumers would not know that it has woken.
     if (shipper.paused() && !idle()) {
@@ -369,6 +404,22 @@ final class SourceRunner extends TaskRunner {
     }
     readAll = wait == 0;
     return readAll ? schedule.end(now) : wait;
+  }
+
+  private void inheritWatermark() {
+    if (coordination.inheritedWatermark() > inherited) {
+      inherited = coordination.inheritedWatermark();
+      task.positions().stream()
+          .filter(it -> it.watermark() < inherited && !it.idle())
+          .forEach(it -> intake.raise(it.partition(), inherited));
+    }
+  }
+
+  private void hurry() {
+    if (coordination.wantsBarrier() && hurriedEpoch < openEpoch) {
+      hurriedEpoch = openEpoch;
+      owner.report(new Report.BarrierWanted(openEpoch));
+    }
   }
 
   @Override
@@ -410,6 +461,10 @@ final class SourceRunner extends TaskRunner {
     SourceIntake.Read read = intake.read(partition, limit, now, task::passedOverAll);
     long count = task.outbox().events() - before;
     intake.counted(partition, count);
+    if (read.ended()) {
+      coordination.partitionEnded(task.watermark() == Long.MAX_VALUE);
+      hurry();
+    }
     rate.spend(count);
     schedule.read(partition, count, read.status() != Source.Status.MORE);
     lead.read(read.bytes(), task.watermark(), now, shipper.longestLingerNanos());
@@ -459,6 +514,11 @@ final class SourceRunner extends TaskRunner {
   @Override
   List<Position> positions() {
     return intake.withCursors(task.positions());
+  }
+
+  @Override
+  @Nullable CoordinatorState coordinatorState() {
+    return coordination.state();
   }
 
   @Override

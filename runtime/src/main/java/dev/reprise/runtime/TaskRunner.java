@@ -26,6 +26,7 @@ import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.CoordinatorState;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.LedgerSnapshot;
@@ -363,6 +364,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     long dropped = droppedBefore + task.outbox().droppedTimers();
     List<Position> positions = positions();
     List<FileRead> deleted = deletedFiles();
+    CoordinatorState coordinator = coordinatorState();
     long handled = task.outbox().events();
     long late = task.outbox().late();
     boolean done = task.emittedWatermark() == Long.MAX_VALUE;
@@ -391,7 +393,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         dropped,
                         List.of(),
                         idleUpTo,
-                        ledger.join().orElse(null)))
+                        ledger.join().orElse(null),
+                        coordinator))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     epoch = ended + 1;
@@ -446,6 +449,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return owner.assignment.restore().stream()
         .filter(snapshot -> snapshot.operator().equals(self.operator().name()))
         .toList();
+  }
+
+  @Nullable CoordinatorState coordinatorState() {
+    return null;
   }
 
   final String outputIds(int route) {

@@ -42,13 +42,16 @@ public interface Source extends Closeable {
     WAITING,
     /** It was lately seen to have no more. Only such a partition becomes idle. */
     CAUGHT_UP,
-    /** It will never have more. */
+    /**
+     * It will never have more. An unbounded source's partition is still read, and must say so
+     * again.
+     */
     ENDED,
     /** It was read to its end and then deleted. If its name comes back, that is a new partition. */
     GONE
   }
 
-  /** Takes what one read gives: either lines, once, or any number of messages. */
+  /** Takes what one read gives: lines, once; or any number of messages; or any number of rows. */
   interface Receiver {
     /** Whole lines of text. The array must stay as it is until the source is next called. */
     void lines(byte[] array, int from, int to);
@@ -77,6 +80,14 @@ public interface Source extends Closeable {
       return bytes;
     }
 
+    /**
+     * A row, with a value for each column as in {@link Row#values}. The pipeline reads it as a JSON
+     * object, so its class may have any of the columns. The list may be used again afterwards.
+     */
+    default void row(RowSchema schema, List<? extends @Nullable Object> values) {
+      throw new UnsupportedOperationException("this receiver takes no rows");
+    }
+
     /** What the format needs to decode this read's records, such as a header or a schema. */
     void context(byte[] context);
 
@@ -98,6 +109,47 @@ public interface Source extends Closeable {
     default OptionalLong backlog() {
       return OptionalLong.empty();
     }
+
+    /**
+     * Whether its records come roughly in order of time. If not, as in a table's snapshot, it holds
+     * the watermark back until it has ended, so that none of them is late. It is asked once.
+     */
+    default boolean isOrdered() {
+      return true;
+    }
+  }
+
+  /**
+   * Makes the decisions that concern all of a source's tasks, such as that a snapshot is whole and
+   * its log may be read. Its state is a text, which is empty at first and commits with the cursors.
+   * A reader that must wait for a decision returns {@link Status#WAITING}.
+   */
+  interface Coordinator {
+    /**
+     * Returns the next state, of at most 64 KiB and with no secret. One task calls this as each
+     * epoch ends. The result may be rolled back, so act on it only in {@link #committed}. Epochs
+     * end early after a partition has ended or the state has changed, so change it seldom.
+     *
+     * @param cursors where the last commit left every task's partitions
+     */
+    String advance(String state, Map<String, Cursor> cursors) throws IOException;
+
+    /**
+     * Gives each task the committed state: before it opens a partition, and after each change. Only
+     * a step back or a restore can undo it.
+     */
+    void committed(String state) throws IOException;
+
+    /**
+     * Whether that state says that an unbounded source has given all that it had at the start.
+     * Inputs that have {@code after=} wait for this.
+     */
+    boolean isLoaded(String state);
+  }
+
+  /** Null if the partitions have nothing to do with each other. */
+  default @Nullable Coordinator coordinator() {
+    return null;
   }
 
   /** Whether the input is the planned partitions up to their ends, after which it has ended. */

@@ -72,7 +72,11 @@ public sealed interface LogEntry {
       MORE,
       ENDED,
       IDLE,
-      GONE
+      GONE,
+      /** There are more, which may be older: these lines leave its watermark as it was. */
+      UNORDERED,
+      /** It has yet to be read, and its watermark rises to what {@code offset} holds. */
+      RAISED
     }
 
     /** Lines of a planned partition, which ends after them if they are the {@code last}. */
@@ -112,7 +116,14 @@ public sealed interface LogEntry {
     public Lines part(int from, long line, Bytes some, int[] places) {
       Bytes own = returns == null ? null : returnsAt(places, BitSet.valueOf(returns.toArray()));
       return new Lines(
-          partition, name, offset + from - lines.from(), line, Then.MORE, context, some, own);
+          partition,
+          name,
+          offset + from - lines.from(),
+          line,
+          then == Then.UNORDERED ? then : Then.MORE,
+          context,
+          some,
+          own);
     }
 
     private static Bytes returnsAt(int[] places, BitSet all) {

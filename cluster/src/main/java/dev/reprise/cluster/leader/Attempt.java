@@ -16,6 +16,7 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
@@ -70,6 +71,9 @@ final class Attempt {
 
   /** Above this load, each second for which live input waits takes long to work off. */
   private static final double PRESSED_LOAD = 0.3;
+
+  /** How long an epoch lasts if an input waits for its commit. */
+  private static final long HURRIED_EPOCH_MILLIS = 250;
 
   private static final long STUCK_MILLIS = 5_000;
   private static final String STOPPED = "it was stopped";
@@ -480,7 +484,8 @@ final class Attempt {
             openEpoch,
             last ? Set.of() : toRecord(openEpoch + 1),
             barrierHolds || retiring != null,
-            Standing.of(history.snapshots()));
+            Standing.of(history.snapshots()),
+            InputProgress.of(version.submission().inputs(), history.snapshots()));
     age.barrierSent(openEpoch++);
     closedStartWall = openedAtWall;
     openedAtWall = context.env.wallMillis();
@@ -574,6 +579,11 @@ final class Attempt {
         }
       }
       case Report.Active(long epoch) -> age.inputCame(epoch);
+      case Report.BarrierWanted(long epoch) -> {
+        if (epoch == openEpoch) {
+          endEpochWithin(HURRIED_EPOCH_MILLIS);
+        }
+      }
       case Report.Drained _ -> node.drained = true;
       case Report.Failed failed -> close(outcome(failed));
     }

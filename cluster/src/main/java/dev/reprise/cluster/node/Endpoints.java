@@ -156,7 +156,7 @@ final class Endpoints {
       Connectors connectors = connectors(loan, survey.pipeline());
       if (survey.input()) {
         return new EndpointSurvey.Answer(
-            Planner.partitions(connectors, survey.name(), survey.url()), null);
+            Planner.partitions(connectors, survey.name(), survey.url(), survey.awaited()), null);
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
         ConnectorSink.check(sink, survey.rows());

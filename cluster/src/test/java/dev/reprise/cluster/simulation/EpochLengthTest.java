@@ -44,6 +44,21 @@ class EpochLengthTest {
   }
 
   @Test
+  void epochsAreShortOnlyWhileAnInputWaitsForThem() {
+    Ledger ledger = start(30_000, 0.1, Retention.DEFAULT);
+    rig.world.inputWaits = true;
+    rig.timeUntil(() -> ledger.history().lastEpoch() == 1);
+    rig.time.run(2_000);
+    assertThat(ledger.history().lastEpoch()).isBetween(4L, 10L);
+
+    rig.world.inputWaits = false;
+    rig.time.run(2_000);
+    long last = ledger.history().lastEpoch();
+    rig.time.run(20_000);
+    assertThat(ledger.history().lastEpoch()).isEqualTo(last);
+  }
+
+  @Test
   void aLiveInputsEpochsGrowWithItsBacklog() {
     rig.world.behind = true;
     rig.world.live = true;

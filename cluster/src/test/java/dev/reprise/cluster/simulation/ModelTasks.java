@@ -15,12 +15,14 @@ import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.state.Runs;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.CoordinatorState;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Layout.Kind;
 import dev.reprise.store.manifest.Plan;
@@ -151,9 +153,40 @@ final class ModelTasks implements Deployment {
                 .anyMatch(it -> it.state() == Standing.State.IDLE && it.owedAfter() == epoch - 1),
         "a barrier says how the epoch before its own ended",
         barrier);
+    checkProgress(barrier);
     ledger.barrier(barrier.epoch());
     ledger.heldEpoch = barrier.holds() ? epoch : ledger.heldEpoch;
     align(barrier);
+  }
+
+  /** A coordinator's state names where it was decided, so that one which was rolled back shows. */
+  private static CoordinatorState coordinatorState(long epoch, long attempt) {
+    return new CoordinatorState(epoch + " " + attempt, false);
+  }
+
+  private void checkProgress(Barrier barrier) {
+    if (epoch == assignment.firstEpoch()) {
+      Violation.check(
+          barrier
+              .inputs()
+              .equals(InputProgress.of(assignment.submission().inputs(), assignment.restore())),
+          "an attempt's first barrier tells of the commit that it started from",
+          barrier);
+      return;
+    }
+    InputProgress told = barrier.inputs().get("read");
+    Violation.check(
+        ledger.history().lastEpoch() >= epoch - 1
+            || ledger.history().attempt() != assignment.attempt(),
+        "a coordinator's state is told only once it has committed",
+        barrier);
+    Violation.check(
+        told.coordinator().equals(coordinatorState(epoch - 1, assignment.attempt()))
+            && told.cursors().size() == PARTITIONS
+            && positions.entrySet().stream()
+                .allMatch(it -> told.cursors().get("p" + it.getKey()).offset() == it.getValue()),
+        "a barrier has the coordinator's last state, and every partition's cursor",
+        barrier);
   }
 
   @Override
@@ -256,6 +289,9 @@ final class ModelTasks implements Deployment {
     readAt = time.now();
     capture = barrier.captureNext();
     epoch++;
+    if (node.world.inputWaits) {
+      reports.accept(new Report.BarrierWanted(epoch));
+    }
     reportInput(epoch);
     tasks.stream()
         .filter(task ->
@@ -328,7 +364,8 @@ final class ModelTasks implements Deployment {
         0,
         null,
         isSource(task) || !owedResults ? null : epoch,
-        null);
+        null,
+        isSource(task) && task.index() == 0 ? coordinatorState(epoch, assignment.attempt()) : null);
   }
 
   private void copyEarly(Plan.Task task, List<StagedPart> before, StagedPart part, byte[] bytes) {

@@ -99,6 +99,10 @@ final class World {
 
   boolean live;
   boolean inputPaused;
+
+  /** Whether sources ask for each next barrier, as when one input waits for the end of another. */
+  boolean inputWaits;
+
   LongSupplier watermark = () -> 0;
 
   long captureDelayMillis = 30;

@@ -1,6 +1,7 @@
 package dev.reprise.connect.source;
 
 import dev.reprise.api.Message;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -21,11 +22,15 @@ final class Chunk implements Source.Receiver {
   private Bytes context = Bytes.EMPTY;
   private @Nullable Bytes returns;
   private long recordsBefore;
+  private boolean hasRows;
+  private @Nullable RowSchema rowSchema;
+  private RowLines rowLines = new RowLines(List.of());
 
   Chunk reset(long records) {
     messages.clear();
     lines = context = Bytes.EMPTY;
     returns = null;
+    hasRows = false;
     recordsBefore = records;
     return this;
   }
@@ -75,15 +80,31 @@ final class Chunk implements Source.Receiver {
     MessageFrame.write(offset, timestamp, key, headers, value, frames());
   }
 
+  @Override
+  @SuppressWarnings("ReferenceEquality") // An equal schema only costs a new writer.
+  public void row(RowSchema schema, List<? extends @Nullable Object> values) {
+    if (lines.length() > 0 || (!hasRows && messages.size() > 0)) {
+      throw mixed();
+    }
+    if (schema != rowSchema) {
+      rowSchema = schema;
+      rowLines = new RowLines(schema.columns());
+    }
+    hasRows = true;
+    rowLines.write(values, messages);
+    messages.writeByte('\n');
+  }
+
   private ByteWriter frames() {
-    if (lines.length() > 0) {
+    if (lines.length() > 0 || hasRows) {
       throw mixed();
     }
     return messages;
   }
 
   private static IllegalStateException mixed() {
-    return new IllegalStateException("one read may give lines once, or else messages");
+    return new IllegalStateException(
+        "one read may give lines once, or else messages, or else rows");
   }
 
   @Override

@@ -47,6 +47,9 @@ public final class SourceIntake {
     final int number;
     final String name;
     final Source.Reader reader;
+    final boolean ordered;
+    boolean ended;
+    @Nullable Status postponed;
     long lines;
     boolean idle;
     QuietTime quiet;
@@ -56,6 +59,15 @@ public final class SourceIntake {
       this.number = number;
       this.name = name;
       this.reader = reader;
+      this.ordered = reader.isOrdered();
+    }
+
+    /** One cause can't say both that its lines are unordered and that they are the last. */
+    Status read(int limit, Chunk into) throws IOException {
+      Status status = postponed == null ? reader.read(limit, into) : postponed;
+      boolean last = status == Status.ENDED || status == Status.GONE;
+      postponed = last && !ordered && into.lines().length() > 0 ? status : null;
+      return postponed == null ? status : Status.MORE;
     }
   }
 
@@ -323,8 +335,16 @@ public final class SourceIntake {
         : partition;
   }
 
-  /** What a read gave. */
-  public record Read(int bytes, Status status) {}
+  /** What a read gave, and whether it was the one that found its partition's end. */
+  public record Read(int bytes, Status status, boolean ended) {}
+
+  /** Raises the watermark of a partition that has yet to be read. */
+  public void raise(int partition, long watermark) {
+    Lane lane = lanes.get(partition);
+    if (lane != null && lane.lines == 0) {
+      pass(lane, watermark, Then.RAISED, Bytes.EMPTY, Bytes.EMPTY);
+    }
+  }
 
   /** Reads on in a partition, and passes on whatever came of it. */
   public Read read(int partition, int limit, long now) throws IOException {
@@ -336,10 +356,10 @@ public final class SourceIntake {
       throws IOException {
     Lane lane = lanes.get(partition);
     if (lane == null) {
-      return new Read(0, Status.GONE);
+      return new Read(0, Status.GONE, false);
     }
     long offset = lane.reader.cursor().offset();
-    Status status = lane.reader.read(limit, chunk.reset(lane.lines));
+    Status status = lane.read(limit, chunk.reset(lane.lines));
     Bytes lines = chunk.lines();
     boolean caughtUp = status != Status.MORE && status != Status.WAITING;
     boolean quiet = caughtUp && lines.length() == 0;
@@ -358,6 +378,9 @@ public final class SourceIntake {
     } else if (quiet && (status == Status.ENDED || lane.idle)) {
       then = Then.IDLE;
     }
+    if (lines.length() > 0 && !lane.ordered) {
+      then = Then.UNORDERED;
+    }
     if (lines.length() > 0 || then != (lane.idle ? Then.IDLE : Then.MORE)) {
       try {
         pass(lane, offset, then, chunk.context(), lines);
@@ -375,7 +398,9 @@ public final class SourceIntake {
     } else if (caughtUp && !bounded && then != Then.GONE) {
       rest(lane);
     }
-    return new Read(lines.length(), status);
+    boolean hadEnded = lane.ended;
+    lane.ended = status == Status.ENDED || status == Status.GONE;
+    return new Read(lines.length(), status, lane.ended && !hadEnded);
   }
 
   /** Records may be on their way after an outage, so its partition must be quiet all over again. */

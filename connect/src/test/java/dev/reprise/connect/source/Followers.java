@@ -140,6 +140,7 @@ final class Followers implements AutoCloseable {
                     0,
                     null,
                     null,
+                    null,
                     null))
             .toList();
     return this;
@@ -323,7 +324,8 @@ final class Followers implements AutoCloseable {
                 0,
                 null,
                 null,
-                intake.snapshotLedger(epoch).join().orElseThrow());
+                intake.snapshotLedger(epoch).join().orElseThrow(),
+                null);
         closed = output;
         output = new ArrayList<>();
       }

@@ -191,10 +191,12 @@ public final class SourceTask implements Task {
     decoder.begin(chunk.context(), bytes);
     in.reset(bytes.array(), bytes.from(), bytes.to());
     long eventsBefore = outbox.events();
-    readingAlone = watermarkDelay > 0 && isAlone(chunk.partition());
-    reached = handleLines(name, chunk, reached);
+    boolean ordered = chunk.then() != Then.UNORDERED;
+    long held = chunk.then() == Then.RAISED ? Math.max(reached, chunk.offset()) : reached;
+    readingAlone = ordered && watermarkDelay > 0 && isAlone(chunk.partition());
+    reached = handleLines(name, chunk, held);
     readingAlone = false;
-    highest = Math.max(highest, EndOfInput.last(reached));
+    highest = Math.max(highest, EndOfInput.last(ordered ? reached : held));
     decoder.end();
     long line = chunk.firstLine() + outbox.events() - eventsBefore;
     moveTo(
@@ -204,7 +206,7 @@ public final class SourceTask implements Task {
             chunk.offset() + bytes.length(),
             null,
             line - 1,
-            chunk.then() == Then.ENDED ? Long.MAX_VALUE : reached,
+            chunk.then() == Then.ENDED ? Long.MAX_VALUE : ordered ? reached : held,
             chunk.then() == Then.IDLE || chunk.then() == Then.GONE));
     raiseWatermark();
     if (chunk.then() == Then.GONE) {
@@ -283,7 +285,7 @@ public final class SourceTask implements Task {
   }
 
   private void checkLeap(LogEntry.Lines chunk, long reached, long allowed) {
-    if (futureTimes != null) {
+    if (futureTimes != null && chunk.then() != Then.UNORDERED) {
       long time = allowed + watermarkDelay;
       long from = precedent(chunk, reached);
       if (from != reached
@@ -310,7 +312,7 @@ public final class SourceTask implements Task {
   }
 
   private void doubtFirst(LogEntry.Lines chunk, int start, long line, long time) {
-    if (futureTimes != null && futureTimes.isAhead(time)) {
+    if (futureTimes != null && chunk.then() != Then.UNORDERED && futureTimes.isAhead(time)) {
       Bytes own = Bytes.of(new Bytes(in.array(), start, in.position()).toArray());
       doubted.put(chunk.partition(), new Doubted(chunk.part(start, line, own), time));
     }

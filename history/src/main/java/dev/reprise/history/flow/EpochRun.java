@@ -63,6 +63,7 @@ record EpochRun(
             0,
             null,
             idleUpTo,
+            null,
             null));
   }
 

@@ -293,7 +293,8 @@ final class SourceRun extends TaskRun {
             0,
             was.forgotten(),
             null,
-            was.ledger()));
+            was.ledger(),
+            was.coordinator()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.reprise.runtime.planning;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
@@ -41,7 +42,8 @@ public final class Planner {
         inputs,
         outputs,
         parallelism,
-        (name, url) -> partitions(connectors, name, url));
+        (name, url) ->
+            partitions(connectors, name, url, InputOrder.awaitedAmong(inputs).contains(name)));
   }
 
   /**
@@ -68,6 +70,7 @@ public final class Planner {
     }
     checkBound("--in", reads, inputs.keySet());
     checkBound("--out", writes, outputs.keySet());
+    InputOrder.check(inputs);
     Map<String, List<Plan.Partition>> partitions = new HashMap<>();
     for (var input : inputs.entrySet()) {
       partitions.put(input.getKey(), surveyor.partitions(input.getKey(), input.getValue()));
@@ -83,9 +86,13 @@ public final class Planner {
     }
   }
 
-  public static List<Plan.Partition> partitions(Connectors connectors, String name, String url)
-      throws IOException {
+  /** Plans an input. {@code awaited} says that another waits for its end. */
+  public static List<Plan.Partition> partitions(
+      Connectors connectors, String name, String url, boolean awaited) throws IOException {
     try (Source source = connectors.source(name, url)) {
+      if (awaited) {
+        InputOrder.checkAwaited(name, source);
+      }
       return source.plan().stream()
           .map(partition ->
               new Plan.Partition(

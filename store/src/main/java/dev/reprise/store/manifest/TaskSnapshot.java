@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param idleUpTo null unless its input is idle, and then the time after which it still owes
  *     results
  * @param ledger all that was read of a followed folder. Releases up to 0.4.0 kept none
+ * @param coordinator the state of a source's coordinator, in its first task
  */
 public record TaskSnapshot(
     String operator,
@@ -46,7 +47,8 @@ public record TaskSnapshot(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedTimers,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<StoredObject> forgotten,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long idleUpTo,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LedgerSnapshot ledger) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LedgerSnapshot ledger,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CoordinatorState coordinator) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
@@ -66,7 +68,7 @@ public record TaskSnapshot(
       boolean drained) {
     this(
         operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
-        null, 0, null, null, null);
+        null, 0, null, null, null, null);
   }
 
   @Override
@@ -111,7 +113,8 @@ public record TaskSnapshot(
         droppedTimers,
         forgotten,
         idleUpTo,
-        ledger);
+        ledger,
+        coordinator);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -136,7 +139,8 @@ public record TaskSnapshot(
         droppedTimers,
         forgotten,
         idleUpTo,
-        ledger);
+        ledger,
+        coordinator);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
@@ -156,7 +160,8 @@ public record TaskSnapshot(
         droppedTimers,
         forgotten,
         idleUpTo,
-        ledger);
+        ledger,
+        coordinator);
   }
 
   /** The same state in copies of its objects, as of an epoch in which the task did nothing. */
@@ -177,7 +182,8 @@ public record TaskSnapshot(
         0,
         forgotten().stream().map(copy).toList(),
         null,
-        ledger == null ? null : ledger.in(copy));
+        ledger == null ? null : ledger.in(copy),
+        coordinator);
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */

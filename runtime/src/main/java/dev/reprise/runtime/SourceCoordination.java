@@ -1,0 +1,116 @@
+package dev.reprise.runtime;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.connect.InputOrder;
+import dev.reprise.runtime.exchange.InputProgress;
+import dev.reprise.store.manifest.CoordinatorState;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a source's task makes of the last commit: whether its input's turn has come, and what its
+ * coordinator has decided. Both rest on commits alone, so no rollback can undo them.
+ */
+final class SourceCoordination {
+  private static final int MOST_STATE_CHARS = 64 << 10;
+
+  private final String input;
+  private final InputOrder order;
+  private final boolean awaited;
+  private final Source.@Nullable Coordinator coordinator;
+  private final boolean bounded;
+  private final boolean decides;
+
+  private boolean waits;
+  private long inherited = Long.MIN_VALUE;
+  private @Nullable String committed;
+  private String decided = "";
+
+  /** How many of the next barriers something waits for. */
+  private int barriersWanted;
+
+  /**
+   * Makes one task's.
+   *
+   * @param awaited whether another input waits for this one
+   * @param decides whether it is the one task that advances the coordinator
+   */
+  SourceCoordination(
+      String input, InputOrder order, boolean awaited, Source source, boolean decides) {
+    this.input = input;
+    this.order = order;
+    this.awaited = awaited;
+    this.coordinator = source.coordinator();
+    this.bounded = source.bounded();
+    this.decides = decides;
+  }
+
+  /** Takes the commit that the attempt starts from. */
+  void start(Map<String, InputProgress> commit) throws IOException {
+    take(commit);
+    // The last attempt may have died before its coordinator heard of that commit.
+    barriersWanted = coordinator != null && decides && commit.containsKey(input) ? 2 : 0;
+  }
+
+  /** Takes the commit before a barrier, as the task is about to pass that. */
+  void atBarrier(Map<String, InputProgress> commit) throws IOException {
+    take(commit);
+    barriersWanted = Math.max(0, barriersWanted - 1);
+    InputProgress own = commit.get(input);
+    if (coordinator != null && decides && own != null && own.coordinator() != null) {
+      decided = coordinator.advance(decided, own.cursors());
+      if (decided.length() > MOST_STATE_CHARS) {
+        throw new IOException(
+            "the coordinator of input '%s' has %d characters of state, and the limit is %d"
+                .formatted(input, decided.length(), MOST_STATE_CHARS));
+      }
+      barriersWanted = Math.max(barriersWanted, decided.equals(committed) ? 0 : 1);
+    }
+  }
+
+  private void take(Map<String, InputProgress> commit) throws IOException {
+    waits =
+        order.awaited().stream().map(commit::get).anyMatch(it -> it == null || !it.mayBeFollowed());
+    InputProgress continued = order.continues() == null ? null : commit.get(order.continues());
+    inherited = continued == null ? Long.MIN_VALUE : continued.watermark();
+    InputProgress own = commit.get(input);
+    decided = own == null || own.coordinator() == null ? "" : own.coordinator().text();
+    if (coordinator != null && !decided.equals(committed)) {
+      committed = decided;
+      coordinator.committed(decided);
+    }
+  }
+
+  /** Whether an input that comes before this one has yet to end. */
+  boolean waits() {
+    return waits;
+  }
+
+  /** The committed watermark of the input that this one continues. */
+  long inheritedWatermark() {
+    return inherited;
+  }
+
+  /** The coordinator's state, if this task's snapshot is to keep it. */
+  @Nullable CoordinatorState state() {
+    return coordinator != null && decides
+        ? new CoordinatorState(decided, !bounded && coordinator.isLoaded(decided))
+        : null;
+  }
+
+  /** One barrier commits that end, and the next one tells of it. */
+  void partitionEnded(boolean wasTheLast) {
+    if (coordinator != null || (awaited && wasTheLast)) {
+      barriersWanted = 2;
+    }
+  }
+
+  boolean wantsBarrier() {
+    return barriersWanted > 0;
+  }
+
+  boolean hasCoordinator() {
+    return coordinator != null;
+  }
+}
