@@ -345,6 +345,7 @@
       <id>peers</id>
       <modules>
         <module>bench/peers</module>
+        <module>bench/postgres</module>
         <module>bench/codecs</module>
         <module>bench/types</module>
         <module>bench/stores</module>
