@@ -104,3 +104,12 @@ CREATE TABLE o (k INT PRIMARY KEY NOT ENFORCED, p DECIMAL(9, 2), ts TIMESTAMP(3)
 INSERT INTO o SELECT k, SUM(p), MAX(ts) FROM t GROUP BY k;
 -- in: {"k":1,"p":1.5,"ts":"2027-01-31T03:00:00"}
 --> {"k":1,"p":1.50,"ts":"2027-01-31T03:00:00"}
+
+CREATE TABLE t (price DECIMAL(10, 2), rate DECIMAL(5, 2), d DATE, slot TIME(3), placed TIMESTAMP(6), paid TIMESTAMP(3), sent TIMESTAMP_LTZ(3))
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json',
+  'debezium-json.decimal.handling.mode' = 'precise', 'debezium-json.time.precision.mode' = 'adaptive_time_microseconds');
+SELECT * FROM t;
+-- in: {"after":{"price":"z8c=","rate":{"scale":1,"value":"Dw=="},"d":20849,"slot":1002000,"placed":1801364400000002,"paid":1801364400003,"sent":"2027-01-31T03:00:00Z"},"op":"c"}
+-- in: {"after":{"price":"1234"},"op":"c"}
+--> [-123.45, 1.50, 2027-01-31, 00:00:01.002, 2027-01-31 03:00:00.000002, 2027-01-31 03:00:00.003, 2027-01-31 03:00:00.000]
+--> [-26588.24, null, null, null, null, null, null]

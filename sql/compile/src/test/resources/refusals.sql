@@ -88,9 +88,9 @@ CREATE TABLE t (a BIGINT, WATERMARK FOR a AS a);
 CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), WATERMARK FOR a AS b);
 --> line 2, column 68: a WATERMARK other than a less a constant INTERVAL is not supported
 
-CREATE TABLE t (a INT) WITH ('connector' = 'jdbc');
+CREATE TABLE t (a INT) WITH ('connector' = 'hbase');
 SELECT * FROM t;
---> line 2, column 30: the option 'connector' can't be 'jdbc'; it supports filesystem, kafka, upsert-kafka, url, datagen, print, blackhole
+--> line 2, column 30: the option 'connector' can't be 'hbase'; it supports filesystem, kafka, upsert-kafka, jdbc, postgres-cdc, url, datagen, print, blackhole
 
 CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'parquet');
 SELECT * FROM t;
@@ -129,3 +129,19 @@ SELECT FLOOR(ts TO DOW) FROM orders;
 
 SELECT CEIL(ts TO MICROSECOND) FROM orders;
 --> line 2, column 8: CEIL to MICROSECOND is not supported
+
+CREATE TABLE o (id BIGINT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://db/shop', 'table-name' = 'o', 'password' = 'plain');
+INSERT INTO o SELECT id FROM orders;
+--> line 2, column 113: the option 'password' must be ${secret:NAME}, which names one that the nodes hold
+
+CREATE TABLE o (id BIGINT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://db/shop?password=plain', 'table-name' = 'o');
+INSERT INTO o SELECT id FROM orders;
+--> line 2, column 56: the option 'url' must give its password as ${secret:NAME}
+
+CREATE TABLE o (id BIGINT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:mysql://db/shop', 'table-name' = 'o');
+INSERT INTO o SELECT id FROM orders;
+--> line 2, column 56: the option 'url' must be such as jdbc:postgresql://HOST:PORT/DATABASE
+
+CREATE TABLE t (id BIGINT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://db/shop', 'table-name' = 't');
+SELECT * FROM t;
+--> line 2, column 34: the option 'connector' is 'jdbc', so t can't be scanned; look it up FOR SYSTEM_TIME AS OF a PROCTIME(), or use 'postgres-cdc'

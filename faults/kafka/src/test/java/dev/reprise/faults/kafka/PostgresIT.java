@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,6 +114,78 @@ class PostgresIT {
     assertThat(rig.cluster.cli().run("audit", "accounts").out()).contains(" 0 diverged");
     assertThat(new Manifest(rig.cluster.store(), "accounts").read().versions().toString())
         .doesNotContain(PASSWORD);
+  }
+
+  @Test
+  void theGuideFromKafkaToPostgresWorks() throws Exception {
+    List<String> blocks = follow("kafka-to-postgres.md", "totals", "payments");
+    String totals = "SELECT card, spent, last_paid FROM totals ORDER BY card";
+    awaitRows(totals, blocks.get(3).split("\n", 0));
+
+    rig.client.stop("totals");
+    assertThat(
+            reprise(
+                "trace",
+                "totals",
+                sql("SELECT reprise_id FROM totals WHERE card = 'a'").getFirst()))
+        .contains("0.25");
+    Path fixed =
+        Files.writeString(
+            dir.resolve("fixed.sql"),
+            blocks.get(1).replace("FROM payments", "FROM payments WHERE amount <> 3"));
+    reprise(
+        "repair",
+        "totals",
+        "--code",
+        fixed,
+        "--from-epoch=1",
+        "--apply",
+        "-o",
+        dir.resolve("fixed"));
+    awaitRows(totals, "a|12.75|2027-01-31 09:02:00.5");
+  }
+
+  @Test
+  void theGuideToChangeStreamsWorksThroughAKill() throws Exception {
+    List<String> blocks = follow("change-streams.md", "enriched", "orders");
+    awaitRows("TABLE enriched ORDER BY id", blocks.get(3).split("\n", 0));
+    rig.restartNode();
+    sql(blocks.get(4));
+    awaitRows("TABLE enriched ORDER BY id", blocks.get(5).split("\n", 0));
+    rig.client.stop("enriched");
+    assertThat(rig.cluster.cli().run("audit", "enriched").out()).contains(" 0 diverged");
+  }
+
+  /**
+   * Makes a guide's tables, submits its script and sends its input. Returns all its blocks of data.
+   */
+  private static List<String> follow(String guide, String name, String topic) throws Exception {
+    String text =
+        Files.readString(Path.of("../../docs/guides", guide))
+            .replace("localhost:9092", "BROKER")
+            .replace("5432", "" + server.port())
+            .replace("BROKER", rig.broker.address())
+            .replace("localhost", "127.0.0.1")
+            .replace("shop", "postgres");
+    List<String> blocks =
+        Pattern.compile("(?s)```(?:sql|json|text)\n(.*?)```")
+            .matcher(text)
+            .results()
+            .map(it -> it.group(1))
+            .toList();
+    sql(blocks.get(0));
+    rig.kafka.create(topic, 1);
+    for (String line : blocks.get(2).lines().toList()) {
+      send(topic, line);
+    }
+    reprise(
+        "submit",
+        Files.writeString(dir.resolve(name + ".sql"), blocks.get(1)),
+        "--name",
+        name,
+        "--parallelism=2",
+        "--freshness=2s");
+    return blocks;
   }
 
   private static String url(String table) {

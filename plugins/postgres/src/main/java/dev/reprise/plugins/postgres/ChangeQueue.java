@@ -27,6 +27,7 @@ final class ChangeQueue implements Source.Reader {
     }
   }
 
+  final boolean ofRows;
   private final Queue<Item> items = new ConcurrentLinkedQueue<>();
   private final Semaphore room = new Semaphore(MOST_BYTES);
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
@@ -39,7 +40,9 @@ final class ChangeQueue implements Source.Reader {
   /** What ended the reading for good. The task gets it after all the lines. */
   volatile @Nullable Throwable failure;
 
-  ChangeQueue(ChangePosition start) {
+  /** {@code ofRows} says that it ends with the table's rows, and does not have the log. */
+  ChangeQueue(ChangePosition start, boolean ofRows) {
+    this.ofRows = ofRows;
     added = () -> start;
     taken = added;
   }
@@ -79,9 +82,17 @@ final class ChangeQueue implements Source.Reader {
     if (lines.size() > 0) {
       into.lines(lines.toByteArray(), 0, lines.size());
     }
+    if (ofRows && items.isEmpty() && !taken.get().copying()) {
+      return Source.Status.ENDED;
+    }
     return !items.isEmpty()
         ? Source.Status.MORE
         : caughtUp ? Source.Status.CAUGHT_UP : Source.Status.WAITING;
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return !ofRows;
   }
 
   @Override

@@ -7,17 +7,25 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 
-/** One partition, which has a table's rows and then its changes. See {@link ChangePosition}. */
+/**
+ * Two partitions: a table's rows, and once those have committed, its changes. See {@link
+ * ChangePosition}.
+ */
 final class ChangeSource implements Source {
+  private static final String ROWS = "rows";
+  private static final String CHANGES = "changes";
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final Map<String, String> FOR_REPLICATION =
       Map.of(
@@ -29,7 +37,10 @@ final class ChangeSource implements Source {
   private final boolean ignoresTruncation;
   private final AtomicLong committed = new AtomicLong();
   private volatile @Nullable String holdUp;
-  private @Nullable Thread reading;
+  private final List<Thread> reading = new ArrayList<>();
+
+  /** Where the rows ended, and so where the changes begin. */
+  private final CompletableFuture<ChangePosition> handOver = new CompletableFuture<>();
 
   ChangeSource(Address address) {
     url = new TableUrl(address, "slot", "publication", "snapshot", "truncate");
@@ -75,22 +86,62 @@ final class ChangeSource implements Source {
     } catch (SQLException e) {
       throw url.failure(e);
     }
-    return List.of(new Partition("changes", Cursor.START, Long.MAX_VALUE));
+    return Stream.of(ROWS, CHANGES)
+        .map(it -> new Partition(it, Cursor.START, Long.MAX_VALUE))
+        .toList();
+  }
+
+  /** Its state is the last cursor of the rows, once they have all been read. */
+  @Override
+  public Coordinator coordinator() {
+    return new Coordinator() {
+      @Override
+      public String advance(String state, Map<String, Cursor> cursors) {
+        Cursor rows = cursors.getOrDefault(ROWS, Cursor.START);
+        return ChangePosition.of(rows).copying() ? state : rows.offset() + " " + rows.note();
+      }
+
+      @Override
+      public boolean isLoaded(String state) {
+        return !state.isEmpty();
+      }
+
+      @Override
+      public void committed(String state) {
+        if (isLoaded(state)) {
+          String[] parts = state.split(" ", 2);
+          handOver.complete(ChangePosition.of(new Cursor(Long.parseLong(parts[0]), parts[1])));
+        }
+      }
+    };
   }
 
   @Override
   public Reader open(Partition partition, Cursor from) {
-    var queue = new ChangeQueue(ChangePosition.of(from));
-    reading = Thread.ofVirtual().name("changes of " + url.table).start(() -> keepReading(queue));
+    var queue = new ChangeQueue(ChangePosition.of(from), partition.name().equals(ROWS));
+    reading.add(
+        Thread.ofVirtual()
+            .name(partition.name() + " of " + url.table)
+            .start(() -> keepReading(queue)));
     return queue;
   }
 
   /** A server that is away holds up this input, and does not fail the pipeline. */
   private void keepReading(ChangeQueue queue) {
     try {
-      while (true) {
+      if (!queue.ofRows && queue.end().isStart()) {
+        ChangePosition start = handOver.get();
+        queue.offer(new byte[0], () -> start);
+      }
+      while (!queue.ofRows || queue.end().copying()) {
         try (Connection control = connect(url, Map.of())) {
-          read(control, queue);
+          PostgresTable table = PostgresTable.read(control, url.table);
+          slot.publish(control, table, queue.end().isStart());
+          if (queue.ofRows) {
+            readRows(control, table, queue);
+          } else {
+            readLog(control, table, queue);
+          }
         } catch (SQLException e) {
           queue.caughtUpAt = Instant.MIN;
           holdUp = url.failure(e).getMessage();
@@ -102,11 +153,8 @@ final class ChangeSource implements Source {
     }
   }
 
-  private void read(Connection control, ChangeQueue queue)
+  private void readRows(Connection control, PostgresTable table, ChangeQueue queue)
       throws SQLException, InterruptedException {
-    PostgresTable table = PostgresTable.read(control, url.table);
-    PrimaryKey key = PrimaryKey.of(control, table);
-    slot.publish(control, table, queue.end().isStart());
     if (queue.end().isStart()) {
       var start = new ChangePosition(copies, slot.create(control), 0, 0, List.of());
       awaitOpenTransactions(control);
@@ -115,8 +163,15 @@ final class ChangeSource implements Source {
     slot.checkHolds(control, queue.end().lsn());
     if (queue.end().copying()) {
       holdUp = null;
-      new TableCopy(url, control, table, key, queue).run();
+      new TableCopy(url, control, table, PrimaryKey.of(control, table), queue).run();
     }
+    holdUp = null;
+  }
+
+  private void readLog(Connection control, PostgresTable table, ChangeQueue queue)
+      throws SQLException, InterruptedException {
+    PrimaryKey key = PrimaryKey.of(control, table);
+    slot.checkHolds(control, queue.end().lsn());
     slot.evictEarlierReader(control);
     try (Connection replication = connect(url, FOR_REPLICATION)) {
       var stream =
@@ -160,14 +215,12 @@ final class ChangeSource implements Source {
 
   @Override
   public void committed(Map<String, Cursor> cursors) {
-    cursors.values().forEach(it -> committed.accumulateAndGet(it.offset(), Math::max));
+    committed.accumulateAndGet(cursors.getOrDefault(CHANGES, Cursor.START).offset(), Math::max);
   }
 
   /** Interrupting a virtual thread also ends its wait for the network. */
   @Override
   public void close() {
-    if (reading != null) {
-      reading.interrupt();
-    }
+    reading.forEach(Thread::interrupt);
   }
 }

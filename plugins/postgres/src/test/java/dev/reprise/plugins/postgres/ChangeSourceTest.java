@@ -10,6 +10,7 @@ import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.fixtures.PostgresServer;
+import dev.reprise.junit.connectors.SourceKit;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,7 +81,11 @@ class ChangeSourceTest {
   private void open(Cursor from) throws IOException {
     close();
     source = newSource();
-    reader = source.open(new Source.Partition("changes", Cursor.START, 0), from);
+    reader = source.open(partition(ChangePosition.of(from).copying() ? "rows" : "changes"), from);
+  }
+
+  private static Source.Partition partition(String name) {
+    return new Source.Partition(name, Cursor.START, 0);
   }
 
   private Source.Status read(int limit) throws Exception {
@@ -113,7 +119,9 @@ class ChangeSourceTest {
                 return changes.size();
               }
             });
-    if (status != Source.Status.MORE) {
+    if (status == Source.Status.ENDED) {
+      reader = source.open(partition("changes"), reader.cursor());
+    } else if (status != Source.Status.MORE) {
       Thread.sleep(5);
     }
     return status;
@@ -136,7 +144,7 @@ class ChangeSourceTest {
         CREATE TABLE # (a text, b int, n int, PRIMARY KEY (b, a)); ALTER TABLE # REPLICA IDENTITY FULL;
         INSERT INTO # SELECT 'k /' || i % 3, i, 0 FROM generate_series(1, 300) i\
         """);
-    assertThat(newSource().plan()).hasSize(1);
+    assertThat(newSource().plan()).hasSize(2);
     var random = new Random(seed);
     var stop = new AtomicBoolean();
     try (var threads = Executors.newFixedThreadPool(2)) {
@@ -255,6 +263,22 @@ class ChangeSourceTest {
     assertThatIllegalArgumentException()
         .isThrownBy(newSource()::plan)
         .withMessageContaining("may be another pipeline's");
+  }
+
+  @Test
+  void itPassesTheKit() throws Exception {
+    sql(
+        "CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO #"
+            + " SELECT generate_series(0, 59)");
+    String line =
+        """
+        {"before":null,"after":{"id":%d},"op":"r","ts_ms":0,\
+        "source":{"ts_ms":0,"db":"postgres","schema":"public","table":"%s"}}\
+        """;
+    SourceKit.assertReadsOnce(
+        this::newSource,
+        IntStream.range(0, 60).mapToObj(id -> line.formatted(id, table)).toList(),
+        1);
   }
 
   @Test

@@ -22,7 +22,7 @@ final class DebeziumEnvelope {
   private static final RelDataType SOURCE =
       TypeParser.parse("ROW<ts_ms BIGINT, db STRING, schema STRING, table STRING>");
 
-  /** The fields that lead to each of Flink's metadata keys. */
+  /** The fields that lead to each of Flink's and Flink CDC's metadata keys. */
   private static final Map<String, String> METADATA =
       Map.of(
           "ingestion-timestamp",
@@ -34,6 +34,14 @@ final class DebeziumEnvelope {
           "source.schema",
           "source.schema",
           "source.table",
+          "source.table",
+          "op_ts",
+          "source.ts_ms",
+          "database_name",
+          "source.db",
+          "schema_name",
+          "source.schema",
+          "table_name",
           "source.table");
 
   final RowClass row;
@@ -81,7 +89,7 @@ final class DebeziumEnvelope {
 
   JavaValue metadata(String record, String key) {
     JavaValue value = get(record, requireNonNull(METADATA.get(key.replaceFirst("^value\\.", ""))));
-    return key.endsWith("timestamp")
+    return value.type().getSqlTypeName() == SqlTypeName.BIGINT
         ? source.strict(
             value,
             it ->

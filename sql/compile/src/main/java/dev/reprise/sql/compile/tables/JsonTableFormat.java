@@ -7,6 +7,8 @@ import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +19,17 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class JsonTableFormat implements TableFormat {
   private final TextValues texts;
   private final boolean inPayload;
+  private final DebeziumSpellings spellings;
 
   JsonTableFormat(TableOptions options, String prefix, Translation translation) {
     boolean sql =
         options.oneOf(prefix + "timestamp-format.standard", "SQL", "ISO-8601").equals("SQL");
     texts =
         new TextValues(translation, sql ? ' ' : 'T', options.flag(prefix + "ignore-parse-errors"));
+    spellings =
+        prefix.contains("debezium")
+            ? DebeziumSpellings.of(options, prefix)
+            : DebeziumSpellings.NONE;
     inPayload = prefix.contains("debezium") && options.flag(prefix + "schema-include");
     options.oneOf(prefix + "fail-on-missing-field", "false");
     options.oneOf(prefix + "encode.ignore-null-fields", "false");
@@ -41,6 +48,9 @@ final class JsonTableFormat implements TableFormat {
 
   @Override
   public RelDataType wireType(RelDataType scalar) {
+    if (spellings.cover(scalar)) {
+      return DebeziumSpellings.wireType(scalar);
+    }
     return isText(scalar) ? TextValues.STRING : scalar;
   }
 
@@ -50,7 +60,9 @@ final class JsonTableFormat implements TableFormat {
 
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
-    if (SqlTypeUtil.isDecimal(scalar)) {
+    if (spellings.cover(scalar)) {
+      return texts.read(wire, it -> spellings.decode(it, scalar));
+    } else if (SqlTypeUtil.isDecimal(scalar)) {
       return CastCode.fitted(wire, scalar);
     }
     return isText(scalar) ? texts.read(wire, scalar) : wire;
@@ -63,6 +75,9 @@ final class JsonTableFormat implements TableFormat {
 
   @Override
   public String writer(RowClass wire) {
+    if (!spellings.equals(DebeziumSpellings.NONE)) {
+      throw SqlRefused.unsupported(Place.UNKNOWN, "writing Debezium's own decimals and times");
+    }
     return "Format.json()";
   }
 

@@ -16,6 +16,8 @@ final class TableConnectors {
     ALL.put("filesystem", new FolderTables());
     ALL.put("kafka", new KafkaTables());
     ALL.put("upsert-kafka", new KafkaTables());
+    ALL.put("jdbc", new JdbcTables());
+    ALL.put("postgres-cdc", new PostgresCdcTables());
     ALL.put("url", new UrlTables());
     // These three are generated code, and need no URL.
     for (String name : List.of("datagen", "print", "blackhole")) {

@@ -83,6 +83,8 @@ public record Table(
     TableOptions options = options();
     if (options.get("connector", "").equalsIgnoreCase("upsert-kafka")) {
       return Changes.UPSERTS;
+    } else if (options.get("connector", "").equalsIgnoreCase("postgres-cdc")) {
+      return Changes.RETRACTIONS;
     }
     return options.get("format", options.get("value.format", "")).equalsIgnoreCase("debezium-json")
         ? Changes.RETRACTIONS
