@@ -76,10 +76,10 @@ public final class StandIn {
         stored instanceof TypeNode.Named named
             ? loader.standIn(named.target())
             : stored.type().raw();
-    to = new TransformMaker(loader, TransformMaker.Way.TO_STORE).of(graph.root);
-    toOutput = new TransformMaker(loader, TransformMaker.Way.TO_OUTPUT).of(graph.root);
-    from = new TransformMaker(loader, TransformMaker.Way.BACK).of(graph.root);
-    asCopy = new TransformMaker(loader, TransformMaker.Way.BACK_AS_COPY).of(graph.root);
+    to = new TransformMaker(loader, TransformMaker.Way.TO_STORE).of(graph.root).compiled();
+    toOutput = new TransformMaker(loader, TransformMaker.Way.TO_OUTPUT).of(graph.root).compiled();
+    from = new TransformMaker(loader, TransformMaker.Way.BACK).of(graph.root).compiled();
+    asCopy = new TransformMaker(loader, TransformMaker.Way.BACK_AS_COPY).of(graph.root).compiled();
     mutable = graph.isMutable();
   }
 

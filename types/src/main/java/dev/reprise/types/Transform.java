@@ -1,5 +1,10 @@
 package dev.reprise.types;
 
+import static java.util.Objects.requireNonNull;
+import java.lang.invoke.MethodHandles;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.UndeclaredThrowableException;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +27,20 @@ interface Transform {
 
   default Transform then(Transform next) {
     return new Both(this, next);
+  }
+
+  /** The same transform, as a {@link ConstantTransform}. */
+  default Transform compiled() throws ReflectiveOperationException {
+    try (InputStream template = Transform.class.getResourceAsStream("ConstantTransform.class")) {
+      return MethodHandles.lookup()
+          .defineHiddenClassWithClassData(requireNonNull(template).readAllBytes(), this, true)
+          .lookupClass()
+          .asSubclass(Transform.class)
+          .getDeclaredConstructor()
+          .newInstance();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   record ByHandle(MethodHandle handle) implements Transform {
