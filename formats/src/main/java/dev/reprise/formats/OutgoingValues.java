@@ -1,5 +1,6 @@
 package dev.reprise.formats;
 
+import dev.reprise.data.bytes.BufferView;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.ByteReader;
@@ -97,31 +98,36 @@ public final class OutgoingValues {
     return Shape.of(new Schema.Parser().parse(schema));
   }
 
-  private static Sink.Receiver finishing(
+  private static Sink.BufferReceiver finishing(
       String schema, byte[] prefix, @Nullable AvroCopier writer, Sink.Receiver receiver) {
     var text = new AsText(shape(schema));
     var canonical = new ByteWriter();
     var in = new ByteReader();
     var out = new ByteWriter();
-    return (id, staged) -> {
-      byte[] value = staged.value();
-      byte[] whole =
-          value != null && writer instanceof ProtobufWriter ? WholeMessages.in(value) : null;
+    var view = new BufferView();
+    return (id, timestamp, key, headers, staged) -> {
       out.clear();
       out.write(prefix);
-      if (whole != null) {
-        out.write(whole);
-        value = out.toArray();
-      } else if (value != null) {
-        canonical.clear();
-        text.parseJson(Bytes.of(value), writer == null ? out : canonical);
-        if (writer != null) {
+      if (staged != null) {
+        int start = staged.arrayOffset();
+        var json = new Bytes(staged.array(), start + staged.position(), start + staged.limit());
+        byte[] whole = writer instanceof ProtobufWriter ? WholeMessages.in(json.toArray()) : null;
+        if (whole != null) {
+          out.write(whole);
+        } else if (writer == null) {
+          text.parseJson(json, out);
+        } else {
+          canonical.clear();
+          text.parseJson(json, canonical);
           writer.copy(in.reset(canonical.array(), 0, canonical.size()), out, 0);
         }
-        value = out.toArray();
       }
-      var headers = prefix.length == 0 ? staged.headers() : withoutId(staged.headers());
-      receiver.accept(id, new Message(staged.key(), value, headers, staged.timestamp()));
+      receiver.accept(
+          id,
+          timestamp,
+          key,
+          prefix.length == 0 ? headers : withoutId(headers),
+          staged == null ? null : view.of(out));
     };
   }
 

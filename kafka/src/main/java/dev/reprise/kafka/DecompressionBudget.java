@@ -1,5 +1,6 @@
 package dev.reprise.kafka;
 
+import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
@@ -10,13 +11,26 @@ final class DecompressionBudget {
   private static final int MOST_KEPT_OPEN = 2;
   private static final int AHEAD_BYTES_IN_ALL = 16 << 20;
   private static final int LEAST_AHEAD_BYTES = 128 << 10;
+  private static final int WINDOW_BYTES = 32 << 10;
 
   final BufferSupplier buffers;
   private int partitions;
   private int keptOpen;
+  private byte @Nullable [] spareWindow;
 
   DecompressionBudget(BufferSupplier buffers) {
     this.buffers = buffers;
+  }
+
+  /** An array to decompress into. */
+  byte[] takeWindow() {
+    byte[] window = spareWindow == null ? new byte[WINDOW_BYTES] : spareWindow;
+    spareWindow = null;
+    return window;
+  }
+
+  void giveBack(byte[] window) {
+    spareWindow = window.length == WINDOW_BYTES ? window : spareWindow;
   }
 
   void addPartition() {

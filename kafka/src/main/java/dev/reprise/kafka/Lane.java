@@ -207,13 +207,27 @@ final class Lane implements AutoCloseable {
       }
       var partitioner = new LanePartitioner(id, output.epoch(), held.length);
       long[] skip = held.clone();
+      Sink.BufferReceiver adder =
+          (recordId, timestamp, key, headers, value) -> {
+            int partition = partitioner.next(key, value);
+            if (skip[partition]-- > 0) {
+              return;
+            }
+            ProducerBatch batch = batches.get(partition);
+            for (boolean full = roundBytes >= roundLimit; ; full = true) {
+              if (full) {
+                makeRoom();
+              }
+              long time = timestamp < 0 ? roundMillis : timestamp;
+              int bytes = batch.add(recordId, time, key, headers, value, batchLimit.bytes());
+              if (bytes > 0) {
+                roundBytes += bytes;
+                return;
+              }
+            }
+          };
       for (Sink.Part part : parts) {
-        part.readInto((recordId, message) -> {
-          int partition = partitioner.next(message);
-          if (skip[partition]-- <= 0) {
-            add(batches.get(partition), recordId.getBytes(UTF_8), message);
-          }
-        });
+        part.readInto(adder);
       }
       sendRound();
       if (open) {
@@ -223,25 +237,15 @@ final class Lane implements AutoCloseable {
       incumbent = committedBatches > 0 && !intents.markerLost() ? producer : null;
     }
 
-    private void add(ProducerBatch batch, byte[] recordId, Message message) throws IOException {
-      if (roundBytes >= roundLimit || !tryAdd(batch, recordId, message)) {
-        sendRound();
-        // Short transactions can't time out, however large the epoch.
-        if (open
-            && (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10
-                || batchLimit.wantsEarlyTrial(largest(producer.written()).getValue().bytes()))) {
-          commit();
-        }
-        tryAdd(batch, recordId, message);
+    /** Empties every batch. */
+    private void makeRoom() throws IOException {
+      sendRound();
+      // Short transactions can't time out, however large the epoch.
+      if (open
+          && (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10
+              || batchLimit.wantsEarlyTrial(largest(producer.written()).getValue().bytes()))) {
+        commit();
       }
-    }
-
-    /** Never false if the batch is empty. */
-    private boolean tryAdd(ProducerBatch batch, byte[] recordId, Message message) {
-      long timestamp = message.timestamp() < 0 ? roundMillis : message.timestamp();
-      int bytes = batch.add(recordId, message, timestamp, batchLimit.bytes());
-      roundBytes += bytes;
-      return bytes > 0;
     }
 
     private void sendRound() throws IOException {

@@ -1,5 +1,7 @@
 package dev.reprise.kafka;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import java.io.IOException;
@@ -27,20 +29,21 @@ final class LanePartitioner {
   static long[] count(String lane, Sink.Output output, int partitions) throws IOException {
     long[] counts = new long[partitions];
     var partitioner = new LanePartitioner(lane, output.epoch(), partitions);
+    Sink.BufferReceiver counter = (_, _, key, _, value) -> counts[partitioner.next(key, value)]++;
     for (Sink.Part part : output.parts()) {
-      part.readInto((_, message) -> counts[partitioner.next(message)]++);
+      part.readInto(counter);
     }
     return counts;
   }
 
-  int next(Message message) {
-    byte[] key = message.key();
+  int next(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
     if (key != null) {
-      return BuiltInPartitioner.partitionForKey(key, partitions);
+      var bytes = new byte[key.remaining()];
+      key.get(key.position(), bytes);
+      return BuiltInPartitioner.partitionForKey(bytes, partitions);
     }
     int partition = (int) (keylessBytes / RUN_BYTES % partitions);
-    byte[] value = message.value();
-    keylessBytes += RECORD_OVERHEAD + (value == null ? 0 : value.length);
+    keylessBytes += RECORD_OVERHEAD + (value == null ? 0 : value.remaining());
     return partition;
   }
 }

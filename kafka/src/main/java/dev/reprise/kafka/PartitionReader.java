@@ -65,12 +65,14 @@ final class PartitionReader implements Source.Reader {
   /** What goes back to the buffer once its last batch has been read. */
   private record Borrowed(ByteBuffer bytes, RecordBatch last) {}
 
+  private record Batch(RecordBatch head, ByteBuffer bytes) {}
+
   final TopicPartition partition;
   final Uuid topicId;
   private final Owner source;
   private final long stop;
   private final FetchBuffer fetchBuffer;
-  private final Deque<RecordBatch> batches = new ArrayDeque<>();
+  private final Deque<Batch> batches = new ArrayDeque<>();
   private final Queue<Borrowed> borrowed = new ArrayDeque<>();
   private @Nullable BatchRecords records;
   private long queuedBytes;
@@ -231,7 +233,7 @@ final class PartitionReader implements Source.Reader {
         Objects.requireNonNullElse(answer.abortedTransactions(), List.of()),
         now);
     if (batches.size() > before) {
-      borrowed.add(new Borrowed(copy, batches.getLast()));
+      borrowed.add(new Borrowed(copy, batches.getLast().head));
     }
   }
 
@@ -271,6 +273,7 @@ final class PartitionReader implements Source.Reader {
     var ahead = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
     ahead.addAll(aborted);
     Set<Long> aborting = new HashSet<>();
+    int at = 0;
     for (RecordBatch batch : fetched.batches()) {
       batch.ensureValid();
       while (!ahead.isEmpty() && ahead.element().firstOffset() <= batch.lastOffset()) {
@@ -283,9 +286,10 @@ final class PartitionReader implements Source.Reader {
           aborting.remove(batch.producerId());
         }
       } else if (!batch.isTransactional() || !aborting.contains(batch.producerId())) {
-        batches.add(batch);
+        batches.add(new Batch(batch, fetched.buffer().slice(at, batch.sizeInBytes())));
         queuedBytes += batch.sizeInBytes();
       }
+      at += batch.sizeInBytes();
       fetchedTo = Math.max(fetchedTo, Math.min(batch.nextOffset(), stop));
       fetchedLog = logOf(batch, fetchedLog);
       fetchedAt = movedAt = now;
@@ -334,33 +338,9 @@ final class PartitionReader implements Source.Reader {
     if (wantsMore()) {
       source.poll(batches.isEmpty() && expectsMore(now), now);
     }
-    for (int count = 0, bytes = 0; !batches.isEmpty(); ) {
-      if (records == null) {
-        records = new BatchRecords(batches.element(), source.decompression());
-      }
-      if (!records.hasNext()) {
-        records = null;
-        dropBatch();
-      } else if (count == limit || bytes >= READ_BYTES) {
-        records.pause();
-        movedAt = now;
-        return Status.MORE;
-      } else {
-        var record = records.next();
-        // A batch comes whole, even if it starts before the cursor or ends after the stop.
-        if (record.offset() >= offset && record.offset() < stop) {
-          into.message(
-              record.offset(),
-              record.timestamp(),
-              record.key(),
-              headers(record.headers()),
-              record.value());
-          offset = record.offset() + 1;
-          log = logOf(batches.element(), log);
-          count++;
-          bytes += record.sizeInBytes();
-        }
-      }
+    if (passRecords(limit, into)) {
+      movedAt = now;
+      return Status.MORE;
     }
     offset = fetchedTo;
     log = fetchedLog;
@@ -376,9 +356,38 @@ final class PartitionReader implements Source.Reader {
         : Status.WAITING;
   }
 
+  /** Returns whether it has left some for the next turn. */
+  private boolean passRecords(int limit, Source.Receiver into) throws IOException {
+    for (int count = 0, bytes = 0; !batches.isEmpty(); dropBatch()) {
+      Batch batch = batches.element();
+      if (records == null) {
+        records = new BatchRecords(batch.head, batch.bytes, source.decompression());
+      }
+      BatchRecords each = records;
+      CursorNote itsLog = logOf(batch.head, log);
+      while (each.hasNext()) {
+        if (count == limit || bytes >= READ_BYTES) {
+          each.pause();
+          return true;
+        }
+        long next = each.next();
+        // A batch comes whole, even if it starts before the cursor or ends after the stop.
+        if (next >= offset && next < stop) {
+          bytes += each.passTo(into);
+          offset = next + 1;
+          log = itsLog;
+          count++;
+        }
+      }
+      each.finish();
+      records = null;
+    }
+    return false;
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private void dropBatch() {
-    RecordBatch batch = batches.remove();
+    RecordBatch batch = batches.remove().head;
     queuedBytes -= batch.sizeInBytes();
     if (borrowed.element().last == batch) {
       fetchBuffer.giveBack(borrowed.remove().bytes);
@@ -389,11 +398,4 @@ final class PartitionReader implements Source.Reader {
     return fetchedTo < readable && now - movedAt < PATIENCE_NANOS;
   }
 
-  private static List<Message.Header> headers(Header[] all) {
-    List<Message.Header> headers = all.length == 0 ? List.of() : new ArrayList<>(all.length);
-    for (Header header : all) {
-      headers.add(new Message.Header(header.key(), header.value()));
-    }
-    return headers;
-  }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.kafka;
 
+import java.util.Arrays;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
@@ -21,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The next batch of one partition in a transaction, in Kafka's record format 2. */
 final class ProducerBatch {
-  private static final byte[] ID_HEADER = KafkaSink.ID_HEADER.getBytes(UTF_8);
+  private static final ByteBuffer ID_HEADER = ByteBuffer.wrap(KafkaSink.ID_HEADER.getBytes(UTF_8));
   private static final int FIRST_BYTES = 256;
 
   private final int keptBytes;
-  private ByteBufferOutputStream out = new ByteBufferOutputStream(FIRST_BYTES);
+  private byte[] out = new byte[FIRST_BYTES];
+  private int size = RECORD_BATCH_OVERHEAD;
   private int count;
   private long firstTimestamp;
   private long maxTimestamp;
@@ -33,7 +36,6 @@ final class ProducerBatch {
   /** A buffer that has grown past {@code keptBytes} is not used again. */
   ProducerBatch(int keptBytes) {
     this.keptBytes = keptBytes;
-    out.position(RECORD_BATCH_OVERHEAD);
   }
 
   boolean isEmpty() {
@@ -49,65 +51,97 @@ final class ProducerBatch {
    *
    * @return the bytes that it took, or 0
    */
-  int add(byte[] id, Message message, long timestamp, int maxBytes) {
+  int add(
+      ByteBuffer id,
+      long timestamp,
+      @Nullable ByteBuffer key,
+      List<Message.Header> headers,
+      @Nullable ByteBuffer value,
+      int maxBytes) {
     if (count == 0) {
       firstTimestamp = maxTimestamp = timestamp;
     }
-    int size = 1 + sizeOfVarlong(timestamp - firstTimestamp) + sizeOfVarint(count);
-    size += sizeOf(message.key()) + sizeOf(message.value());
-    size += sizeOfVarint(message.headers().size() + 1) + sizeOf(ID_HEADER) + sizeOf(id);
-    for (int i = 0; i < message.headers().size(); i++) {
-      Message.Header header = message.headers().get(i);
-      size += sizeOf(header.name().getBytes(UTF_8)) + sizeOf(header.value());
-    }
-    int whole = sizeOfVarint(size) + size;
-    if (count > 0 && out.position() + whole > maxBytes) {
+    int length = 1 + sizeOfVarlong(timestamp - firstTimestamp) + sizeOfVarint(count);
+    length += sizeOf(key) + sizeOf(value);
+    length += sizeOfVarint(headers.size() + 1) + sizeOf(ID_HEADER) + sizeOf(id);
+    length += headers.isEmpty() ? 0 : sizeOf(headers);
+    int whole = sizeOfVarint(length) + length;
+    if (count > 0 && size + whole > maxBytes) {
       return 0;
     }
-    if (out.remaining() < whole) {
-      out.ensureRemaining(Math.max(whole, out.position()));
+    if (out.length - size < whole) {
+      out = Arrays.copyOf(out, Math.max(size + whole, Math.min(2 * size, maxBytes)));
     }
-    ByteBuffer buffer = out.buffer();
-    writeVarint(size, buffer);
-    buffer.put((byte) 0);
-    writeVarlong(timestamp - firstTimestamp, buffer);
-    writeVarint(count++, buffer);
-    write(message.key(), buffer);
-    write(message.value(), buffer);
-    writeVarint(message.headers().size() + 1, buffer);
-    for (int i = 0; i < message.headers().size(); i++) {
-      write(message.headers().get(i).name().getBytes(UTF_8), buffer);
-      write(message.headers().get(i).value(), buffer);
+    writeNumber(length);
+    out[size++] = 0;
+    writeNumber(timestamp - firstTimestamp);
+    writeNumber(count++);
+    write(key);
+    write(value);
+    writeNumber(headers.size() + 1L);
+    if (!headers.isEmpty()) {
+      write(headers);
     }
-    write(ID_HEADER, buffer);
-    write(id, buffer);
+    write(ID_HEADER);
+    write(id);
     maxTimestamp = Math.max(maxTimestamp, timestamp);
     return whole;
   }
 
-  private static int sizeOf(byte @Nullable [] bytes) {
-    return bytes == null ? 1 : sizeOfVarint(bytes.length) + bytes.length;
+  private static int sizeOf(List<Message.Header> headers) {
+    int sum = 0;
+    for (Message.Header header : headers) {
+      sum += sizeOf(nameOf(header)) + sizeOf(valueOf(header));
+    }
+    return sum;
   }
 
-  private static void write(byte @Nullable [] bytes, ByteBuffer buffer) {
-    writeVarint(bytes == null ? -1 : bytes.length, buffer);
-    if (bytes != null) {
-      buffer.put(bytes);
+  private static int sizeOf(@Nullable ByteBuffer bytes) {
+    return bytes == null ? 1 : sizeOfVarint(bytes.remaining()) + bytes.remaining();
+  }
+
+  private void write(List<Message.Header> headers) {
+    for (Message.Header header : headers) {
+      write(nameOf(header));
+      write(valueOf(header));
     }
+  }
+
+  private void write(@Nullable ByteBuffer bytes) {
+    writeNumber(bytes == null ? -1 : bytes.remaining());
+    if (bytes != null) {
+      bytes.get(bytes.position(), out, size, bytes.remaining());
+      size += bytes.remaining();
+    }
+  }
+
+  private static ByteBuffer nameOf(Message.Header header) {
+    return ByteBuffer.wrap(header.name().getBytes(UTF_8));
+  }
+
+  private static @Nullable ByteBuffer valueOf(Message.Header header) {
+    byte[] value = header.value();
+    return value == null ? null : ByteBuffer.wrap(value);
+  }
+
+  /** Writes a zigzag varint. */
+  private void writeNumber(long number) {
+    long rest = (number << 1) ^ (number >> 63);
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      out[size++] = (byte) (rest | 0x80);
+    }
+    out[size++] = (byte) rest;
   }
 
   /** Ends the batch and starts the next. The result is valid until a record is added. */
   MemoryRecords take(long producerId, short producerEpoch, int sequence, Compression compression)
       throws IOException {
-    ByteBuffer bytes = out.buffer().duplicate().flip();
+    ByteBuffer bytes = ByteBuffer.wrap(out, 0, size);
     if (compression.type() != CompressionType.NONE) {
       var packed = new ByteBufferOutputStream(bytes.limit());
       packed.position(RECORD_BATCH_OVERHEAD);
       try (var packer = compression.wrapForOutput(packed, RecordBatch.MAGIC_VALUE_V2)) {
-        packer.write(
-            bytes.array(),
-            bytes.arrayOffset() + RECORD_BATCH_OVERHEAD,
-            bytes.limit() - RECORD_BATCH_OVERHEAD);
+        packer.write(out, RECORD_BATCH_OVERHEAD, size - RECORD_BATCH_OVERHEAD);
       }
       bytes = packed.buffer().flip();
     }
@@ -130,10 +164,10 @@ final class ProducerBatch {
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         count);
     count = 0;
-    if (out.buffer().capacity() > keptBytes) {
-      out = new ByteBufferOutputStream(FIRST_BYTES);
+    if (out.length > keptBytes) {
+      out = new byte[FIRST_BYTES];
     }
-    out.position(RECORD_BATCH_OVERHEAD);
+    size = RECORD_BATCH_OVERHEAD;
     return MemoryRecords.readableRecords(bytes.position(0));
   }
 }

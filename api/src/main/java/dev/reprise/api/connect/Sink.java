@@ -1,5 +1,7 @@
 package dev.reprise.api.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.ByteBuffer;
 import dev.reprise.api.Message;
 import java.io.Closeable;
 import java.io.IOException;
@@ -155,6 +157,44 @@ public interface Sink extends Closeable {
      *     {@code reprise fetch --output} takes it
      */
     void accept(String id, Message message) throws IOException;
+
+    /**
+     * As the other, with the id in UTF-8. Each buffer's remaining bytes last until it returns, and
+     * it leaves them and their positions as they are.
+     */
+    default void accept(
+        ByteBuffer id,
+        long timestamp,
+        @Nullable ByteBuffer key,
+        List<Message.Header> headers,
+        @Nullable ByteBuffer value)
+        throws IOException {
+      accept(
+          new String(Buffers.copy(id), UTF_8), Buffers.message(timestamp, key, headers, value));
+    }
+  }
+
+  /** A receiver that reads each record where it lies, which spares five objects for each. */
+  @FunctionalInterface
+  interface BufferReceiver extends Receiver {
+    @Override
+    void accept(
+        ByteBuffer id,
+        long timestamp,
+        @Nullable ByteBuffer key,
+        List<Message.Header> headers,
+        @Nullable ByteBuffer value)
+        throws IOException;
+
+    @Override
+    default void accept(String id, Message message) throws IOException {
+      accept(
+          ByteBuffer.wrap(id.getBytes(UTF_8)),
+          message.timestamp(),
+          Buffers.wrap(message.key()),
+          message.headers(),
+          Buffers.wrap(message.value()));
+    }
   }
 
   /** Sends one task's records as they are made, before they are committed. */

@@ -68,16 +68,7 @@ public interface Source extends Closeable {
         @Nullable ByteBuffer key,
         List<Message.Header> headers,
         @Nullable ByteBuffer value) {
-      message(offset, new Message(copy(key), copy(value), headers, timestamp));
-    }
-
-    private static byte @Nullable [] copy(@Nullable ByteBuffer buffer) {
-      if (buffer == null) {
-        return null;
-      }
-      var bytes = new byte[buffer.remaining()];
-      buffer.get(buffer.position(), bytes);
-      return bytes;
+      message(offset, Buffers.message(timestamp, key, headers, value));
     }
 
     /**

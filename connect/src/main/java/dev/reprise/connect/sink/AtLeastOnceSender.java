@@ -45,17 +45,6 @@ public final class AtLeastOnceSender {
     this.finishing = OutgoingValues.before(writer, encoding);
   }
 
-  /** Passes on each line with its id, and returns the count that follows the last. */
-  static long pass(Bytes lines, String ids, long first, Sink.Receiver receiver) throws IOException {
-    var in = new ByteReader().reset(lines.array(), lines.from(), lines.to());
-    var line = new MessageLines.Reader();
-    long count = first;
-    while (in.remaining() > 0) {
-      receiver.accept(ids + count++, line.read(in).message());
-    }
-    return count;
-  }
-
   /**
    * A buffer may fill in the middle of an event. The sink is no part of that: it draws none of the
    * event's random values, and its failure is kept from the pipeline's code, for the next call.
@@ -64,7 +53,7 @@ public final class AtLeastOnceSender {
     Outside event = Outside.stepOut();
     try {
       if (failure == null) {
-        sent = pass(lines, ids, sent, finishing);
+        sent = new StagedMessages(ids, sent, finishing).passAll(lines);
       }
     } catch (IOException e) {
       failure = new UncheckedIOException(e);

@@ -99,18 +99,13 @@ public final class Interleaving {
   private static final class Route {
     final Queue<OutgoingPart> unread = new ArrayDeque<>();
     private final FetchedParts bytes;
-    private final Sink.Receiver receiver;
-    private final String ids;
+    private final StagedMessages messages;
     private final ByteWriter buffer = new ByteWriter();
     private final ByteReader in = new ByteReader();
-    private final MessageLines.Reader line = new MessageLines.Reader();
-    private long count;
 
     Route(OutgoingPart first, FetchedParts bytes, Sink.Receiver receiver) {
       this.bytes = bytes;
-      this.receiver = receiver;
-      ids = first.ids();
-      count = first.first();
+      messages = new StagedMessages(first.ids(), first.first(), receiver);
     }
 
     boolean hasMore() {
@@ -125,7 +120,7 @@ public final class Interleaving {
         Bytes lines = bytes.read(unread.remove().object(), buffer);
         in.reset(lines.array(), lines.from(), lines.to());
       }
-      receiver.accept(ids + count++, line.read(in).message());
+      messages.passOne(in);
       if (in.remaining() == 0) {
         progress.run();
       }

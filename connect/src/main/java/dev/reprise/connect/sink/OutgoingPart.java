@@ -158,6 +158,6 @@ public record OutgoingPart(
 
   /** Passes on the records in its staged lines. */
   void pass(Bytes lines, Sink.Receiver receiver) throws IOException {
-    AtLeastOnceSender.pass(lines, ids, first, OutgoingValues.before(receiver, encoding));
+    new StagedMessages(ids, first, OutgoingValues.before(receiver, encoding)).passAll(lines);
   }
 }

@@ -18,6 +18,7 @@ public final class AsText {
   private final Shape shape;
   private final JsonToAvro.Step step;
   private final JsonInput input;
+  private final ByteWriter padded = new ByteWriter(0);
 
   public AsText(Shape shape) {
     this(shape, JsonRule.ALL);
@@ -42,7 +43,10 @@ public final class AsText {
 
   /** Encodes a line of JSON that Reprise wrote. */
   public void parseJson(Bytes line, ByteWriter out) {
-    input.resetToCopy(line.array(), line.from(), line.to());
+    padded.release();
+    padded.write(line.array(), line.from(), line.length());
+    padded.writeByte('\n');
+    input.reset(padded.reserve(JsonInput.PADDING), 0);
     step.copy(input, out, 0);
   }
 

@@ -1,5 +1,7 @@
 package dev.reprise.data.record;
 
+import dev.reprise.data.bytes.Unchecked;
+import java.util.Objects;
 import static dev.reprise.data.bytes.LittleEndian.HIGH_BITS;
 import static dev.reprise.data.bytes.LittleEndian.ONES;
 import static dev.reprise.data.bytes.LittleEndian.getLong;
@@ -111,13 +113,24 @@ public final class MessageLines {
 
   /** Whether the bytes are UTF-8 with no control character. */
   public static boolean isText(byte[] array, int from, int to) {
-    int at = from;
-    while (at <= to - 8) {
-      long word = getLong(array, at);
-      if (((word - ' ' * ONES | word) & HIGH_BITS) != 0) {
+    int at = Objects.checkFromToIndex(from, to, array.length);
+    if (to - from >= 32 && unusual(array, from) == 0) {
+      // Four words a turn, of which the last four overlap those before them.
+      long last = to - 32L;
+      long found = 0;
+      for (long next = from; next != last; next = Math.min(next + 32, last)) {
+        found |= unusualInFour(array, next);
+      }
+      if ((found | unusualInFour(array, last)) == 0) {
+        return true;
+      }
+    }
+    for (; at <= to - 8; at += 8) {
+      long found = unusual(array, at);
+      if (found != 0) {
+        at += Long.numberOfTrailingZeros(found) >>> 3;
         break;
       }
-      at += 8;
     }
     while (at < to) {
       int point = array[at] >= 0 ? array[at] : Utf8.codePointAt(array, at, to);
@@ -127,6 +140,16 @@ public final class MessageLines {
       at += Utf8.width(point);
     }
     return true;
+  }
+
+  /** Marks the first byte of a word that is a control character or not ASCII, and perhaps more. */
+  private static long unusual(byte[] array, long at) {
+    long word = Unchecked.getLong(array, at);
+    return (word - ' ' * ONES | word) & HIGH_BITS;
+  }
+
+  private static long unusualInFour(byte[] array, long at) {
+    return unusual(array, at) | unusual(array, at + 8) | unusual(array, at + 16) | unusual(array, at + 24);
   }
 
   /** Where the next control character is, or the limit. Only those end fields and lines. */
@@ -228,10 +251,19 @@ public final class MessageLines {
     }
 
     public Message message() {
-      if (plain) {
-        return new Message(null, copy(value()), List.of(), Message.NO_TIMESTAMP);
-      }
-      List<Message.Header> headers = fields == KEY + 2 ? List.of() : new ArrayList<>();
+      return new Message(copy(key()), copy(value()), headers(), timestamp());
+    }
+
+    public long timestamp() {
+      return plain ? Message.NO_TIMESTAMP : number(TIMESTAMP);
+    }
+
+    public List<Message.Header> headers() {
+      return fields <= KEY + 2 ? List.of() : someHeaders();
+    }
+
+    private List<Message.Header> someHeaders() {
+      List<Message.Header> headers = new ArrayList<>();
       for (int field = KEY + 1; field < fields - 1; field += 2) {
         Bytes name = bytes(field);
         if (name == null) {
@@ -242,7 +274,7 @@ public final class MessageLines {
                 new String(name.array(), name.from(), name.length(), UTF_8),
                 copy(bytes(field + 1))));
       }
-      return new Message(copy(bytes(KEY)), copy(value()), headers, number(TIMESTAMP));
+      return headers;
     }
 
     private static byte @Nullable [] copy(@Nullable Bytes bytes) {
