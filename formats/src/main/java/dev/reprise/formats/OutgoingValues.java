@@ -1,8 +1,8 @@
 package dev.reprise.formats;
 
-import dev.reprise.data.bytes.BufferView;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.BufferView;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;

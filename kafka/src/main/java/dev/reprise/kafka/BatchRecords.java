@@ -1,17 +1,17 @@
 package dev.reprise.kafka;
 
-import org.apache.kafka.common.utils.Utils;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Source;
+import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.record.TimestampType;
@@ -19,7 +19,7 @@ import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import java.io.ByteArrayOutputStream;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +147,8 @@ final class BatchRecords {
       String name = new String(bytes, skip(length), (int) length, UTF_8);
       length = number();
       headers.add(
-          new Message.Header(name, length < 0 ? null : Arrays.copyOfRange(bytes, skip(length), at)));
+          new Message.Header(
+              name, length < 0 ? null : Arrays.copyOfRange(bytes, skip(length), at)));
     }
     return headers;
   }

@@ -94,6 +94,10 @@ final class BrokerClient implements AutoCloseable {
     client.send(client.newClientRequest(broker.idString(), request, now, true), now);
   }
 
+  boolean awaitsAnswers() {
+    return client.hasInFlightRequests();
+  }
+
   List<ClientResponse> poll(long waitMillis) throws IOException {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException();

@@ -1,7 +1,7 @@
 package dev.reprise.kafka;
 
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what a task's half-read compressed batches keep in memory. A decompressor's size is the

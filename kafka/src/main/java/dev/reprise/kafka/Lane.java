@@ -1,10 +1,8 @@
 package dev.reprise.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
-import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.kafka.Intent.Progress;
 import java.io.IOException;

@@ -1,11 +1,10 @@
 package dev.reprise.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
-import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each of a lane's records in an epoch its partition. It must give the same on any node and

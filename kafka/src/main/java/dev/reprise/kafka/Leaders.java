@@ -77,12 +77,15 @@ final class Leaders implements AutoCloseable {
       }
       views.witnessesOf(partition).forEach(replica -> whom.putIfAbsent(replica.id(), replica));
     }
+    whom.keySet().removeIf(id -> now - askedAt.getOrDefault(id, now - ASK_NANOS) < ASK_NANOS);
     for (Node broker : whom.values()) {
-      if (now - askedAt.getOrDefault(broker.id(), now - ASK_NANOS) >= ASK_NANOS
-          && client.ready(broker)) {
+      if (client.ready(broker)) {
         askedAt.put(broker.id(), now);
         client.send(broker, new MetadataRequest.Builder(settings.topics, false));
       }
+    }
+    if (waitMillis == 0 && whom.isEmpty() && !client.awaitsAnswers()) {
+      return;
     }
     for (ClientResponse answer : client.poll(waitMillis)) {
       if (answer.responseBody() instanceof MetadataResponse said) {

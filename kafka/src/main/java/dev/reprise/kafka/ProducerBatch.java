@@ -1,17 +1,15 @@
 package dev.reprise.kafka;
 
-import java.util.Arrays;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
 import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarlong;
-import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarint;
-import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarlong;
 
 import dev.reprise.api.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;

@@ -1,6 +1,5 @@
 package dev.reprise.kafka;
 
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +19,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +37,9 @@ class BatchFormatTest {
       var builder =
           MemoryRecords.builder(
               ByteBuffer.allocate(64), magic, Compression.of(compression).build(), times, 5);
-      for (long offset = 5, last = 6 + random.nextInt(200); offset < last; offset += 1 + random.nextInt(3)) {
+      for (long offset = 5, last = 6 + random.nextInt(200);
+          offset < last;
+          offset += 1 + random.nextInt(3)) {
         builder.appendWithOffset(offset, record(random, magic == 2));
       }
       MemoryRecords batches = builder.build();
@@ -82,12 +83,14 @@ class BatchFormatTest {
         byte[] id = ("id" + expected.size()).getBytes(UTF_8);
         List<Header> headers = new ArrayList<>(List.of(next.headers()));
         var own = headers.stream().map(it -> new Message.Header(it.key(), it.value())).toList();
-        if (batch.add(ByteBuffer.wrap(id), next.timestamp(), next.key(), own, next.value(), 50_000) == 0) {
+        if (batch.add(ByteBuffer.wrap(id), next.timestamp(), next.key(), own, next.value(), 50_000)
+            == 0) {
           break;
         }
         headers.add(new RecordHeader(KafkaSink.ID_HEADER, id));
         expected.add(
-            new SimpleRecord(next.timestamp(), next.key(), next.value(), headers.toArray(Header[]::new)));
+            new SimpleRecord(
+                next.timestamp(), next.key(), next.value(), headers.toArray(Header[]::new)));
       }
       MemoryRecords written = batch.take(1, (short) 0, 0, Compression.of(compression).build());
       written.batches().forEach(RecordBatch::ensureValid);
@@ -123,7 +126,8 @@ class BatchFormatTest {
               .toArray(Header[]::new);
       all.add(
           new Placed(
-              offset, new SimpleRecord(message.timestamp(), message.key(), message.value(), headers)));
+              offset,
+              new SimpleRecord(message.timestamp(), message.key(), message.value(), headers)));
     }
 
     @Override

@@ -1,11 +1,12 @@
 package dev.reprise.types;
 
 import static java.util.Objects.requireNonNull;
-import java.lang.invoke.MethodHandles;
-import java.io.UncheckedIOException;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.UndeclaredThrowableException;
 import org.jspecify.annotations.Nullable;
 

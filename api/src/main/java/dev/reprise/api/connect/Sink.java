@@ -1,10 +1,11 @@
 package dev.reprise.api.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.ByteBuffer;
+
 import dev.reprise.api.Message;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -169,8 +170,7 @@ public interface Sink extends Closeable {
         List<Message.Header> headers,
         @Nullable ByteBuffer value)
         throws IOException {
-      accept(
-          new String(Buffers.copy(id), UTF_8), Buffers.message(timestamp, key, headers, value));
+      accept(new String(Buffers.copy(id), UTF_8), Buffers.message(timestamp, key, headers, value));
     }
   }
 

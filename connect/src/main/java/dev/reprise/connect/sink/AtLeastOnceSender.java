@@ -1,9 +1,7 @@
 package dev.reprise.connect.sink;
 
 import dev.reprise.api.connect.Sink;
-import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.record.MessageLines;
 import dev.reprise.effects.Outside;
 import dev.reprise.formats.OutgoingValues;
 import dev.reprise.store.manifest.Encoding;

@@ -4,7 +4,6 @@ import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.OutgoingValues;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;

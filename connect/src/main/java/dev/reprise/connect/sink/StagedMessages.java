@@ -1,14 +1,14 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.data.json.DecimalText;
-import dev.reprise.data.bytes.BufferView;
-import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.record.MessageLines;
-import dev.reprise.api.connect.Sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.BufferView;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.DecimalText;
+import dev.reprise.data.record.MessageLines;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.bytes.Utf8;
 import java.util.Arrays;
 
 /**
@@ -87,6 +88,9 @@ final class RowUnpacker {
       int twin = in.readByte();
       check(twin < column && columns[twin].bytes() == columns[column].bytes(), "a twin column");
       copy(to, rows.layout.offsets[twin] - to.first(), columns[column].bytes() - 8);
+      if (columns[column] == Column.PIECE && (rows.asciiColumns & bitOf(twin)) != 0) {
+        rows.asciiColumns |= bitOf(column);
+      }
     } else if (columns[column] != Column.PIECE) {
       numbers(to);
     } else if (form == RowPacker.INLINE || form == RowPacker.INLINE_HEX) {
@@ -94,6 +98,7 @@ final class RowUnpacker {
     } else if (form == RowPacker.INLINE_FEW) {
       inlineDictionary(to);
     } else {
+      int start = rows.pieces.size();
       if (form == RowPacker.DICTIONARY) {
         dictionary(to);
       } else if (form == RowPacker.AFFIXED) {
@@ -101,10 +106,17 @@ final class RowUnpacker {
       } else {
         pieces(to, form);
       }
+      if (Utf8.isAscii(rows.pieces.array(), start, rows.pieces.size())) {
+        rows.asciiColumns |= bitOf(column);
+      }
       for (long at = to.first(); at != to.end(); at += to.stride()) {
         Unchecked.putLong(to.array(), at + 8, InlineBytes.ELSEWHERE);
       }
     }
+  }
+
+  private long bitOf(int column) {
+    return Rows.bitOf(rows.layout.offsets[column]);
   }
 
   private static void copy(Stripe to, long distance, long toLastWord) {

@@ -43,6 +43,12 @@ public sealed class Rows permits RowWriter {
   int stride = layout.rowBytes();
   int count;
 
+  /**
+   * Which columns have only ASCII in their pieces, as {@link #bitOf} has them. Checking a batch's
+   * at once spares each string its own check, and the branches on its length.
+   */
+  long asciiColumns;
+
   /** Where the cursor's row starts. */
   long at;
 
@@ -73,6 +79,7 @@ public sealed class Rows permits RowWriter {
   public final void load(Bytes batch) {
     pieces.release();
     joined.release();
+    asciiColumns = 0;
     if (RowUnpacker.isPacked(batch)) {
       new RowUnpacker(batch, this).unpack();
     } else {
@@ -257,7 +264,16 @@ public sealed class Rows permits RowWriter {
   }
 
   private String stringElsewhere(int cell) {
-    return Scalars.readString(piece(cell));
+    byte[] array = pieces.array();
+    int offset = InlineBytes.offset(word(cell));
+    int length = InlineBytes.length(word(cell)) - 1;
+    return (asciiColumns & bitOf(cell)) != 0 && array[offset] == 2 * length && length >= 0
+        ? Ascii.string(array, offset + 1, length)
+        : Scalars.readString(piece(cell));
+  }
+
+  static long bitOf(int cell) {
+    return 1L << (cell / (2 * Long.BYTES));
   }
 
   final byte[] arrayOf(int cell) {

@@ -50,7 +50,7 @@ public final class Utf8 {
     return new String(chars, 0, count);
   }
 
-  private static boolean isAscii(byte[] array, int from, int to) {
+  public static boolean isAscii(byte[] array, int from, int to) {
     if (to - from < 8) {
       return (LittleEndian.getPartialLong(array, from, to - from) & HIGH_BITS) == 0;
     }

@@ -1,7 +1,5 @@
 package dev.reprise.data.record;
 
-import dev.reprise.data.bytes.Unchecked;
-import java.util.Objects;
 import static dev.reprise.data.bytes.LittleEndian.HIGH_BITS;
 import static dev.reprise.data.bytes.LittleEndian.ONES;
 import static dev.reprise.data.bytes.LittleEndian.getLong;
@@ -11,6 +9,7 @@ import dev.reprise.api.Message;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.DecimalText;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,7 +149,10 @@ public final class MessageLines {
   }
 
   private static long unusualInFour(byte[] array, long at) {
-    return unusual(array, at) | unusual(array, at + 8) | unusual(array, at + 16) | unusual(array, at + 24);
+    return unusual(array, at)
+        | unusual(array, at + 8)
+        | unusual(array, at + 16)
+        | unusual(array, at + 24);
   }
 
   /** Where the next control character is, or the limit. Only those end fields and lines. */
