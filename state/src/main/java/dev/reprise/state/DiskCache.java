@@ -1,5 +1,6 @@
 package dev.reprise.state;
 
+import java.util.concurrent.Executors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -55,6 +56,8 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
+  private static final ExecutorService CLOSER =
+      Executors.newSingleThreadExecutor(Threads.shared("state-delete"));
   private static final String SUFFIX = ".run";
   private static final int DOWNLOAD_STEP_BYTES = 4 << 20;
 
@@ -342,13 +345,34 @@ final class DiskCache {
       bytes -= run.length;
       closeFile(run);
       try {
-        Files.deleteIfExists(path(run));
+        delete(path(run));
       } catch (IOException e) {
         LOG.warn("Could not delete {} from the state cache: {}", run.file, e.toString());
       }
     }
     if (!run.isClaimed() && run.presence == Presence.ABSENT) {
       runs.remove(run.file);
+    }
+  }
+
+  /**
+   * Freeing a file's blocks takes milliseconds, for which every reader would wait at the lock. The
+   * kernel puts that off while the file is open, so another thread closes it.
+   */
+  private static void delete(Path file) throws IOException {
+    try {
+      FileChannel open = FileChannel.open(file);
+      try {
+        Files.delete(file);
+      } finally {
+        var _ =
+            CLOSER.submit(() -> {
+              open.close();
+              return file;
+            });
+      }
+    } catch (IOException _) {
+      Files.deleteIfExists(file); // It may have gone, or be unreadable.
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.state;
 
+import dev.reprise.state.run.CellCursor;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.data.bytes.Bytes;
@@ -64,6 +65,11 @@ final class Residency {
   private static final int GROWTH_BETWEEN_CHECKS = 128 * 1024;
   private static final int MOST_LEFT_OUT = 512;
   private static final int PAGES_TIDIED_AT_ONCE = 8;
+  private static final long LONGEST_SCAN_NANOS = 1_000_000_000;
+  private static final int CELLS_AT_ONCE = 512;
+
+  /** A larger cell is nearly as cheap to fetch when it is wanted, and may never be. */
+  private static final int SMALL_CELL_BYTES = 512;
 
   /** Sorting a generation takes up to half its size of heap. */
   private static final long MAX_DIRTY_BYTES =
@@ -91,6 +97,10 @@ final class Residency {
   private LayerStack.View view;
   private Mode mode = Mode.COMPLETE;
   private @Nullable WarmUp warmUp;
+
+  /** Null once the task has other layers than those that it was restored with. */
+  private @Nullable BusyLayers busy;
+
   private long nextCheck;
 
   /** The last snapshot, unless anything has been flushed since. */
@@ -118,6 +128,7 @@ final class Residency {
     Layers layers = view.layers();
     if (!layers.list().isEmpty() && (kept == null || !kept.complete())) {
       mode = Mode.SPILLED;
+      busy = kept == null ? new BusyLayers(layers) : null;
       wheel.clear();
       coldTimers.follow(layers, Timer.before(Long.MIN_VALUE, 0));
       if (layers.list().getLast().bytes() < memory.limit() && mayFit()) {
@@ -170,6 +181,9 @@ final class Residency {
       misses.run(view.layers());
       if (warmUp != null) {
         warmUp.missed(System.nanoTime() - start);
+      }
+      if (busy != null) {
+        misses.forEachDepth(busy::fetchedFrom);
       }
       misses.forEach(this::loadIfAbsent, this::leaveOut);
       misses.clear();
@@ -277,6 +291,10 @@ final class Residency {
     if (stack.view() != view) {
       adopt();
     }
+    Layers due = busy == null ? null : busy.takeDue();
+    if (due != null) {
+      loadSmallCells(due);
+    }
     if (warmUp != null && !mayFit()) {
       giveUpResidence();
     }
@@ -298,7 +316,33 @@ final class Residency {
     table.tidy(PAGES_TIDIED_AT_ONCE, mode == Mode.WARMING);
   }
 
+  /** Loads what the newest layers hold, while there is ample room and no barrier waits long. */
+  private void loadSmallCells(Layers newest) throws IOException {
+    long until = System.nanoTime() + LONGEST_SCAN_NANOS;
+    CellCursor cells = newest.cells(range, false);
+    var chunk = new ArrayList<StoredCell>();
+    for (boolean more = true; more && !memory.isTight() && System.nanoTime() - until < 0; ) {
+      for (int i = 0; i < CELLS_AT_ONCE && (more = cells.next()); i++) {
+        if (cells.length() <= SMALL_CELL_BYTES) {
+          chunk.add(cells.whole().copy());
+        }
+      }
+      loadThoseAbsent(chunk);
+      chunk.clear();
+    }
+  }
+
+  private void loadThoseAbsent(List<StoredCell> cells) {
+    table.touch(cells.stream().mapToLong(StoredCell::hash).toArray(), cells.size());
+    for (StoredCell cell : cells) {
+      if (table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) == CellTable.NONE) {
+        load(cell);
+      }
+    }
+  }
+
   private void adopt() {
+    busy = null;
     long flushesBefore = view.flushes();
     view = stack.adopt();
     for (long i = flushesBefore; i < view.flushes(); i++) {
@@ -334,12 +378,7 @@ final class Residency {
     if (cells == null) {
       return;
     }
-    table.touch(cells.stream().mapToLong(StoredCell::hash).toArray(), cells.size());
-    for (StoredCell cell : cells) {
-      if (table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) == CellTable.NONE) {
-        load(cell);
-      }
-    }
+    loadThoseAbsent(cells);
     if (cells.isEmpty()) {
       mode = Mode.COMPLETE;
       warmUp = null;

@@ -1,5 +1,6 @@
 package dev.reprise.state.run;
 
+import java.util.function.IntConsumer;
 import dev.reprise.data.bytes.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -131,6 +132,16 @@ public final class KeyBatchReader {
         result.take(keys[k], offsets[k], lengths[k], hashes[k], found(k));
       } else {
         leftOut.accept(Arrays.copyOfRange(keys[k], offsets[k], offsets[k] + lengths[k]), hashes[k]);
+      }
+    }
+  }
+
+  /** Gives the depth of the layer in which each key's cell was read. */
+  @SuppressWarnings("ReferenceEquality")
+  public void forEachDepth(IntConsumer depth) {
+    for (int k = 0; k < count; k++) {
+      if (found[k] != null && found[k] != UNREAD && nextLayers[k] > 0) {
+        depth.accept(nextLayers[k] - 1);
       }
     }
   }
