@@ -104,14 +104,14 @@ public final class Compartment implements Closeable {
 
   /** That of code which is about to use it, and so may leave something in it. */
   static Compartment of(Lookup caller) {
-    Compartment own = ((Owner) caller.lookupClass().getClassLoader()).compartment();
+    Compartment own = holding(caller);
     own.residue.assume();
     return own;
   }
 
-  /** For code that only polls them. */
-  static OwnThreads threadsOf(Lookup caller) {
-    return ((Owner) caller.lookupClass().getClassLoader()).compartment().threads;
+  /** The same, for a use that leaves nothing. */
+  static Compartment holding(Lookup caller) {
+    return ((Owner) caller.lookupClass().getClassLoader()).compartment();
   }
 
   private static boolean isJdks(String name) {

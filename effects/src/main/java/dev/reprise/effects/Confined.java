@@ -111,6 +111,15 @@ public final class Confined {
     XmlFetches.watch();
   }
 
+  /** From now on, the checks in the code's classes let every call through. */
+  public static void release(Compartment code) {
+    code.confined = false;
+  }
+
+  private static boolean isReleased(Lookup caller) {
+    return !Compartment.holding(caller).confined;
+  }
+
   /**
    * Lets the loggers of confined code read files and ask about the machine. Other code may not,
    * since a node's files may be different ones, and may decide its keys.
@@ -142,6 +151,9 @@ public final class Confined {
 
   /** Throws, unless the call only reads and the code may. */
   public static void refuse(String call, Lookup caller) {
+    if (isReleased(caller)) {
+      return;
+    }
     Compartment code = Compartment.of(caller);
     if (!mayRead(caller) || !ONLY_READS.matcher(call).matches()) {
       refuse(call, code);
@@ -159,6 +171,9 @@ public final class Confined {
 
   /** Refuses a method, a constructor, a class or a handle that the code could not call directly. */
   public static void check(Object target, Lookup caller) {
+    if (isReleased(caller)) {
+      return;
+    }
     switch (target) {
       case Executable called -> {
         String owner = called.getDeclaringClass().getName();
@@ -179,13 +194,13 @@ public final class Confined {
   }
 
   public static void checkOptions(OpenOption[] options, Lookup caller) {
-    if (Arrays.asList(options).contains(StandardOpenOption.DELETE_ON_CLOSE)) {
+    if (!isReleased(caller) && Arrays.asList(options).contains(StandardOpenOption.DELETE_ON_CLOSE)) {
       refuse("java.nio.file.Files.newInputStream with DELETE_ON_CLOSE", Compartment.of(caller));
     }
   }
 
   public static void checkMode(int mode, Lookup caller) {
-    if ((mode & ZipFile.OPEN_DELETE) != 0) {
+    if (!isReleased(caller) && (mode & ZipFile.OPEN_DELETE) != 0) {
       refuse("java.util.jar.JarFile with OPEN_DELETE", Compartment.of(caller));
     }
   }

@@ -56,7 +56,7 @@ public final class Polled {
   }
 
   private static CharSequence polled(CharSequence text, Lookup caller) {
-    return new Text(text, Compartment.threadsOf(caller));
+    return new Text(text, Compartment.holding(caller).threads);
   }
 
   public static boolean matches(String text, String regex, Lookup caller) {
@@ -116,23 +116,23 @@ public final class Polled {
   }
 
   public static IntStream values(IntStream values, Lookup caller) {
-    var polling = new PollingSpliterator.Ints(values.spliterator(), Compartment.threadsOf(caller));
+    var polling = new PollingSpliterator.Ints(values.spliterator(), Compartment.holding(caller).threads);
     return StreamSupport.intStream(polling, values.isParallel()).onClose(values::close);
   }
 
   public static LongStream values(LongStream values, Lookup caller) {
-    var polling = new PollingSpliterator.Longs(values.spliterator(), Compartment.threadsOf(caller));
+    var polling = new PollingSpliterator.Longs(values.spliterator(), Compartment.holding(caller).threads);
     return StreamSupport.longStream(polling, values.isParallel()).onClose(values::close);
   }
 
   public static DoubleStream values(DoubleStream values, Lookup caller) {
     var polling =
-        new PollingSpliterator.Doubles(values.spliterator(), Compartment.threadsOf(caller));
+        new PollingSpliterator.Doubles(values.spliterator(), Compartment.holding(caller).threads);
     return StreamSupport.doubleStream(polling, values.isParallel()).onClose(values::close);
   }
 
   public static <T> Stream<T> values(Stream<T> values, Lookup caller) {
-    var polling = new PollingSpliterator.Any<>(values.spliterator(), Compartment.threadsOf(caller));
+    var polling = new PollingSpliterator.Any<>(values.spliterator(), Compartment.holding(caller).threads);
     return StreamSupport.stream(polling, values.isParallel()).onClose(values::close);
   }
 
@@ -164,7 +164,7 @@ public final class Polled {
   }
 
   private static <A, T> BiConsumer<A, T> polled(BiConsumer<A, T> accumulator, Lookup caller) {
-    OwnThreads own = Compartment.threadsOf(caller);
+    OwnThreads own = Compartment.holding(caller).threads;
     return (all, next) -> {
       own.pollAndLook();
       accumulator.accept(all, next);

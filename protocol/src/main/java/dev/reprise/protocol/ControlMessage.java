@@ -1,5 +1,7 @@
 package dev.reprise.protocol;
 
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.connect.sink.PublishingErrand;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
@@ -179,6 +181,7 @@ public sealed interface ControlMessage {
    *
    * @param list numbers the list of runs that results
    * @param base the list that it changes, or 0 if {@code added} is the whole list
+   * @param compile what to compile ahead. It comes at most once after each whole list
    */
   record Warm(
       String pipeline,
@@ -189,8 +192,12 @@ public sealed interface ControlMessage {
       int keyGroups,
       List<Run> added,
       List<StoredObject> dropped,
-      StoredObject jar)
+      StoredObject jar,
+      @Nullable Code compile)
       implements ControlMessage {
+    /** What the tasks would run. */
+    public record Code(Submission submission, Plan plan) {}
+
     /** How often a list is renewed. A move waits for the answers. */
     public static long renewalMillis(WarmRuns.Purpose purpose) {
       return purpose == WarmRuns.Purpose.MOVE ? 200 : 5_000;
@@ -236,7 +243,7 @@ public sealed interface ControlMessage {
 
   /** {@code warmth} is null if the node lacks the list that {@code list} changes. */
   record Warmed(
-      String pipeline, long attempt, WarmRuns.Purpose purpose, long list, @Nullable Warmth warmth)
+      String pipeline, long attempt, WarmRuns.Purpose purpose, long list, @Nullable Warmth warmth, boolean compiling)
       implements ToLeader {}
 
   /** The node can't go on with the attempt, perhaps because it can't reach another. */

@@ -1,5 +1,6 @@
 package dev.reprise.protocol;
 
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -114,6 +115,17 @@ public interface Environment {
 
   /** Has a jar fetched to this node's disk, in the background. */
   void warmJar(StoredObject jar);
+
+  /** Code that is being compiled ahead of its attempt, and is kept until this is closed. */
+  interface Compiling extends AutoCloseable {
+    boolean isDone();
+
+    @Override
+    void close();
+  }
+
+  /** Has a pipeline's code compiled in the background. Null if it is running here already. */
+  @Nullable Compiling compile(Submission submission, Plan plan);
 
   /** Equal for nodes that take turns on the same cores of one machine. */
   String processors();

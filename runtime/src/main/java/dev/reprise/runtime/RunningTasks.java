@@ -1,5 +1,10 @@
 package dev.reprise.runtime;
 
+import dev.reprise.api.connect.Source;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.recorder.CompressionTrials;
 import dev.reprise.capture.recorder.Recording;
@@ -46,6 +51,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   /** Only the watchdog uses it. */
   int ticksSinceClosed;
 
+  /** What a {@link Rehearsal} reads in place of each input. It is null in a real attempt. */
+  private final @Nullable Map<String, Source> samples;
+
   private final Consumer<Report> reports;
   private final List<TaskRunner> runners = new ArrayList<>();
   private final List<SourceRunner> sources = new ArrayList<>();
@@ -62,7 +70,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
       Assignment assignment,
       Supplier<PipelineDefinition> code,
       IntFunction<Peer> remote,
-      Consumer<Report> reports) {
+      Consumer<Report> reports,
+      @Nullable Map<String, Source> samples) {
+    this.samples = samples;
     this.worker = worker;
     this.assignment = assignment;
     this.code = code;
@@ -159,8 +169,22 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   /** Call it on a task's thread, which has the pipeline's class loader. */
   Connectors connectors() {
+    if (isRehearsal()) {
+      throw new IllegalStateException("a rehearsal connects to nothing");
+    }
     return new Connectors(
         assignment.submission().name(), Thread.currentThread().getContextClassLoader());
+  }
+
+  /** Opens an input. Call it on a task's thread too. */
+  Source source(String name, String url, @Nullable Encoding encoding) throws IOException {
+    return samples == null
+        ? connectors().source(name, url, encoding)
+        : Objects.requireNonNull(samples.get(name));
+  }
+
+  boolean isRehearsal() {
+    return samples != null;
   }
 
   /** A name that no other object has: the lowest task id stands for this node. */

@@ -157,7 +157,7 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   Task open(Dataflow dataflow) throws IOException {
-    source = owner.connectors().source(self.operator().name(), url, self.operator().encoding());
+    source = owner.source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
     if (!bounded && source instanceof FolderSource folder) {
       Assignment from = owner.assignment;
@@ -256,7 +256,7 @@ final class SourceRunner extends TaskRunner {
   private boolean othersAreBounded() throws IOException {
     for (var other : owner.assignment.submission().inputs().entrySet()) {
       if (!other.getKey().equals(self.operator().name())) {
-        try (Source its = owner.connectors().source(other.getKey(), other.getValue())) {
+        try (Source its = owner.source(other.getKey(), other.getValue(), null)) {
           if (!its.bounded() || its.coordinator() != null) {
             return false;
           }

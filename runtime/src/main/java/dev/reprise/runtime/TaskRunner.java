@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import org.slf4j.spi.LoggingEventBuilder;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -473,7 +474,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Throwable thrown = failure.thrown();
     CompletableFuture<StoredObject> saved;
     try {
-      LOG.warn("{} failed on {}", thread.getName(), failure.event(), Thrown.printable(thrown));
+      failures().log("{} failed on {}", thread.getName(), failure.event(), Thrown.printable(thrown));
       saved = saveEvidence(failure);
     } catch (Throwable e) {
       saved = CompletableFuture.failedFuture(e);
@@ -510,12 +511,17 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private @Nullable Void failed(long inEpoch, Throwable thrown) {
     if (!owner.closed() && !reported.getAndSet(true)) {
       try {
-        LOG.warn("{} failed", thread.getName(), Thrown.printable(thrown));
+        failures().log("{} failed", thread.getName(), Thrown.printable(thrown));
       } finally {
         report(inEpoch, thrown, null, null);
       }
     }
     return null;
+  }
+
+  /** Code may well fail in a rehearsal, where it lacks its state and may do no I/O. */
+  private LoggingEventBuilder failures() {
+    return owner.isRehearsal() ? LOG.atDebug() : LOG.atWarn();
   }
 
   private void report(

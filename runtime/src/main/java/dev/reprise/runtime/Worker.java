@@ -1,5 +1,8 @@
 package dev.reprise.runtime;
 
+import java.util.Map;
+import dev.reprise.api.connect.Source;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.capture.recorder.Recorder;
@@ -70,9 +73,31 @@ public final class Worker implements AutoCloseable {
       Supplier<PipelineDefinition> code,
       IntFunction<Peer> peerOfTask,
       Consumer<Report> reports) {
-    var tasks = new RunningTasks(this, assignment, code, peerOfTask, reports);
+    var tasks = new RunningTasks(this, assignment, code, peerOfTask, reports, null);
     running.add(tasks);
     return tasks;
+  }
+
+  /** The same for a {@link Rehearsal}, whose tasks are all here and read these samples. */
+  LocalTasks rehearse(
+      Assignment assignment,
+      Supplier<PipelineDefinition> code,
+      Map<String, Source> samples,
+      Consumer<Report> reports) {
+    IntFunction<Peer> nobody =
+        task -> {
+          throw new IllegalArgumentException("task " + task + " is not in the rehearsal");
+        };
+    var tasks = new RunningTasks(this, assignment, code, nobody, reports, samples);
+    running.add(tasks);
+    return tasks;
+  }
+
+  /** Whether tasks of this pipeline are running this jar here. */
+  public boolean runs(Submission submission) {
+    return running.stream()
+        .map(tasks -> tasks.assignment.submission())
+        .anyMatch(it -> it.name().equals(submission.name()) && it.code().equals(submission.code()));
   }
 
   /** Whether the store has just refused a write for lack of space. */

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.ControlMessage.Warm;
@@ -27,12 +28,20 @@ final class WarmLists {
     final WarmRuns runs;
     final Set<StoredObject> objects = new LinkedHashSet<>();
     @Nullable StoredObject jar;
+    Environment.@Nullable Compiling compiling;
     long attempt;
     long list;
     long lapsesAt;
 
     Held(WarmRuns runs) {
       this.runs = runs;
+    }
+
+    void compile(Environment.@Nullable Compiling next) {
+      if (compiling != null) {
+        compiling.close();
+      }
+      compiling = next;
     }
   }
 
@@ -63,7 +72,8 @@ final class WarmLists {
             order.attempt(),
             order.purpose(),
             order.list(),
-            follows ? held.runs.warmth() : null));
+            follows ? held.runs.warmth() : null,
+            held.compiling != null && !held.compiling.isDone()));
   }
 
   private void apply(Warm order, Held held) {
@@ -82,7 +92,11 @@ final class WarmLists {
             + (order.purpose() == WarmRuns.Purpose.MOVE ? MOVE_LEASE_MILLIS : HEIR_LEASE_MILLIS);
     if (!order.jar().equals(held.jar)) {
       held.jar = order.jar();
+      held.compile(null);
       context.env.warmJar(order.jar());
+    }
+    if (order.compile() instanceof Warm.Code(var submission, var plan)) {
+      held.compile(context.env.compile(submission, plan));
     }
   }
 
@@ -99,6 +113,7 @@ final class WarmLists {
       Held held = each.next();
       if (over.test(held)) {
         held.runs.close();
+        held.compile(null);
         each.remove();
       }
     }

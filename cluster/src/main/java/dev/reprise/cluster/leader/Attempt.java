@@ -234,6 +234,11 @@ final class Attempt {
     return OperatorGauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
   }
 
+  /** Whether live input keeps it so busy that any stall takes long to work off. */
+  boolean isPressed() {
+    return pressed;
+  }
+
   List<Member> members() {
     return seating.nodes();
   }

@@ -66,7 +66,8 @@ final class Heirs {
       warming.tick(
           history,
           version.plan(),
-          version.submission().code(),
+          version.submission(),
+          attempt.isPressed(),
           task -> context.placement.fit(pipeline, seats.heir(task), now));
     }
   }

@@ -196,7 +196,7 @@ public final class MovePolicy {
   void tick(Attempt attempt, History history) {
     long now = context.now();
     if (attempt.number() != measuredAttempt) {
-      preparation.tick(history, null);
+      preparation.tick(attempt, history, null);
     }
     if (attempt.number() != measuredAttempt || now - measuredAt >= 1_000) {
       measure(attempt, history, now);
@@ -283,14 +283,14 @@ public final class MovePolicy {
     Preparation.Target target = preparation.target();
     // A leader that follows this one finds a vacated node's heirs only in the manifest.
     if (reason == null || (reason.way == Way.INHERITED && !heirs.areNamed(attempt, history))) {
-      preparation.tick(history, null);
+      preparation.tick(attempt, history, null);
     } else if (reason.equals(before)
         && reason.way != Way.INHERITED
         && target != null
         && target.plan().equals(plan)
         && targetRoster == context.roster().version()
         && seater.allFit(target.seating().nodes())) {
-      preparation.tick(history, target);
+      preparation.tick(attempt, history, target);
     } else if (seater.anyFit(history)) {
       targetRoster = context.roster().version();
       Seating seating =
@@ -299,7 +299,7 @@ public final class MovePolicy {
             case BEST -> seater.best(history, plan, width(plan));
             case SHIFTED -> Objects.requireNonNull(speeds.shift()).seating();
           };
-      preparation.tick(history, new Preparation.Target(plan, next.code(), seating));
+      preparation.tick(attempt, history, new Preparation.Target(plan, next, seating));
     }
     retireIfReady(attempt);
   }

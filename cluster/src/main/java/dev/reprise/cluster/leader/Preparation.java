@@ -1,10 +1,11 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
-import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.WarmRuns;
@@ -23,8 +24,14 @@ final class Preparation {
   /** How long a change that someone waits for is put off for a node that does not answer. */
   private static final long ANSWER_MILLIS = 2_000;
 
+  /** How long nodes get to compile the next attempt's code. */
+  private static final long COMPILE_MILLIS = 12_000;
+
+  /** Output that has been behind for this long has no freshness for that wait to protect. */
+  private static final long BEHIND_MILLIS = 3_000;
+
   /** What the next attempt is to run, and where. */
-  record Target(Plan plan, StoredObject jar, Seating seating) {}
+  record Target(Plan plan, Submission submission, Seating seating) {}
 
   private final Context context;
   private final Warming warming;
@@ -32,6 +39,7 @@ final class Preparation {
   private long begunAt;
   private long leastMissing;
   private long gainedAt;
+  private long keptUpAt;
   private boolean ready;
 
   Preparation(Context context, String pipeline) {
@@ -44,7 +52,7 @@ final class Preparation {
   }
 
   /** Goes on towards a target, or with null gives up. */
-  void tick(History history, @Nullable Target next) {
+  void tick(Attempt attempt, History history, @Nullable Target next) {
     if (!Objects.equals(next, target)) {
       target = next;
       begunAt = context.now();
@@ -54,10 +62,14 @@ final class Preparation {
     }
     if (next != null) {
       Seating seating = next.seating;
+      if (attempt.gauges().stream().noneMatch(OperatorGauge::behind)) {
+        keptUpAt = context.now();
+      }
       warming.tick(
           history,
           next.plan,
-          next.jar,
+          next.submission,
+          attempt.isPressed(),
           task -> seating.nodes().get(seating.places().get(task.id())));
     }
   }
@@ -77,6 +89,8 @@ final class Preparation {
       ready =
           warming.answers().stream().allMatch(it -> it.missingBytes() <= NEARLY_WARM_BYTES)
               || now - gainedAt >= STALL_MILLIS;
+      ready &=
+          !warming.anyCompiles() || now - begunAt >= COMPILE_MILLIS || now - keptUpAt >= BEHIND_MILLIS;
     } else if (target != null && !ready) {
       ready = awaited && now - begunAt >= ANSWER_MILLIS && now - gainedAt >= ANSWER_MILLIS;
     }

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Warm;
 import dev.reprise.protocol.ControlMessage.Warmed;
@@ -37,6 +38,8 @@ final class Warming {
     long wholeList;
 
     @Nullable Warmth warmth;
+    boolean toldToCompile;
+    boolean compiling;
   }
 
   private final Context context;
@@ -61,11 +64,15 @@ final class Warming {
     listAgainAt = 0;
   }
 
-  /** Brings the lists up to date with the last commit, and renews those that would lapse. */
+  /** Brings the lists up to date with the last commit, and renews those that would lapse.
+   *
+   * @param compiles whether the nodes should also compile the code ahead
+   */
   void tick(
       History history,
       Plan plan,
-      StoredObject jar,
+      Submission submission,
+      boolean compiles,
       Function<Plan.Task, @Nullable Member> keeperOf) {
     long now = context.now();
     attempt = history.attempt();
@@ -81,7 +88,7 @@ final class Warming {
       if (keeper.list == 0
           || now - keeper.sentAt >= Warm.renewalMillis(purpose)
           || (wanted != null && !runs.keySet().equals(keeper.runs.keySet()))) {
-        context.env.send(each.getKey(), news(keeper, runs, plan, jar));
+        context.env.send(each.getKey(), news(keeper, runs, new Warm.Code(submission, plan), compiles));
       }
     }
   }
@@ -103,8 +110,10 @@ final class Warming {
     return wanted;
   }
 
-  private Warm news(Keeper keeper, Map<StoredObject, Run> runs, Plan plan, StoredObject jar) {
+  private Warm news(Keeper keeper, Map<StoredObject, Run> runs, Warm.Code code, boolean compiles) {
     long base = keeper.list;
+    boolean told = base != 0 && keeper.toldToCompile;
+    keeper.toldToCompile = told || compiles;
     Map<StoredObject, Run> had = base == 0 ? Map.of() : keeper.runs;
     keeper.runs = runs;
     keeper.list = ++lists;
@@ -116,16 +125,18 @@ final class Warming {
         purpose,
         keeper.list,
         base,
-        plan.keyGroups(),
+        code.plan().keyGroups(),
         runs.values().stream().filter(run -> !had.containsKey(run.object())).toList(),
         had.keySet().stream().filter(object -> !runs.containsKey(object)).toList(),
-        jar);
+        code.submission().code(),
+        compiles && !told ? code : null);
   }
 
   void receive(Member from, Warmed answer) {
     Keeper keeper = keepers.get(from);
     if (keeper != null && answer.purpose() == purpose && answer.list() >= keeper.wholeList) {
       keeper.warmth = answer.warmth();
+      keeper.compiling = answer.compiling();
       keeper.list = answer.warmth() == null ? 0 : keeper.list;
     }
   }
@@ -133,6 +144,10 @@ final class Warming {
   /** Whether lists have been sent, and every node has answered. */
   boolean answered() {
     return listedEpoch >= 0 && keepers.values().stream().allMatch(it -> it.warmth != null);
+  }
+
+  boolean anyCompiles() {
+    return keepers.values().stream().anyMatch(it -> it.compiling);
   }
 
   /** What each node that has answered last said. */

@@ -1,5 +1,10 @@
 package dev.reprise.cluster.node;
 
+import org.jspecify.annotations.Nullable;
+import dev.reprise.protocol.Environment;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.net.Exchange;
 import dev.reprise.protocol.net.Transport;
@@ -29,18 +34,24 @@ final class Deployer {
   private static final long KEPT_MILLIS = 8_000;
 
   private final Worker worker;
+  private final JarCache jars;
   private final KeptCode code;
+  private final Rehearsals rehearsals;
   private final KeptFootprints footprints;
   private final Transport transport;
 
   Deployer(
+      Store store,
+      NodeFolder folder,
       Worker worker,
       JarCache jars,
       KeptFootprints footprints,
       Transport transport,
       Executor background) {
     this.worker = worker;
-    this.code = new KeptCode(jars, background, STOP_MILLIS, KEPT_MILLIS);
+    this.jars = jars;
+    this.code = new KeptCode(background, STOP_MILLIS, KEPT_MILLIS);
+    this.rehearsals = new Rehearsals(store, jars, folder.rehearsals(), background, code::discard);
     this.footprints = footprints;
     this.transport = transport;
   }
@@ -71,7 +82,7 @@ final class Deployer {
       Consumer<Report> reports,
       Consumer<String> onLoss)
       throws IOException {
-    var loaded = code.take(assignment.submission().name(), assignment.submission().code());
+    LoanedCode loaded = load(assignment.submission());
     Exchange exchange = null;
     try {
       String attempt = assignment.submission().name() + "/" + assignment.attempt();
@@ -93,6 +104,22 @@ final class Deployer {
       code.discard(loaded);
       throw e;
     }
+  }
+
+  /** Classes that have been compiled already, or else fresh ones. */
+  private LoanedCode load(Submission submission) throws IOException {
+    var rehearsed = rehearsals.take(submission.name(), submission.code(), STOP_MILLIS);
+    var kept = code.take(submission.name(), submission.code());
+    if (kept.isPresent()) {
+      rehearsed.ifPresent(code::discard);
+      return kept.get();
+    }
+    return rehearsed.isPresent() ? rehearsed.get() : new LoanedCode(jars, submission.code());
+  }
+
+  /** As {@link Environment#compile}. */
+  Environment.@Nullable Compiling compile(Submission submission, Plan plan) {
+    return worker.runs(submission) ? null : rehearsals.order(submission, plan);
   }
 
   void close() {

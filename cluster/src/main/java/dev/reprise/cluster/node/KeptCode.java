@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.reprise.store.StoredObject;
@@ -12,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lends each attempt its pipeline's classes. They are those of the attempt before it if nothing
- * could tell those from fresh ones, which saves loading and compiling them again.
+ * Holds an attempt's classes for the next if nothing could tell them from fresh ones, which saves
+ * loading and compiling them again.
  */
 final class KeptCode {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCode.class);
@@ -23,7 +24,6 @@ final class KeptCode {
   /** {@code asNew} completes once the loan's tasks have stopped, or have been too slow to. */
   private record Returned(LoanedCode loan, CompletableFuture<Boolean> asNew) {}
 
-  private final JarCache jars;
   private final Executor background;
   private final long stopMillis;
   private final long keptMillis;
@@ -33,24 +33,23 @@ final class KeptCode {
    * An attempt waits up to {@code stopMillis} for the tasks of the one before it to stop, and code
    * waits {@code keptMillis} for an attempt.
    */
-  KeptCode(JarCache jars, Executor background, long stopMillis, long keptMillis) {
-    this.jars = jars;
+  KeptCode(Executor background, long stopMillis, long keptMillis) {
     this.background = background;
     this.stopMillis = stopMillis;
     this.keptMillis = keptMillis;
   }
 
-  /** Blocks while the jar is fetched, or earlier tasks stop. */
-  LoanedCode take(String pipeline, StoredObject jar) throws IOException {
+  /** The last attempt's code, if it is as good as new. Blocks while that attempt's tasks stop. */
+  Optional<LoanedCode> take(String pipeline, StoredObject jar) {
     Returned last = returned.remove(new Key(pipeline, jar));
     if (last != null) {
       if (last.asNew.join()) {
         LOG.info("{} keeps its compiled code", pipeline);
-        return last.loan;
+        return Optional.of(last.loan);
       }
       discard(last.loan);
     }
-    return new LoanedCode(jars, jar);
+    return Optional.empty();
   }
 
   /** Takes back the code of tasks that have been told to stop. */

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.client.ReadNote;
 import dev.reprise.cluster.control.ControlPlane;
@@ -85,6 +86,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
 
   LiveEnvironment(
       Store store,
+      NodeFolder folder,
       Secret secret,
       Worker worker,
       JarCache jars,
@@ -111,7 +113,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
             Math.ceilDiv(cores, CORES_A_NETWORK_THREAD),
             this);
     this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
-    this.deployer = new Deployer(worker, jars, footprints, transport, threads);
+    this.deployer = new Deployer(store, folder, worker, jars, footprints, transport, threads);
   }
 
   Member join(InetSocketAddress listen, String advertisedHost) throws IOException {
@@ -330,6 +332,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         LOG.debug("{} will be fetched when it is needed", jar.name(), e);
       }
     });
+  }
+
+  @Override
+  public @Nullable Compiling compile(Submission submission, Plan plan) {
+    return deployer.compile(submission, plan);
   }
 
   @Override

@@ -17,13 +17,21 @@ final class LoanedCode implements Closeable {
   final StoredObject jar;
   private final Path file;
 
+  interface Loading {
+    PipelineCode load(Path jar) throws IOException;
+  }
+
   /** Blocks while the jar is fetched. */
   LoanedCode(JarCache jars, StoredObject jar) throws IOException {
+    this(jars, jar, PipelineCode::onNode);
+  }
+
+  LoanedCode(JarCache jars, StoredObject jar, Loading loading) throws IOException {
     this.jars = jars;
     this.jar = jar;
     this.file = jars.take(jar);
     try {
-      this.code = PipelineCode.onNode(file);
+      this.code = loading.load(file);
     } catch (Throwable e) {
       jars.giveBack(jar, file);
       throw e;

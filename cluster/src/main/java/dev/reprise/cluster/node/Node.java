@@ -147,7 +147,7 @@ public final class Node implements AutoCloseable {
     environment =
         own(
             new LiveEnvironment(
-                store, secret, worker, jars, footprints, service, sampling, this::crash));
+                store, folder, secret, worker, jars, footprints, service, sampling, this::crash));
     Member self = environment.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"

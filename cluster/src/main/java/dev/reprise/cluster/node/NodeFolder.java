@@ -28,6 +28,10 @@ public record NodeFolder(Path dir) {
     return dir.resolve("read");
   }
 
+  Path rehearsals() {
+    return dir.resolve("rehearsals");
+  }
+
   public Path trial() {
     return dir.resolve("try");
   }
@@ -38,7 +42,7 @@ public record NodeFolder(Path dir) {
 
   /** Deletes what an earlier node was in the middle of, which a purge would never reach. */
   void prepare() throws IOException {
-    for (Path left : List.of(waitingLogs(), trial(), audit(), oldReadNotes())) {
+    for (Path left : List.of(waitingLogs(), rehearsals(), trial(), audit(), oldReadNotes())) {
       FileTrees.delete(left);
     }
     for (Path folder : List.of(code(), state(), waitingLogs(), footprints())) {

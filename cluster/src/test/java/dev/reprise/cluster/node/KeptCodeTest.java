@@ -36,20 +36,20 @@ class KeptCodeTest {
     store.put("code.jar", ByteBuffer.wrap(bytes));
     jar = Checked.describe("code.jar", ByteBuffer.wrap(bytes));
     jars = new JarCache(store, dir.resolve("cache"));
-    kept = new KeptCode(jars, Runnable::run, NEVER_MILLIS, NEVER_MILLIS);
+    kept = new KeptCode(Runnable::run, NEVER_MILLIS, NEVER_MILLIS);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"constants", "reads", "clockInAnEvent"})
   void codeThatLeavesNothingGoesToItsOwnPipelinesNextAttempts(String way) throws Exception {
-    try (LoanedCode first = kept.take("p", jar)) {
+    try (LoanedCode first = take("p")) {
       for (int attempt = 0; attempt < 2; attempt++) {
         run(first, way);
         kept.giveBack("p", first, completedFuture(null));
-        try (LoanedCode neighbours = kept.take("q", jar)) {
+        try (LoanedCode neighbours = take("q")) {
           assertThat(neighbours).isNotSameAs(first);
         }
-        assertThat(kept.take("p", jar)).isSameAs(first);
+        assertThat(take("p")).isSameAs(first);
       }
     }
   }
@@ -76,29 +76,34 @@ class KeptCodeTest {
         "broken"
       })
   void codeThatCouldBeToldFromFreshCodeIsLoadedAgain(String way) throws Exception {
-    LoanedCode first = kept.take("p", jar);
+    LoanedCode first = take("p");
     run(first, "reads");
     kept.giveBack("p", first, completedFuture(null));
-    assertThat(kept.take("p", jar)).isSameAs(first);
+    assertThat(take("p")).isSameAs(first);
 
     // Its last act comes after it was told to stop.
     var stopped = new CompletableFuture<Void>();
     kept.giveBack("p", first, stopped);
     run(first, way);
     stopped.complete(null);
-    try (LoanedCode next = kept.take("p", jar)) {
+    try (LoanedCode next = take("p")) {
       assertThat(next).isNotSameAs(first);
     }
   }
 
   @Test
   void codeWhoseTasksDoNotStopIsLoadedAgain() throws Exception {
-    kept = new KeptCode(jars, Runnable::run, 1, NEVER_MILLIS);
-    LoanedCode first = kept.take("p", jar);
+    kept = new KeptCode(Runnable::run, 1, NEVER_MILLIS);
+    LoanedCode first = take("p");
     kept.giveBack("p", first, new CompletableFuture<>());
-    try (LoanedCode next = kept.take("p", jar)) {
+    try (LoanedCode next = take("p")) {
       assertThat(next).isNotSameAs(first);
     }
+  }
+
+  private LoanedCode take(String pipeline) throws Exception {
+    LoanedCode last = kept.take(pipeline, jar).orElse(null);
+    return last != null ? last : new LoanedCode(jars, jar);
   }
 
   @SuppressWarnings("unchecked")

@@ -217,6 +217,21 @@ class AdaptingTest {
     assertThat(rig.leader("p").equals(rig.controller())).isEqualTo(isController);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1.2,6000,16000", "1.2,1000000,22000", "0.1,6000,10000", "9,6000,10000"})
+  void aJoinWaitsAWhileForCompiledCodeOnlyIfThatKeepsOutputFresh(
+      double cores, long compileMillis, long joinMillis) {
+    start(3, 4, cores);
+    SimulatedNode joiner = rig.world.addNode();
+    joiner.compileMillis = compileMillis;
+
+    assertThat(rig.timeUntil(() -> ledger.history().nodes().size() == 4))
+        .isBetween(joinMillis, joinMillis + 3_000);
+    rig.status(new Request.Cancel("p"));
+    rig.time.run(26_000);
+    assertThat(rig.world.nodes).allMatch(node -> node.compilations == 0);
+  }
+
   @Test
   void nodesThatAreOftenLateGetTheFullWait() {
     start(4, 4, 1.5);

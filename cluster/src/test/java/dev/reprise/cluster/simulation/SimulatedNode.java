@@ -1,5 +1,6 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
@@ -37,6 +38,11 @@ final class SimulatedNode extends Host implements Environment {
 
   /** How much longer than usual a barrier takes to pass this node's tasks. */
   long barrierDelayMillis;
+
+  /** How long compiling ahead takes, and how many results of that the node is holding. */
+  long compileMillis = 300;
+
+  int compilations;
 
   /** How much longer than usual this node's logs take to land. */
   long logDelayMillis;
@@ -201,6 +207,23 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public void warmJar(StoredObject jar) {}
+
+  @Override
+  public Compiling compile(Submission submission, Plan plan) {
+    long doneAt = time.now() + compileMillis;
+    compilations++;
+    return new Compiling() {
+      @Override
+      public boolean isDone() {
+        return time.now() >= doneAt;
+      }
+
+      @Override
+      public void close() {
+        compilations--;
+      }
+    };
+  }
 
   @Override
   public String processors() {

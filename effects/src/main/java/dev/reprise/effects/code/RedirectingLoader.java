@@ -40,7 +40,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   private final Compartment compartment = new Compartment();
   private final ReuseCheck reuse = new ReuseCheck(this);
-  private final boolean confined;
+  private volatile boolean confined;
 
   /** If {@code confined}, the classes can change nothing outside the process. */
   public RedirectingLoader(boolean confined, URL... jars) {
@@ -64,9 +64,15 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
     return compartment;
   }
 
+  /** Lets its classes, loaded or not, do all that unconfined ones may. */
+  public void endConfinement() {
+    confined = false;
+    Confined.release(compartment);
+  }
+
   /** Whether nothing could tell a node's classes from fresh ones. None of them may be running. */
   public boolean isAsNew() {
-    return compartment.hasNeighbours && compartment.residue.isNone() && reuse.passes();
+    return compartment.hasNeighbours && compartment.refused() == null && compartment.residue.isNone() && reuse.passes();
   }
 
   @Override

@@ -57,6 +57,17 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
     return code;
   }
 
+  /** As {@link #onNode}, but it is {@link #confined} until {@link #endConfinement}. */
+  public static PipelineCode confinedOnNode(Path jar) throws IOException {
+    PipelineCode code = confined(jar);
+    code.loader.compartment().hasNeighbours = true;
+    return code;
+  }
+
+  public void endConfinement() {
+    loader.endConfinement();
+  }
+
   /** Loads code that can change nothing outside this process; see {@link #refused}. */
   public static PipelineCode confined(Path jar) throws IOException {
     return load(jar, true);

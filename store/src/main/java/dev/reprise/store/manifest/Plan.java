@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import java.util.function.Function;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -218,6 +219,11 @@ public record Plan(int keyGroups, List<Operator> operators) {
 
   /** The same graph with this many tasks for each operator. */
   public Plan rescaled(int parallelism) {
+    return reshaped(parallelism, Operator::partitions);
+  }
+
+  /** The same operators, with another parallelism and other partitions. */
+  public Plan reshaped(int parallelism, Function<Operator, List<Partition>> partitions) {
     return new Plan(
         keyGroups,
         operators.stream()
@@ -230,7 +236,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
                     it.keySchema,
                     it.stateSchema,
                     it.ports,
-                    it.partitions,
+                    partitions.apply(it),
                     it.encoding,
                     it.rules,
                     it.unsigned))
