@@ -1,5 +1,8 @@
 package dev.reprise.cluster.leader;
 
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
@@ -16,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * busiest.
  */
 final class SpeedPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
   /** A node with less load than this holds nothing up. */
   private static final double STRAINED = 0.7;
 
   /** The least share of the busiest node's load that a move must take off. */
-  private static final double GAIN = 0.12;
+  private static final double GAIN = 0.08;
 
   private static final long PERSISTS_MILLIS = 5_000;
 
@@ -67,9 +72,19 @@ final class SpeedPolicy {
       shifts = now - restUntil > LONGEST_REST_MILLIS ? 0 : shifts;
       restUntil = now + Context.backOff(FIRST_REST_MILLIS, shifts++, LONGEST_REST_MILLIS);
       double[] measured = work.speeds();
+      LOG.info(
+          "Tasks will leave {}. The nodes {} have loads {} and speeds {}",
+          better.relieved,
+          work.seating().nodes(),
+          percentages(work.loads()),
+          percentages(measured));
       speeds.clear();
       work.seating().nodes().forEach(node -> speeds.put(node, measured[speeds.size()]));
     }
+  }
+
+  private static List<String> percentages(double[] shares) {
+    return Arrays.stream(shares).mapToObj(it -> Math.round(100 * it) + "%").toList();
   }
 
   private static @Nullable Shift better(Workload work) {
