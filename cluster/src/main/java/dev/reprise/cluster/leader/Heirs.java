@@ -23,12 +23,21 @@ final class Heirs {
   private static final long LEAST_WAIT_MILLIS = 3_000;
   private static final long CHECK_MILLIS = 1_000;
 
+  /**
+   * A pipeline that has been behind for this long needs its cores and links more than it needs a
+   * quick recovery. Most runs are soon merged away, so heirs then fetch only those of some age.
+   */
+  private static final long BEHIND_MILLIS = 2_000;
+
+  private static final long LASTING_RUN_MILLIS = 60_000;
+
   private final Context context;
   private final String pipeline;
   private final Seater seater;
   private final Warming warming;
   private long number;
   private long startedAt;
+  private long keptUpAt;
   private long checkAt;
   private @Nullable Seats warmed;
   private @Nullable Seats unwritten;
@@ -56,6 +65,9 @@ final class Heirs {
       areNamed(attempt, history);
     }
     boolean behind = attempt.gauges().stream().anyMatch(OperatorGauge::behind);
+    keptUpAt = behind ? keptUpAt : now;
+    warming.newestMillis =
+        now - keptUpAt < BEHIND_MILLIS ? Long.MAX_VALUE : context.env.wallMillis() - LASTING_RUN_MILLIS;
     if (warmed != null || now - startedAt >= (behind ? CATCH_UP_MILLIS : LEAST_WAIT_MILLIS)) {
       Seats seats = history.seats();
       if (!seats.equals(warmed)) {

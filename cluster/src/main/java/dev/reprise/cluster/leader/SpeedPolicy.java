@@ -15,19 +15,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares an attempt's tasks by what each costs and by each node's measured speed. A pipeline goes
- * at the pace of its busiest node, so tasks leave that node if it has long been clearly the
- * busiest.
+ * at the pace of its busiest node, so tasks leave a node that has long been saturated while the others
+ * were not.
  */
 final class SpeedPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  /** A node with less load than this holds nothing up. */
+  /** A node with less load than this is not what limits the pipeline. */
+  private static final double SATURATED = 0.85;
+
+  /** Less will do if a node that lost tasks has since become so much faster. */
   private static final double STRAINED = 0.7;
 
-  /** The least share of the busiest node's load that a move must take off. */
-  private static final double GAIN = 0.08;
+  private static final double RECOVERY = 1.3;
 
+  /** The least share of the busiest node's load that a move must take off. */
+  private static final double GAIN = 0.1;
+
+  /** Among more nodes, some will stand out for longer by chance, and a move disturbs more. */
   private static final long PERSISTS_MILLIS = 5_000;
+
+  private static final long PERSISTS_MILLIS_A_NODE = 500;
 
   /** Until its code has been compiled, any node looks slow. */
   private static final long WARM_UP_MILLIS = 8_000;
@@ -39,8 +47,12 @@ final class SpeedPolicy {
   record Shift(Seating seating, Member relieved) {}
 
   private final Map<Member, Double> speeds = new HashMap<>();
+
+  /** The nodes that stand out now, and since when each has without a break. */
+  private final Map<Member, Long> limitingSince = new HashMap<>();
+
   private long number;
-  private long evenAt;
+  private long warmAt;
   private long restUntil;
   private int shifts;
   private @Nullable Shift shift;
@@ -59,15 +71,14 @@ final class SpeedPolicy {
     if (attempt != number) {
       number = attempt;
       shift = null;
-      evenAt = now + WARM_UP_MILLIS;
+      warmAt = now + WARM_UP_MILLIS;
+      limitingSince.clear();
     }
-    if (shift != null || now < evenAt) {
+    if (shift != null || work == null || now < warmAt) {
       return;
     }
-    Shift better = work == null || now < restUntil ? null : better(work);
-    if (work == null || better == null) {
-      evenAt = now;
-    } else if (now - evenAt >= PERSISTS_MILLIS) {
+    Shift better = hasLongBeenLimited(work, now) && now >= restUntil ? better(work) : null;
+    if (better != null) {
       shift = better;
       shifts = now - restUntil > LONGEST_REST_MILLIS ? 0 : shifts;
       restUntil = now + Context.backOff(FIRST_REST_MILLIS, shifts++, LONGEST_REST_MILLIS);
@@ -83,6 +94,28 @@ final class SpeedPolicy {
     }
   }
 
+  /** Notes which nodes stand out, and says whether the busiest has done so for long enough. */
+  private boolean hasLongBeenLimited(Workload work, long now) {
+    List<Member> nodes = work.seating().nodes();
+    double[] loads = work.loads();
+    double[] measured = work.speeds();
+    boolean recovered =
+        IntStream.range(0, loads.length)
+            .filter(node -> RECOVERY * speeds.getOrDefault(nodes.get(node), 1.0) < 1)
+            .anyMatch(node -> measured[node] > RECOVERY * speeds.getOrDefault(nodes.get(node), 1.0));
+    double mean = Arrays.stream(loads).average().orElse(0);
+    double least = Math.max(recovered ? STRAINED : SATURATED, mean / (1 - GAIN));
+    for (int node = 0; node < loads.length; node++) {
+      if (loads[node] >= least) {
+        limitingSince.putIfAbsent(nodes.get(node), now);
+      } else {
+        limitingSince.remove(nodes.get(node));
+      }
+    }
+    return now - limitingSince.getOrDefault(nodes.get(busiest(loads)), now)
+        >= PERSISTS_MILLIS + PERSISTS_MILLIS_A_NODE * nodes.size();
+  }
+
   private static List<String> percentages(double[] shares) {
     return Arrays.stream(shares).mapToObj(it -> Math.round(100 * it) + "%").toList();
   }
@@ -91,9 +124,6 @@ final class SpeedPolicy {
     double[] loads = work.loads();
     int busiest = busiest(loads);
     double before = loads[busiest];
-    if (before < STRAINED) {
-      return null;
-    }
     var shifting = new Shifting(work, loads);
     int moves = 0;
     while (moves < work.tasks().size() && shifting.relieve(busiest(loads))) {

@@ -51,6 +51,9 @@ final class Warming {
   private long listedEpoch = -1;
   private long listAgainAt;
 
+  /** Runs that were written after this time of day are not added to any list. */
+  long newestMillis = Long.MAX_VALUE;
+
   Warming(Context context, String pipeline, WarmRuns.Purpose purpose) {
     this.context = context;
     this.pipeline = pipeline;
@@ -101,7 +104,13 @@ final class Warming {
       Member node = keeperOf.apply(task);
       if (node != null) {
         var runs = wanted.computeIfAbsent(node, _ -> new LinkedHashMap<>());
-        ofTask.get(task.id()).forEach(run -> runs.put(run.object(), run));
+        Keeper keeper = keepers.get(node);
+        for (Run run : ofTask.get(task.id())) {
+          if (run.writtenMillis() <= newestMillis
+              || (keeper != null && keeper.runs.containsKey(run.object()))) {
+            runs.put(run.object(), run);
+          }
+        }
       }
     }
     listedEpoch = history.lastEpoch();

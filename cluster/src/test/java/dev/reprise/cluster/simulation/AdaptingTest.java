@@ -150,6 +150,22 @@ class AdaptingTest {
   }
 
   @Test
+  void nodesThatTakeTurnsAtBeingSlowOrAreFarFromSaturatedKeepTheirTasks() {
+    start(4, 8, 1.8);
+    for (int turn = 0; turn < 12; turn++) {
+      rig.world.nodes.get(turn % 4).speed = 0.5;
+      rig.time.run(6_000);
+      rig.world.nodes.get((turn + 1) % 4).speed = 0.5;
+      rig.time.run(1_000);
+      rig.world.nodes.get(turn % 4).speed = 1;
+    }
+    rig.world.nodes.getFirst().speed = 0.58;
+    rig.time.run(40_000);
+
+    assertThat(ledger.history().attempt()).isOne();
+  }
+
+  @Test
   void aSickNodeThatIsOnlySlowCausesNoRollback() {
     start(4, 4, 0.4);
     worker().illness = Illness.SLOW_PROCESSOR;
