@@ -1,5 +1,7 @@
 package dev.reprise.runtime;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toMap;
@@ -34,6 +36,7 @@ import java.util.function.BooleanSupplier;
  * compiled too.
  */
 public final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final long SAMPLE_BYTES = Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 64);
   private static final Worker.Limits LIMITS = new Worker.Limits(64 << 20, 32 << 20, 32 << 20, 0);
   private static final int PARALLELISM = 2;
@@ -101,7 +104,9 @@ public final class Rehearsal {
         for (int round = 1; goesOn(); round++) {
           long start = millis();
           long compiled = compiler.getTotalCompilationTime();
-          if (!play(worker, round)
+          boolean ended = play(worker, round);
+          LOG.debug("Round {}: {} to {} ms, {} events", round, start - begunAt, millis() - begunAt, events);
+          if (!ended
               || events == 0
               || compiler.getTotalCompilationTime() - compiled < QUIET * (millis() - start)
               || !(engineIsCold || code.isAsNew())) {
