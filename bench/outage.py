@@ -8,7 +8,7 @@ import http.server
 from lab import *
 
 o = options(store='', host='', workers=8, state_gb=80.0, busy=4_000_000, load=0.7, parallelism=56, burst=300e6,
-            faults=2, patience=120, seconds=3600)
+            faults=2, freshness='10s', patience=120, seconds=3600)
 lab = Lab('instant', store_cores=CORES, limit_s=o.seconds, host=o.host)
 lab.env = dict(os.environ, REPRISE_STORE=o.store)
 PACE = '%s/reprise-pace-%d' % (tempfile.gettempdir(), lab.port + 1)  # The workers must have the same TMPDIR.
@@ -47,7 +47,7 @@ p = Pipeline(lab, 'big', o.parallelism, 2 * o.parallelism, int(o.state_gb * 1e6)
 p.burst(o.burst / 10, o.seconds)
 tell('the state is written')
 await_calm()
-lab.cli('upgrade', 'big', '--epoch', 'auto')
+lab.cli('upgrade', 'big', '--epoch', 'auto', '--freshness', o.freshness)
 p.burst(o.burst / 5)
 peak = p.burst(o.burst, 300)
 tell('peak %.0f events/s' % peak)

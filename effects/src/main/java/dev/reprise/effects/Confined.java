@@ -194,7 +194,8 @@ public final class Confined {
   }
 
   public static void checkOptions(OpenOption[] options, Lookup caller) {
-    if (!isReleased(caller) && Arrays.asList(options).contains(StandardOpenOption.DELETE_ON_CLOSE)) {
+    if (!isReleased(caller)
+        && Arrays.asList(options).contains(StandardOpenOption.DELETE_ON_CLOSE)) {
       refuse("java.nio.file.Files.newInputStream with DELETE_ON_CLOSE", Compartment.of(caller));
     }
   }

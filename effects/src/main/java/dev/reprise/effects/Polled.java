@@ -116,12 +116,14 @@ public final class Polled {
   }
 
   public static IntStream values(IntStream values, Lookup caller) {
-    var polling = new PollingSpliterator.Ints(values.spliterator(), Compartment.holding(caller).threads);
+    var polling =
+        new PollingSpliterator.Ints(values.spliterator(), Compartment.holding(caller).threads);
     return StreamSupport.intStream(polling, values.isParallel()).onClose(values::close);
   }
 
   public static LongStream values(LongStream values, Lookup caller) {
-    var polling = new PollingSpliterator.Longs(values.spliterator(), Compartment.holding(caller).threads);
+    var polling =
+        new PollingSpliterator.Longs(values.spliterator(), Compartment.holding(caller).threads);
     return StreamSupport.longStream(polling, values.isParallel()).onClose(values::close);
   }
 
@@ -132,7 +134,8 @@ public final class Polled {
   }
 
   public static <T> Stream<T> values(Stream<T> values, Lookup caller) {
-    var polling = new PollingSpliterator.Any<>(values.spliterator(), Compartment.holding(caller).threads);
+    var polling =
+        new PollingSpliterator.Any<>(values.spliterator(), Compartment.holding(caller).threads);
     return StreamSupport.stream(polling, values.isParallel()).onClose(values::close);
   }
 

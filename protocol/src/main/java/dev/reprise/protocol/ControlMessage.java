@@ -1,7 +1,5 @@
 package dev.reprise.protocol;
 
-import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.connect.sink.PublishingErrand;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
@@ -10,7 +8,9 @@ import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
 import java.util.List;
@@ -243,7 +243,12 @@ public sealed interface ControlMessage {
 
   /** {@code warmth} is null if the node lacks the list that {@code list} changes. */
   record Warmed(
-      String pipeline, long attempt, WarmRuns.Purpose purpose, long list, @Nullable Warmth warmth, boolean compiling)
+      String pipeline,
+      long attempt,
+      WarmRuns.Purpose purpose,
+      long list,
+      @Nullable Warmth warmth,
+      boolean compiling)
       implements ToLeader {}
 
   /** The node can't go on with the attempt, perhaps because it can't reach another. */

@@ -1,6 +1,5 @@
 package dev.reprise.protocol;
 
-import dev.reprise.store.manifest.Plan;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -12,6 +11,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import java.io.IOException;

@@ -38,7 +38,8 @@ final class CapturedInput {
             .toList();
     for (Epoch epoch : newest) {
       try {
-        for (TaskLog log : input.wantsMore() ? manifest.capture(epoch).logs() : List.<TaskLog>of()) {
+        for (TaskLog log :
+            input.wantsMore() ? manifest.capture(epoch).logs() : List.<TaskLog>of()) {
           if (log.operator().equals(source) && input.wantsMore()) {
             input.read(new LogReader(new StoredLog(store, log, 2)));
           }

@@ -1,7 +1,5 @@
 package dev.reprise.runtime;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toMap;
@@ -27,6 +25,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a whole pipeline on this node, on some of its captured input, only so that the JVM compiles
@@ -37,7 +37,8 @@ import java.util.function.BooleanSupplier;
  */
 public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-  private static final long SAMPLE_BYTES = Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final long SAMPLE_BYTES =
+      Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 64);
   private static final Worker.Limits LIMITS = new Worker.Limits(64 << 20, 32 << 20, 32 << 20, 0);
   private static final int PARALLELISM = 2;
   private static final long EPOCH_MILLIS = 200;
@@ -105,7 +106,12 @@ public final class Rehearsal {
           long start = millis();
           long compiled = compiler.getTotalCompilationTime();
           boolean ended = play(worker, round);
-          LOG.debug("Round {}: {} to {} ms, {} events", round, start - begunAt, millis() - begunAt, events);
+          LOG.debug(
+              "Round {}: {} to {} ms, {} events",
+              round,
+              start - begunAt,
+              millis() - begunAt,
+              events);
           if (!ended
               || events == 0
               || compiler.getTotalCompilationTime() - compiled < QUIET * (millis() - start)

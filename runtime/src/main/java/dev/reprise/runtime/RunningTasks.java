@@ -1,11 +1,7 @@
 package dev.reprise.runtime;
 
-import dev.reprise.api.connect.Source;
-import dev.reprise.store.manifest.Encoding;
-import java.io.IOException;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.Source;
 import dev.reprise.capture.recorder.CompressionTrials;
 import dev.reprise.capture.recorder.Recording;
 import dev.reprise.connect.Connectors;
@@ -14,22 +10,26 @@ import dev.reprise.connect.source.SharedListing;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.NodeShuffles;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RunNames;
 import dev.reprise.store.upload.UploadQueue;
+import java.io.IOException;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The tasks of one attempt on this node, and what they share. */
 final class RunningTasks implements LocalTasks, Recording.Load {

@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import org.slf4j.spi.LoggingEventBuilder;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -51,6 +50,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /**
  * Drives one {@link Task} in production, on a virtual thread. All that is not deterministic is
@@ -474,7 +474,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Throwable thrown = failure.thrown();
     CompletableFuture<StoredObject> saved;
     try {
-      failures().log("{} failed on {}", thread.getName(), failure.event(), Thrown.printable(thrown));
+      failures()
+          .log("{} failed on {}", thread.getName(), failure.event(), Thrown.printable(thrown));
       saved = saveEvidence(failure);
     } catch (Throwable e) {
       saved = CompletableFuture.failedFuture(e);

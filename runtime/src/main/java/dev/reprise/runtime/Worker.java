@@ -1,9 +1,7 @@
 package dev.reprise.runtime;
 
-import java.util.Map;
-import dev.reprise.api.connect.Source;
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.Source;
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.capture.recorder.Recorder;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -13,9 +11,11 @@ import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.state.StateEngine;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.upload.UploadQueue;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;

@@ -1,6 +1,5 @@
 package dev.reprise.state;
 
-import dev.reprise.state.run.CellCursor;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.data.bytes.Bytes;
@@ -9,6 +8,7 @@ import dev.reprise.state.memory.CellTable;
 import dev.reprise.state.memory.Generation;
 import dev.reprise.state.memory.MemoryBudget;
 import dev.reprise.state.memory.TimerWheel;
+import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.HashRange;
 import dev.reprise.state.run.KeyBatchReader;
 import dev.reprise.state.run.Layers;

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.ControlMessage.Warm;
+import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Member;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;

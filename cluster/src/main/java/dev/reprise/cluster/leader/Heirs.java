@@ -67,7 +67,9 @@ final class Heirs {
     boolean behind = attempt.gauges().stream().anyMatch(OperatorGauge::behind);
     keptUpAt = behind ? keptUpAt : now;
     warming.newestMillis =
-        now - keptUpAt < BEHIND_MILLIS ? Long.MAX_VALUE : context.env.wallMillis() - LASTING_RUN_MILLIS;
+        now - keptUpAt < BEHIND_MILLIS
+            ? Long.MAX_VALUE
+            : context.env.wallMillis() - LASTING_RUN_MILLIS;
     if (warmed != null || now - startedAt >= (behind ? CATCH_UP_MILLIS : LEAST_WAIT_MILLIS)) {
       Seats seats = history.seats();
       if (!seats.equals(warmed)) {

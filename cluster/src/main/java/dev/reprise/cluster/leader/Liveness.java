@@ -37,11 +37,13 @@ final class Liveness {
 
   private final Context context;
   private final Map<Member, Answers> nodes = new LinkedHashMap<>();
+  private final long startedAt;
   private long promptFrom;
 
   Liveness(Context context, List<Member> members) {
     this.context = context;
-    promptFrom = context.now() + FIRST_PROMPT_MILLIS;
+    startedAt = context.now();
+    promptFrom = startedAt + FIRST_PROMPT_MILLIS;
     for (Member member : members) {
       var answers = new Answers();
       answers.heardAt = context.now();
@@ -56,7 +58,9 @@ final class Liveness {
     node.heardAt = context.now();
     node.heardAtMonotonic += gap;
     if (gap > LATE_MILLIS) {
-      promptFrom = node.heardAt + PROMPT_AGAIN_MILLIS;
+      // Starting up makes a node late once, and says nothing of how it will run.
+      boolean starting = node.heardAt - startedAt < FIRST_PROMPT_MILLIS;
+      promptFrom = node.heardAt + (starting ? FIRST_PROMPT_MILLIS : PROMPT_AGAIN_MILLIS);
     }
     if (gap > STARVED_MILLIS) {
       node.starvedUntil = node.heardAt + OVERLOAD_MILLIS;

@@ -1,13 +1,13 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
-import dev.reprise.store.manifest.Submission;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
 import java.util.Objects;
@@ -90,7 +90,9 @@ final class Preparation {
           warming.answers().stream().allMatch(it -> it.missingBytes() <= NEARLY_WARM_BYTES)
               || now - gainedAt >= STALL_MILLIS;
       ready &=
-          !warming.anyCompiles() || now - begunAt >= COMPILE_MILLIS || now - keptUpAt >= BEHIND_MILLIS;
+          !warming.anyCompiles()
+              || now - begunAt >= COMPILE_MILLIS
+              || now - keptUpAt >= BEHIND_MILLIS;
     } else if (target != null && !ready) {
       ready = awaited && now - begunAt >= ANSWER_MILLIS && now - gainedAt >= ANSWER_MILLIS;
     }

@@ -1,22 +1,22 @@
 package dev.reprise.cluster.leader;
 
-import java.util.Arrays;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Shares an attempt's tasks by what each costs and by each node's measured speed. A pipeline goes
- * at the pace of its busiest node, so tasks leave a node that has long been saturated while the others
- * were not.
+ * at the pace of its busiest node, so tasks leave a node that has long been saturated while the
+ * others were not.
  */
 final class SpeedPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
@@ -24,7 +24,19 @@ final class SpeedPolicy {
   /** A node with less load than this is not what limits the pipeline. */
   private static final double SATURATED = 0.85;
 
-  /** Less will do if a node that lost tasks has since become so much faster. */
+  /** A saturated node must also be this much slower than its share assumes, or this far ahead. */
+  private static final double SLOW = 0.8;
+
+  private static final double LOPSIDED = 1.4;
+
+  /**
+   * After a move that did not raise the throughput by this factor, only such a node is relieved.
+   */
+  private static final double PAID = 1.05;
+
+  private static final double VERY_SLOW = 0.65;
+
+  /** Less load will do if a node that lost tasks has since become so much faster. */
   private static final double STRAINED = 0.7;
 
   private static final double RECOVERY = 1.3;
@@ -38,9 +50,9 @@ final class SpeedPolicy {
   private static final long PERSISTS_MILLIS_A_NODE = 500;
 
   /** Until its code has been compiled, any node looks slow. */
-  private static final long WARM_UP_MILLIS = 8_000;
+  private static final long WARM_UP_MILLIS = 20_000;
 
-  private static final long FIRST_REST_MILLIS = 15_000;
+  private static final long FIRST_REST_MILLIS = 30_000;
   private static final long LONGEST_REST_MILLIS = 600_000;
 
   /** A better seating, and the node that it relieves. */
@@ -55,6 +67,7 @@ final class SpeedPolicy {
   private long warmAt;
   private long restUntil;
   private int shifts;
+  private double eventsAtLastShift;
   private @Nullable Shift shift;
 
   /** The cores of average speed that a node is worth, as of the last shift. */
@@ -80,6 +93,7 @@ final class SpeedPolicy {
     Shift better = hasLongBeenLimited(work, now) && now >= restUntil ? better(work) : null;
     if (better != null) {
       shift = better;
+      eventsAtLastShift = work.events();
       shifts = now - restUntil > LONGEST_REST_MILLIS ? 0 : shifts;
       restUntil = now + Context.backOff(FIRST_REST_MILLIS, shifts++, LONGEST_REST_MILLIS);
       double[] measured = work.speeds();
@@ -102,11 +116,17 @@ final class SpeedPolicy {
     boolean recovered =
         IntStream.range(0, loads.length)
             .filter(node -> RECOVERY * speeds.getOrDefault(nodes.get(node), 1.0) < 1)
-            .anyMatch(node -> measured[node] > RECOVERY * speeds.getOrDefault(nodes.get(node), 1.0));
+            .anyMatch(
+                node -> measured[node] > RECOVERY * speeds.getOrDefault(nodes.get(node), 1.0));
     double mean = Arrays.stream(loads).average().orElse(0);
     double least = Math.max(recovered ? STRAINED : SATURATED, mean / (1 - GAIN));
+    boolean wasted =
+        now - restUntil < LONGEST_REST_MILLIS && work.events() < PAID * eventsAtLastShift;
     for (int node = 0; node < loads.length; node++) {
-      if (loads[node] >= least) {
+      double pace = measured[node] / speeds.getOrDefault(nodes.get(node), 1.0);
+      boolean explained =
+          recovered || (wasted ? pace < VERY_SLOW : pace < SLOW || loads[node] > LOPSIDED * mean);
+      if (loads[node] >= least && explained) {
         limitingSince.putIfAbsent(nodes.get(node), now);
       } else {
         limitingSince.remove(nodes.get(node));

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Warm;
 import dev.reprise.protocol.ControlMessage.Warmed;
@@ -10,6 +9,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
 import java.util.LinkedHashMap;
@@ -67,7 +67,8 @@ final class Warming {
     listAgainAt = 0;
   }
 
-  /** Brings the lists up to date with the last commit, and renews those that would lapse.
+  /**
+   * Brings the lists up to date with the last commit, and renews those that would lapse.
    *
    * @param compiles whether the nodes should also compile the code ahead
    */
@@ -91,7 +92,8 @@ final class Warming {
       if (keeper.list == 0
           || now - keeper.sentAt >= Warm.renewalMillis(purpose)
           || (wanted != null && !runs.keySet().equals(keeper.runs.keySet()))) {
-        context.env.send(each.getKey(), news(keeper, runs, new Warm.Code(submission, plan), compiles));
+        context.env.send(
+            each.getKey(), news(keeper, runs, new Warm.Code(submission, plan), compiles));
       }
     }
   }

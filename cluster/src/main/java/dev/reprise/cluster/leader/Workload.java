@@ -34,6 +34,10 @@ record Workload(Plan plan, Seating seating, List<String> processors, List<Rate> 
     return tasks.stream().mapToDouble(Rate::cores).sum();
   }
 
+  double events() {
+    return tasks.stream().mapToDouble(Rate::events).sum();
+  }
+
   /** The share of a core that the busiest task takes. */
   double busiestTask() {
     return tasks.stream().mapToDouble(Rate::cores).max().orElse(0);

@@ -1,10 +1,6 @@
 package dev.reprise.cluster.node;
 
-import org.jspecify.annotations.Nullable;
 import dev.reprise.protocol.Environment;
-import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.net.Exchange;
 import dev.reprise.protocol.net.Transport;
@@ -18,10 +14,14 @@ import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the engine's deployments their code and their connections, and takes both back afterwards.

@@ -1,11 +1,11 @@
 package dev.reprise.cluster.node;
 
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.store.manifest.Plan;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.client.ReadNote;
 import dev.reprise.cluster.control.ControlPlane;
@@ -30,6 +29,7 @@ import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.store.manifest.Plan;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
@@ -17,6 +16,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import java.io.IOException;

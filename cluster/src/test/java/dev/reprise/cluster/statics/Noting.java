@@ -13,7 +13,8 @@ public final class Noting implements PipelineDefinition, Consumer<String> {
   public void define(Pipeline pipeline) {
     String folder = pipeline.parameter("folder", "");
     pipeline
-        .read("words", Word.class).untimed()
+        .read("words", Word.class)
+        .untimed()
         .keyBy(Word::word)
         .process(
             "count",

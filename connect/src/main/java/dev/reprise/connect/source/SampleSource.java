@@ -19,7 +19,8 @@ public final class SampleSource implements Source {
   private final List<Read> reads;
 
   public SampleSource(List<LogEntry.Lines> recorded) {
-    reads = recorded.stream().map(it -> new Read(it.context().toArray(), asRead(it.lines()))).toList();
+    reads =
+        recorded.stream().map(it -> new Read(it.context().toArray(), asRead(it.lines()))).toList();
   }
 
   /** A log has a connector's messages as lines, but a running source has them as frames. */

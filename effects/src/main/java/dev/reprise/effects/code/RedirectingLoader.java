@@ -72,7 +72,10 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   /** Whether nothing could tell a node's classes from fresh ones. None of them may be running. */
   public boolean isAsNew() {
-    return compartment.hasNeighbours && compartment.refused() == null && compartment.residue.isNone() && reuse.passes();
+    return compartment.hasNeighbours
+        && compartment.refused() == null
+        && compartment.residue.isNone()
+        && reuse.passes();
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.reprise.state.run;
 
-import java.util.function.IntConsumer;
 import dev.reprise.data.bytes.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
