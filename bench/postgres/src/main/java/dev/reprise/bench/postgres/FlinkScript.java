@@ -17,6 +17,8 @@ public final class FlinkScript {
           .set("parallelism.default", "2")
           .set("pipeline.object-reuse", "true")
           .set("restart-strategy.type", "none")
+          .set("table.exec.sink.require-on-conflict", "false")
+          .set("table.exec.sink.upsert-materialize", "NONE")
           .set("execution.checkpointing.interval", "10 s");
       for (String statement : Files.readString(Path.of(script)).split(";\n", 0)) {
         flink.executeSql(statement).await();
