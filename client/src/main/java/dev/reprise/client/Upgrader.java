@@ -461,13 +461,13 @@ final class Upgrader {
     }
   }
 
-  private List<PlaceSurvey> surveyTopics(Job job) throws IOException {
+  private List<PlaceSurvey> surveyMarks(Job job) throws IOException {
     return PlaceSurvey.of(
         client,
         store,
         history,
         job.outputs().entrySet().stream()
-            .filter(it -> it.getValue().startsWith("kafka://"))
+            .filter(it -> !Connectors.isFolder(it.getValue()))
             .map(it ->
                 new PlaceSurvey.Place(it.getKey(), it.getValue(), current.submission().code()))
             .toList());
@@ -479,7 +479,7 @@ final class Upgrader {
     if (!forks && carriesOn) {
       return;
     }
-    List<PlaceSurvey> surveys = surveyTopics(job);
+    List<PlaceSurvey> surveys = surveyMarks(job);
     OutputPlaces own = named.withMarked(surveys);
     if (carriesOn) {
       checkNotOvertaking(job, own);

@@ -112,6 +112,13 @@ public interface Sink extends Closeable {
     }
 
     /**
+     * The same, but it may save time by leaving out a row if the part has a later one of its key.
+     */
+    default void readLastRows(Row.Receiver receiver) throws IOException {
+      readRows(receiver);
+    }
+
+    /**
      * Notes in Reprise's store, until the epoch is published, that the sink is about to write it to
      * a place which may forget that. The sink chooses the place's name.
      */

@@ -9,6 +9,7 @@ import dev.reprise.formats.Compression;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.OutputRows;
@@ -141,13 +142,29 @@ public final class StagedOutput implements Sink.Part {
   }
 
   @Override
+  public void readLastRows(Row.Receiver receiver) throws IOException {
+    if (rows == null || rows.key().isEmpty() || part.interleaved() != null) {
+      readRows(receiver);
+      return;
+    }
+    receipt.reading(part);
+    var staged = new StagedRows(rows);
+    withLines(lines ->
+        LastLines.pass(part, lines, (id, message) -> receiver.accept(staged.read(id, message))));
+  }
+
+  @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
     receipt.reading(part);
     if (part.interleaved() != null) {
       Bytes order = bytes.read(part.interleaved().order(), new ByteWriter());
       Interleaving.pass(order, group, bytes, receiver, progress);
-      return;
+    } else {
+      withLines(lines -> part.pass(lines, receiver));
     }
+  }
+
+  private void withLines(Parallel.Action<Bytes> action) throws IOException {
     ByteWriter buffer;
     try {
       buffer = bytes.buffers.poll(BUFFER_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
@@ -160,7 +177,7 @@ public final class StagedOutput implements Sink.Part {
       buffer = new ByteWriter();
     }
     try {
-      part.pass(bytes.read(part.object(), buffer), receiver);
+      action.apply(bytes.read(part.object(), buffer));
       progress.run();
     } finally {
       bytes.buffers.add(buffer);

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.reprise.api.Format;
 import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Footprint;
@@ -18,8 +21,10 @@ import dev.reprise.store.manifest.Stamp;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +84,23 @@ class BatchPublishingTest {
     assertThat(committed).isEmpty();
     publishTwoAndThree("lake://t?lost-until=1");
     assertThat(committed).hasSize(2);
+  }
+
+  @Test
+  void eachKeysLastLineKeepsItsPlaceAndItsId() throws IOException {
+    var random = new Random(1);
+    var lines = new ByteWriter();
+    var writer = Formats.writer(Format.<Count>rows().key("task"), Count.class);
+    var last = new LinkedHashMap<Integer, String>();
+    for (int i = 0; i < 5000; i++) {
+      int key = random.nextInt(3000);
+      writer.write(new Count(i, key), lines);
+      last.putLast(key, "id." + (7 + i));
+    }
+    var part = new OutgoingPart(new StoredObject("", 0, 0), "", 0, 0, 5000, "id.", 7, null);
+    List<String> ids = new ArrayList<>();
+    LastLines.pass(part, Bytes.of(lines), (id, _) -> ids.add(id));
+    assertThat(ids).containsExactlyElementsOf(last.values());
   }
 
   private CommittedParts staged(Destination to, long epoch) throws IOException {

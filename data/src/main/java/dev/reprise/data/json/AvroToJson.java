@@ -11,6 +11,7 @@ import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
+import java.time.LocalDateTime;
 import java.util.Base64;
 
 /** Prints encoded values as JSON. This and {@link JsonToAvro} define the mapping. */
@@ -69,6 +70,7 @@ final class AvroToJson {
       case Float number ->
           out.size(JsonOutput.putFloat(number, out.reserve(NUMBER_BYTES), out.size()));
       case Number _, Boolean _ -> writeAscii(ScalarText.print(value), out);
+      case LocalDateTime time -> UsualTimes.write(time, out);
       case byte[] bytes -> writeString(Base64.getEncoder().encodeToString(bytes), out);
       default -> writeString(ScalarText.print(value), out);
     }

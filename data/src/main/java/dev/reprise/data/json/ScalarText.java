@@ -13,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -79,6 +80,10 @@ public final class ScalarText {
   }
 
   static Instant parseInstant(String text, int rules) {
+    LocalDateTime usual = text.endsWith("Z") ? UsualTimes.parse(text, text.length() - 1) : null;
+    if (usual != null) {
+      return usual.toInstant(ZoneOffset.UTC);
+    }
     if (text.length() >= 20
         && text.endsWith("Z")
         && text.charAt(16) == ':'
@@ -123,6 +128,14 @@ public final class ScalarText {
           text.endsWith("]")
               ? ZonedDateTime.parse(iso(text))
               : parseWithOffset(text, rules).toZonedDateTime();
+      case LOCAL_DATE, LOCAL_DATE_TIME -> {
+        String iso = iso(text);
+        Object usual =
+            kind == Kind.LOCAL_DATE
+                ? UsualTimes.parseDate(iso)
+                : UsualTimes.parse(iso, iso.length());
+        yield usual != null ? usual : CalendarScalars.parse(kind, iso);
+      }
       default -> CalendarScalars.parse(kind, iso(text));
     };
   }

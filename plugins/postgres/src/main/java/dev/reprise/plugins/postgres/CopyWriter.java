@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -23,8 +25,25 @@ final class CopyWriter implements AutoCloseable {
   private byte[] buffer = new byte[2 * SEND_BYTES];
   private int size;
 
-  /** {@code target} is a table with its columns. */
-  CopyWriter(Connection connection, String target) throws SQLException {
+  interface Rows {
+    void readInto(Row.Receiver receiver) throws IOException;
+  }
+
+  /** {@code target} is a table with its columns. It throws if the server refuses any row. */
+  static void copy(
+      Connection connection, String target, Rows rows, BiConsumer<Row, CopyWriter> fields)
+      throws SQLException, IOException {
+    try (var writer = new CopyWriter(connection, target)) {
+      rows.readInto(row -> {
+        fields.accept(row, writer);
+        writer.endRow();
+      });
+      writer.copy.writeToCopy(writer.buffer, 0, writer.size);
+      writer.copy.endCopy();
+    }
+  }
+
+  private CopyWriter(Connection connection, String target) throws SQLException {
     copy =
         connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + target + " FROM STDIN");
   }
@@ -80,18 +99,16 @@ final class CopyWriter implements AutoCloseable {
     }
   }
 
-  void endRow() throws SQLException {
+  private void endRow() throws IOException {
     buffer[size - 1] = '\n';
     if (size >= SEND_BYTES) {
-      copy.writeToCopy(buffer, 0, size);
+      try {
+        copy.writeToCopy(buffer, 0, size);
+      } catch (SQLException e) {
+        throw new IOException(e.getMessage(), e);
+      }
       size = 0;
     }
-  }
-
-  /** Throws if the server has refused any row. */
-  void finish() throws SQLException {
-    copy.writeToCopy(buffer, 0, size);
-    copy.endCopy();
   }
 
   @Override

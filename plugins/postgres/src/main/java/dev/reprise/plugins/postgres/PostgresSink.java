@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,16 +117,11 @@ final class PostgresSink implements BatchSink, Sink.Marks {
                 own.connection(),
                 loader,
                 (row, reason) -> refuse(own, outputs.getLast().publisher(), row, schema, reason));
+        List<Part> alike = new ArrayList<>();
         while (!parts.isEmpty() && schema.equals(parts.getFirst().schema())) {
-          parts
-              .removeFirst()
-              .readRows(row -> {
-                if (batches.add(row)) {
-                  use(_ -> batches.flush());
-                }
-              });
+          alike.add(parts.removeFirst());
         }
-        batches.flush();
+        batches.load(alike);
         loader.finish();
       }
       commit(own.connection());
@@ -137,8 +133,14 @@ final class PostgresSink implements BatchSink, Sink.Marks {
       throws SQLException {
     if (!setsAside) {
       throw new SQLException(
-          "it refuses the row %s: %s. Change the table so that it takes the row, or have such rows go to the table %s: add refused=set-aside to the URL with `reprise upgrade %s --out %s=URL --redirect %5$s`"
-              .formatted(row.id(), reason, OwnTables.REFUSED, address.pipeline(), address.name()));
+          "the table %6$s refuses the row %s: %s. Change the table so that it takes the row, or have such rows go to the table %s: add refused=set-aside to the URL with `reprise upgrade %s --out %s=URL --redirect %5$s`"
+              .formatted(
+                  row.id(),
+                  reason,
+                  OwnTables.REFUSED,
+                  address.pipeline(),
+                  address.name(),
+                  url.table));
     }
     own.setAside(publisher, row, schema, reason);
   }

@@ -1,6 +1,8 @@
 package dev.reprise.plugins.postgres;
 
 import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads rows in batches of a bounded size, and finds those that the database refuses. */
 final class RowBatches {
-  private static final int MOST_BYTES = 16 << 20;
+  private static final int ROWS_A_STATEMENT = 1_000_000;
+  private static final int MOST_HELD_BYTES = 16 << 20;
   private static final int OBJECT_BYTES = 32;
 
   /**
@@ -28,8 +31,8 @@ final class RowBatches {
   private final Connection connection;
   private final RowLoader loader;
   private final Refusal refusal;
-  private final List<Row> rows = new ArrayList<>();
-  private long bytes;
+  private final List<Row> held = new ArrayList<>();
+  private long heldBytes;
 
   RowBatches(Connection connection, RowLoader loader, Refusal refusal) throws SQLException {
     this.connection = connection;
@@ -39,11 +42,53 @@ final class RowBatches {
     Sql.run(connection, "SET CONSTRAINTS ALL IMMEDIATE");
   }
 
-  /** Returns whether the batch is now full. */
-  boolean add(Row row) {
-    rows.add(row);
-    bytes += heapBytes(row.values());
-    return bytes >= MOST_BYTES;
+  /** Rows stream through, and are held in memory only to find one that is refused. */
+  void load(List<Sink.Part> parts) throws SQLException, IOException {
+    for (int to = 0; to < parts.size(); ) {
+      int from = to;
+      for (long rows = 0; to < parts.size() && rows < ROWS_A_STATEMENT; to++) {
+        rows += parts.get(to).records();
+      }
+      List<Sink.Part> batch = parts.subList(from, to);
+      String reason =
+          tryToLoad(receiver -> {
+            for (Sink.Part part : batch) {
+              part.readLastRows(receiver);
+            }
+          });
+      if (reason != null) {
+        sift(batch);
+      }
+    }
+  }
+
+  /** Returns why the database refused some row, and then has loaded none. */
+  private @Nullable String tryToLoad(CopyWriter.Rows rows) throws SQLException, IOException {
+    Sql.run(connection, "SAVEPOINT batch");
+    try {
+      loader.load(rows);
+      Sql.run(connection, "RELEASE batch");
+      return null;
+    } catch (SQLException e) {
+      if (!CAUSED_BY_ROWS.contains(Sql.errorClass(e))) {
+        throw e;
+      }
+      Sql.run(connection, "ROLLBACK TO batch; RELEASE batch");
+      return Sql.reason(e);
+    }
+  }
+
+  private void sift(List<Sink.Part> parts) throws IOException {
+    for (Sink.Part part : parts) {
+      part.readRows(row -> {
+        held.add(row);
+        heldBytes += heapBytes(row.values());
+        if (heldBytes >= MOST_HELD_BYTES) {
+          loadHeld();
+        }
+      });
+    }
+    loadHeld();
   }
 
   private static long heapBytes(@Nullable Object value) {
@@ -64,37 +109,32 @@ final class RowBatches {
     return total;
   }
 
-  /** Loads the batch, and returns how many rows it had. */
-  int flush() throws SQLException {
-    int count = rows.size();
-    if (count > 0) {
-      load(rows);
+  private void loadHeld() throws IOException {
+    try {
+      loadByHalves(held);
+    } catch (SQLException e) {
+      throw new IOException(Sql.reason(e));
     }
-    rows.clear();
-    bytes = 0;
-    return count;
+    held.clear();
+    heldBytes = 0;
   }
 
   /**
-   * Halves a batch that fails. So a row is refused only if it fails alone, after all before it, and
-   * not because the batch left out a key's earlier values.
+   * A row is refused only if it fails alone, after all before it, and not because a batch left out
+   * a key's earlier values.
    */
-  private void load(List<Row> batch) throws SQLException {
-    Sql.run(connection, "SAVEPOINT batch");
-    try {
-      loader.load(batch);
-      Sql.run(connection, "RELEASE batch");
-    } catch (SQLException e) {
-      if (!CAUSED_BY_ROWS.contains(Sql.errorClass(e))) {
-        throw e;
-      }
-      Sql.run(connection, "ROLLBACK TO batch; RELEASE batch");
-      if (batch.size() == 1) {
-        refusal.of(batch.getFirst(), Sql.reason(e));
-      } else {
-        load(batch.subList(0, batch.size() / 2));
-        load(batch.subList(batch.size() / 2, batch.size()));
-      }
+  private void loadByHalves(List<Row> rows) throws SQLException, IOException {
+    String reason =
+        tryToLoad(receiver -> {
+          for (Row row : rows) {
+            receiver.accept(row);
+          }
+        });
+    if (reason != null && rows.size() == 1) {
+      refusal.of(rows.getFirst(), reason);
+    } else if (reason != null && !rows.isEmpty()) {
+      loadByHalves(rows.subList(0, rows.size() / 2));
+      loadByHalves(rows.subList(rows.size() / 2, rows.size()));
     }
   }
 }

@@ -1,16 +1,14 @@
 package dev.reprise.plugins.postgres;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.Row;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Applies batches of rows to a table, within one transaction. Rows that are only added are copied
@@ -24,6 +22,8 @@ final class RowLoader {
   private final PostgresTable table;
   private final String columns;
   private final String key;
+  private int turn;
+  private boolean deletes;
 
   RowLoader(Connection connection, PostgresTable table, ColumnFit fit) throws SQLException {
     this.connection = connection;
@@ -73,42 +73,31 @@ final class RowLoader {
     }
   }
 
-  void load(List<Row> rows) throws SQLException {
+  void load(CopyWriter.Rows rows) throws SQLException, IOException {
     if (!stages()) {
-      try (var copy = new CopyWriter(connection, table.quoted() + " (" + columns + ")")) {
-        for (Row row : rows) {
-          copy.add(row, fit);
-          copy.endRow();
-        }
-        copy.finish();
-      }
-    } else if (key.isEmpty()) {
-      stage(rows);
-      Sql.run(connection, insertFrom(STAGING));
-    } else {
-      Map<String, Row> last = LinkedHashMap.newLinkedHashMap(rows.size());
-      rows.reversed().forEach(row -> last.putIfAbsent(requireNonNull(row.key()), row));
-      List<Row> changes = List.copyOf(last.values()).reversed();
-      stage(changes);
-      if (changes.stream().anyMatch(it -> it.change() == Row.Change.DELETE)) {
-        Sql.run(connection, delete());
-      }
-      Sql.run(connection, upsert());
+      CopyWriter.copy(
+          connection,
+          table.quoted() + " (" + columns + ")",
+          rows,
+          (row, copy) -> copy.add(row, fit));
+      return;
     }
+    Sql.run(connection, "TRUNCATE " + STAGING);
+    turn = 0;
+    deletes = false;
+    CopyWriter.copy(connection, STAGING, rows, this::stage);
+    if (deletes) {
+      Sql.run(connection, delete());
+    }
+    Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : upsert());
   }
 
-  private void stage(List<Row> rows) throws SQLException {
-    Sql.run(connection, "TRUNCATE " + STAGING);
-    try (var copy = new CopyWriter(connection, STAGING)) {
-      int turn = 0;
-      for (Row row : rows) {
-        copy.add(row, fit);
-        copy.add(Integer.toString(turn++));
-        copy.add(row.change() == Row.Change.DELETE ? "t" : "f");
-        copy.endRow();
-      }
-      copy.finish();
-    }
+  private void stage(Row row, CopyWriter copy) {
+    boolean deleted = row.change() == Row.Change.DELETE;
+    deletes |= deleted;
+    copy.add(row, fit);
+    copy.add(Integer.toString(turn++));
+    copy.add(deleted ? "t" : "f");
   }
 
   /** The database may take two spellings for one key, as it does 1.0 and 1.00. */

@@ -6,8 +6,10 @@ import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Type;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -30,6 +32,7 @@ final class ValueText {
     return switch (type.name()) {
       case BYTES -> "\\x" + HexFormat.of().formatHex((byte[]) value);
       case LIST -> asArray ? array((List<?>) value, part(type, 0)) : json(value, type);
+      case INSTANT -> LocalDateTime.ofInstant((Instant) value, ZoneOffset.UTC) + "Z";
       case MAP, ROW -> json(value, type);
       default -> value.toString();
     };
