@@ -52,6 +52,7 @@
     <module>bench/referee</module>
     <module>cli</module>
     <module>plugins</module>
+    <module>plugins/lake</module>
     <module>plugins/postgres</module>
     <module>bench/profiles</module>
     <module>bench/nexmark</module>
@@ -65,6 +66,7 @@
   </modules>
 
   <properties>
+    <aws.version>2.59.7</aws.version>
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <maven.compiler.release>25</maven.compiler.release>

@@ -9,10 +9,6 @@
   <artifactId>reprise-s3</artifactId>
   <description>The store on S3.</description>
 
-  <properties>
-    <aws.version>2.59.7</aws.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>

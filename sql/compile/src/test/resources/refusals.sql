@@ -92,9 +92,9 @@ CREATE TABLE t (a INT) WITH ('connector' = 'hbase');
 SELECT * FROM t;
 --> line 2, column 30: the option 'connector' can't be 'hbase'; it supports filesystem, kafka, upsert-kafka, jdbc, postgres-cdc, url, datagen, print, blackhole
 
-CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'parquet');
+CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'orc');
 SELECT * FROM t;
---> line 2, column 72: the option 'format' can't be 'parquet'; it supports json, debezium-json, csv, avro, avro-confluent, raw
+--> line 2, column 72: the option 'format' can't be 'orc'; it supports json, debezium-json, csv, avro, avro-confluent, raw
 
 CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json',
   'json.ignore-parse-error' = 'true');

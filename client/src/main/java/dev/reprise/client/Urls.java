@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.connect.Connectors;
 import dev.reprise.host.Secrets;
 import dev.reprise.store.Url;
@@ -57,6 +58,9 @@ public final class Urls {
   static Map<String, String> forNodes(String role, Map<String, String> urls) {
     Map<String, String> fit = new TreeMap<>();
     urls.forEach((name, url) -> fit.put(name, forNodes(role + " '" + name + "'", url)));
+    if (role.equals("output")) {
+      fit.replaceAll((_, url) -> Connectors.isFolder(url) ? RollingOptions.withScheme(url) : url);
+    }
     return fit;
   }
 

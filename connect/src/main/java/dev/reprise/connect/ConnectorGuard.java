@@ -1,5 +1,6 @@
 package dev.reprise.connect;
 
+import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
@@ -28,7 +29,7 @@ final class ConnectorGuard {
 
   private final ClassLoader loader;
 
-  ConnectorGuard(Connector connector) throws IOException {
+  ConnectorGuard(Object connector) throws IOException {
     ClassLoader own = connector.getClass().getClassLoader();
     this.loader =
         own.equals(ConnectorGuard.class.getClassLoader())
@@ -38,6 +39,10 @@ final class ConnectorGuard {
 
   Source around(Source source) {
     return around(Source.class, source);
+  }
+
+  FileFormat around(FileFormat format) {
+    return around(FileFormat.class, format);
   }
 
   CursorWriter around(CursorWriter writer) {

@@ -1,5 +1,8 @@
 package dev.reprise.connect;
 
+import dev.reprise.connect.rolling.RollingConnector;
+import dev.reprise.connect.rolling.RollingOptions;
+import dev.reprise.api.connect.FileFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Address;
@@ -54,7 +57,7 @@ public final class Connectors {
           folder.follow(),
           FolderUrl.lost(url),
           FolderUrl.files(url),
-          encoding);
+          encoding, FolderUrl.choices(url, this::format));
     }
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());
@@ -93,6 +96,9 @@ public final class Connectors {
 
   private Connector connector(String url) throws IOException {
     String scheme = url.substring(0, url.indexOf(':'));
+    if (RollingOptions.isScheme(scheme)) {
+      return new RollingConnector(scheme, this::format);
+    }
     Connector found =
         Plugins.installed().find(Connector.class, code, it -> it.scheme().equals(scheme));
     if (found != null) {
@@ -101,6 +107,14 @@ public final class Connectors {
     throw new IllegalArgumentException(
         "can't open %s:// URLs; give a path, s3://BUCKET/PREFIX or kafka://HOST:PORT/TOPIC, install its plug-in on every node, or name a connector in the jar's META-INF/services/%s"
             .formatted(scheme, Connector.class.getName()));
+  }
+
+  private FileFormat format(String name) throws IOException {
+    FileFormat found = Plugins.installed().find(FileFormat.class, code, it -> it.name().equals(name));
+    if (found == null) {
+      throw new IOException("format=%s is not installed on this node; give parquet, or install its plug-in".formatted(name));
+    }
+    return new ConnectorGuard(found).around(found);
   }
 
   /** Secrets go in last, so that no character of theirs is taken for part of the URL's syntax. */

@@ -1,5 +1,7 @@
 package dev.reprise.connect;
 
+import dev.reprise.connect.rolling.FileFormats;
+import dev.reprise.connect.source.FileChoices;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -42,7 +44,22 @@ public record FolderUrl(String folder, boolean follow) {
     takeLost(options);
     takePattern(options);
     takeAnswers(options);
+    takeChoices(options, FileChoices.NONE.formats());
     return new FolderUrl(options.rest(), follow);
+  }
+
+  static FileChoices choices(String inputUrl, FileFormats formats) {
+    return takeChoices(new Options(inputUrl), formats);
+  }
+
+  private static FileChoices takeChoices(Options options, FileFormats formats) {
+    String columns = options.take("columns", ".+", "columns' names, with commas between");
+    return new FileChoices(
+        formats,
+        options.take("format", "\\w+", "a name such as parquet"),
+        columns == null ? null : Stream.of(columns.split(",")).map(it -> URLDecoder.decode(it.replace("+", "%2B"), UTF_8)).collect(toSet()),
+        "true".equals(options.take("ordered", "true|false", "true or false")),
+        options.take("partitions", "headers", "headers") != null);
   }
 
   /** The inputs that are followed folders. */

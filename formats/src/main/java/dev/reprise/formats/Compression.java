@@ -54,7 +54,8 @@ public enum Compression {
     return file.all();
   }
 
-  private OutputStream around(OutputStream file) throws IOException {
+  /** Compresses what is written to it. */
+  public OutputStream around(OutputStream file) throws IOException {
     return switch (this) {
       case NONE -> file;
       case ZSTD -> new ZstdOutputStreamNoFinalizer(file, LEVEL).setChecksum(true);

@@ -25,7 +25,7 @@ public enum InputCompression {
           "BZh91AY&SY", "compressed with bzip2: end its name in .bz2",
           "\3757zXZ", "compressed with xz: expand it, or use gzip, zstd or bzip2",
           "PK\003\004", "a zip archive or a spreadsheet: unpack it, or save it as text",
-          "PAR1\025", "Parquet, which can't be read",
+          "PAR1\025", "Parquet: end its name in .parquet, or add format=parquet to the input's URL",
           "Obj\001", "an Avro container: read it with Format.avro()");
 
   /** Null for a file that is not compressed. */

@@ -80,10 +80,24 @@ public final class OutputFile implements Sink.Receiver {
     }
   }
 
-  public ByteBuffer finish() throws IOException {
+  /** Hands the bytes so far over, if there are that many. They are not compressed, unless Avro's. */
+  public void drainTo(OutputStream file, int leastBytes) throws IOException {
+    if (out.size() >= leastBytes) {
+      file.write(out.array(), 0, out.size());
+      out.clear();
+    }
+  }
+
+  /** Follows the last value. */
+  public void end() throws IOException {
     if (container != null) {
       container.close();
     }
+  }
+
+  /** Ends the file, and returns all of it. */
+  public ByteBuffer finish() throws IOException {
+    end();
     var bytes = ByteBuffer.wrap(out.array(), 0, out.size());
     return container != null ? bytes : compression.apply(bytes);
   }

@@ -159,6 +159,9 @@ final class SourceRunner extends TaskRunner {
   Task open(Dataflow dataflow) throws IOException {
     source = owner.source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
+    if (bounded && source instanceof FolderSource folder) {
+      folder.listWith(owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()));
+    }
     if (!bounded && source instanceof FolderSource folder) {
       Assignment from = owner.assignment;
       seenFiles.recall(

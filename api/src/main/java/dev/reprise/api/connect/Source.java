@@ -79,6 +79,11 @@ public interface Source extends Closeable {
       throw new UnsupportedOperationException("this receiver takes no rows");
     }
 
+    /** Whether this read has given about as much as one should. */
+    default boolean hasEnough() {
+      return false;
+    }
+
     /** What the format needs to decode this read's records, such as a header or a schema. */
     void context(byte[] context);
 
@@ -167,6 +172,14 @@ public interface Source extends Closeable {
    * @param partition as it was planned or discovered
    */
   Reader open(Partition partition, Cursor from) throws IOException;
+
+  /**
+   * The partition to read so that this one gets on. That is another of the task's if it holds
+   * memory which this one needs.
+   */
+  default String turnOf(String partition) {
+    return partition;
+  }
 
   /**
    * What keeps records from being read, if that has lasted long enough to tell an operator. Each

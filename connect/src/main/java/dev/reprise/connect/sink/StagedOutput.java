@@ -1,5 +1,7 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.connect.rolling.EncodedPart;
 import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
@@ -21,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A committed part in the store, as a sink sees it. */
-public final class StagedOutput implements Sink.Part {
+public final class StagedOutput implements EncodedPart {
 
   private static final int MEGABYTE = 1 << 20;
   private static final int MAX_PART_BYTES = 1 << 30;
@@ -87,6 +89,11 @@ public final class StagedOutput implements Sink.Part {
   }
 
   @Override
+  public @Nullable Encoding encoding() {
+    return part.encoding();
+  }
+
+  @Override
   public int task() {
     return part.task();
   }
@@ -134,7 +141,7 @@ public final class StagedOutput implements Sink.Part {
   @Override
   public void readRows(Row.Receiver receiver) throws IOException {
     if (rows == null) {
-      Sink.Part.super.readRows(receiver);
+      EncodedPart.super.readRows(receiver);
     } else {
       var staged = new StagedRows(rows);
       readInto((id, message) -> receiver.accept(staged.read(id, message)));

@@ -51,7 +51,7 @@ final class BoundedFile extends FileReader {
     } catch (NoSuchFileException _) {
       source.goOnWithout(name, "was deleted before all of it had been read");
     }
-    source.ended();
+    source.ended(name);
     return Status.ENDED;
   }
 

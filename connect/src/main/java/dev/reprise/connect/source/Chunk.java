@@ -1,5 +1,9 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.formats.decoding.UnreadableLine;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.record.SourceLines;
+import dev.reprise.data.record.MessageLines;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Source;
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Chunk implements Source.Receiver {
   /** The JSON reader copies a line that ends too near the end of its array. */
   private static final int SLACK_BYTES = 64;
+
+  private static final int ENOUGH_BYTES = 64 << 10;
 
   private final ByteWriter messages = new ByteWriter();
   private Bytes lines = Bytes.EMPTY;
@@ -115,6 +121,26 @@ final class Chunk implements Source.Receiver {
   @Override
   public long recordsBefore() {
     return recordsBefore;
+  }
+
+  @Override
+  public boolean hasEnough() {
+    return messages.size() >= ENOUGH_BYTES;
+  }
+
+  /** Turns the lines of a file into messages with these headers. */
+  void addHeaders(List<Message.Header> headers) {
+    var reader = new MessageLines.Reader();
+    for (Bytes line : SourceLines.split(lines)) {
+      var in = new ByteReader().reset(line.array(), line.from(), line.to());
+      Bytes value = UnreadableLine.enter(in) ? null : reader.read(in).value();
+      if (value == null) {
+        messages.write(line.array(), line.from(), line.length());
+      } else {
+        MessageLines.write(reader.offset(), new Message(null, value.toArray(), headers, Message.NO_TIMESTAMP), messages);
+      }
+    }
+    lines = Bytes.EMPTY;
   }
 
   Bytes lines() {

@@ -119,7 +119,7 @@ final class CompressedFileReader implements Source.Reader {
     buffer = new byte[0];
     file.close();
     source.decompressors.ended();
-    source.ended();
+    source.ended(name);
     return Status.ENDED;
   }
 

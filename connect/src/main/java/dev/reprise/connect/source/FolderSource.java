@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import dev.reprise.api.connect.FileFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -89,13 +92,24 @@ public final class FolderSource implements Source {
 
   private int unfinished;
 
+  final FileChoices choices;
+  private @Nullable FileFormat rowFormat;
+
+  /** The range that is to finish its file before another range is read. */
+  @Nullable String mustGoOn;
+
+  private final Map<String, CompressedFileReader> compressed = new HashMap<>();
+  private SharedListing listings = new SharedListing();
+  private @Nullable Future<FolderListing> whole;
+
   /** The source closes the folder, and reads the files whose names pass {@code isInput}. */
   public FolderSource(
       Store folder,
       boolean follow,
       Set<String> lost,
       Predicate<String> isInput,
-      @Nullable Encoding encoding) {
+      @Nullable Encoding encoding, FileChoices choices) {
+    this.choices = choices;
     this.lister = new FolderLister(folder, isInput);
     this.lost = new HashSet<>(lost);
 
@@ -149,10 +163,20 @@ public final class FolderSource implements Source {
       throw new IllegalArgumentException(listing.unusable.firstEntry().getValue());
     }
     var files = listing.inputs;
-    if ((files.isEmpty() && !follow) || files.size() > MAX_FILES) {
+    if (files.isEmpty() && !follow) {
       throw new IllegalArgumentException(
-          "an input must be a folder of 1 to %d files, but %s has %d to read"
+          "an input must be a folder of files, but %s has 0 to read".formatted(folder.url()));
+    }
+    if (follow && files.size() > MAX_FILES) {
+      throw new IllegalArgumentException(
+          "a followed folder may start with %d files, but %s has %d to read; read the older ones as another input, which this one continues"
               .formatted(MAX_FILES, folder.url(), files.size()));
+    }
+    if (follow && (choices.format() != null || choices.ordered() || choices.headers())) {
+      throw new IllegalArgumentException("a followed folder can't have the options format, ordered or partitions");
+    }
+    if (files.size() > MAX_FILES || choices.ordered()) {
+      return FileRange.plan(files);
     }
     if (!follow) {
       return Parallel.map(
@@ -161,7 +185,7 @@ public final class FolderSource implements Source {
           file -> PlannedEnd.plan(folder, file.getKey(), file.getValue().length()));
     }
     for (String name : files.keySet()) {
-      refuseIfFollowedAndCompressed(name);
+      refuseUnlessFollowable(name);
     }
     // A second name of a file is left for its task to find, and to name.
     Map<Long, String> firstNames = new HashMap<>();
@@ -194,21 +218,77 @@ public final class FolderSource implements Source {
 
   @Override
   public Reader open(Partition partition, Cursor from) throws IOException {
+    FileRange range = FileRange.of(partition);
+    if (range != null) {
+      return new FileRangeReader(this, range, from);
+    }
     unfinished++;
     if (follow) {
-      refuseIfFollowedAndCompressed(partition.name());
+      refuseUnlessFollowable(partition.name());
       return requireNonNull(watch).open(partition.name(), from);
     }
     // The planned start's note is about the file's end.
     Cursor start = from.offset() == 0 ? Cursor.START : from;
-    InputCompression compression = InputCompression.ofName(partition.name());
-    if (compression == null) {
-      return new BoundedFile(this, partition, start);
+    if (choices.hasRows(partition.name())) {
+      return new RowFile(this, partition, start);
     }
-    return new CompressedFileReader(this, partition, compression, start);
+    Reader file = bytesOf(partition, start);
+    return choices.headers() ? PathHeaders.around(file, partition.name()) : file;
   }
 
-  private void refuseIfFollowedAndCompressed(String name) throws IOException {
+  private Reader bytesOf(Partition file, Cursor start) throws IOException {
+    InputCompression compression = InputCompression.ofName(file.name());
+    if (compression == null) {
+      return new BoundedFile(this, file, start);
+    }
+    var reader = new CompressedFileReader(this, file, compression, start);
+    compressed.put(file.name(), reader);
+    return reader;
+  }
+
+  @Override
+  public String turnOf(String partition) {
+    if (mustGoOn != null) {
+      return mustGoOn;
+    }
+    CompressedFileReader file = compressed.get(partition);
+    return file == null || file.isAtItsStart() ? partition : decompressors.turnOf(partition);
+  }
+
+  FileFormat rowFormat() throws IOException {
+    if (encoding != null) {
+      throw new IOException(folder.url() + " has files of rows, so the pipeline must read it with no Format");
+    }
+    if (rowFormat == null) {
+      rowFormat = choices.rowFormat();
+    }
+    return rowFormat;
+  }
+
+  /** Has it list the folder together with the node's other tasks of the input. */
+  public void listWith(SharedListing shared) {
+    listings = shared;
+  }
+
+  /** Null until the folder has been listed, which may take minutes, and must hold no barrier up. */
+  @Nullable FolderListing wholeListing() throws IOException {
+    if (whole == null) {
+      var listing = new FutureTask<>(() -> listings.any(lister));
+      Thread.ofPlatform().daemon().name("listing").start(listing);
+      whole = listing;
+    }
+    if (whole.state() == Future.State.FAILED) {
+      throw new IOException(folder.url() + " can't be listed: " + whole.exceptionNow(), whole.exceptionNow());
+    }
+    return whole.isDone() ? whole.resultNow() : null;
+  }
+
+  private void refuseUnlessFollowable(String name) throws IOException {
+    if (choices.hasRows(name) && lister.isInput(name)) {
+      throw new IOException(
+          "%s in %s is Parquet, which only a folder that is not followed may have. Leave it out with the option files=PATTERN"
+              .formatted(name, folder.url()));
+    }
     if (InputCompression.ofName(name) != null && lister.isInput(name)) {
       throw new IOException(
           "%s in %s is compressed, and a followed folder's files can't be. Expand it, or leave it out with the option files=PATTERN"
@@ -310,7 +390,8 @@ public final class FolderSource implements Source {
     return encoding == null ? null : Framing.of(encoding);
   }
 
-  void ended() {
+  void ended(String name) {
+    compressed.remove(name);
     unfinished--;
     closeFiles();
   }

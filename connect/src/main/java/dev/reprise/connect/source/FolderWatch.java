@@ -402,7 +402,7 @@ final class FolderWatch {
       formerNames.left(left);
     }
     source.holdUps.remove(file.name);
-    source.ended();
+    source.ended(file.name);
   }
 
   private boolean stays(FollowedFile file, List<String> recent) throws IOException {

@@ -9,10 +9,16 @@ import org.jspecify.annotations.Nullable;
 /** Lets the tasks that follow one bucket on one node share its listings. Thread-safe. */
 public final class SharedListing {
   private final ReentrantLock listing = new ReentrantLock();
+  private final long bornNanos = System.nanoTime();
   private volatile @Nullable FolderListing newest;
 
   @Nullable FolderListing newest() {
     return newest;
+  }
+
+  /** The newest listing, which it makes if there is none. */
+  FolderListing any(FolderLister lister) throws IOException {
+    return after(bornNanos - 1, lister);
   }
 
   /** A listing that began after that {@link System#nanoTime}. It makes one only if none has. */

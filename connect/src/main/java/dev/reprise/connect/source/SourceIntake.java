@@ -78,7 +78,7 @@ public final class SourceIntake {
   private final Consumer<LogEntry.Lines> causes;
   private final Share names;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
-  private final Set<String> own = new HashSet<>();
+  private final Map<String, Integer> own = new HashMap<>();
   private final List<Position> start = new ArrayList<>();
   private final Chunk chunk = new Chunk();
   private final @Nullable FolderWatch watch;
@@ -92,6 +92,7 @@ public final class SourceIntake {
    */
   private final Set<Lane> inGrace = new HashSet<>();
 
+  private @Nullable Lane begunUnordered;
   private int nextNumber;
   private int everyones;
   private int idleLanes;
@@ -176,7 +177,7 @@ public final class SourceIntake {
   /** Whatever came while the pipeline was down is news, so no partition starts idle. */
   private void resume(String name, Position at) throws IOException {
     int number = number(name);
-    own.add(name);
+    own.put(name, number);
     start.add(
         new Position(number, name, at.offset(), at.note(), at.lines(), at.watermark(), false));
     if (!at.ended()) {
@@ -245,7 +246,7 @@ public final class SourceIntake {
     List<String> found = source.discover();
     everyones = found.isEmpty() ? everyones : found.size();
     for (String name : found) {
-      if (!own.contains(name) && names.has(name)) {
+      if (!own.containsKey(name) && names.has(name)) {
         add(name, Cursor.START, 0);
       }
     }
@@ -275,7 +276,7 @@ public final class SourceIntake {
     Map<String, Long> linesPassed = new HashMap<>();
     List<FileRead> successors = new ArrayList<>();
     for (FileRead file : found) {
-      if (!own.contains(file.name())) {
+      if (!own.containsKey(file.name())) {
         add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
       } else if (gone.contains(file.name())) {
         successors.add(file);
@@ -301,8 +302,8 @@ public final class SourceIntake {
 
   private void add(String name, Cursor from, long lines) throws IOException {
     wakeIfAllIdle();
-    own.add(name);
     Lane lane = open(number(name), name, from);
+    own.put(name, lane.number);
     counted(lane.number, lines);
     note(lane, Then.MORE);
   }
@@ -327,12 +328,15 @@ public final class SourceIntake {
   /** The partition to read so that this one gets on, which is another if it waits for memory. */
   public int turnOf(int partition) {
     Lane lane = lanes.get(partition);
-    return lane != null
-            && lane.reader instanceof CompressedFileReader file
-            && !file.isAtItsStart()
-            && source instanceof FolderSource folder
-        ? number(folder.decompressors.turnOf(lane.name))
-        : partition;
+    if (lane == null) {
+      return partition;
+    }
+    // Nothing is gained by taking unordered partitions in turns, and each that is begun takes memory.
+    if (!lane.ordered && begunUnordered != null) {
+      return begunUnordered.number;
+    }
+    String turn = source.turnOf(lane.name);
+    return turn.equals(lane.name) ? partition : own.getOrDefault(turn, partition);
   }
 
   /** What a read gave, and whether it was the one that found its partition's end. */
@@ -360,6 +364,9 @@ public final class SourceIntake {
     }
     long offset = lane.reader.cursor().offset();
     Status status = lane.read(limit, chunk.reset(lane.lines));
+    if (!lane.ordered) {
+ begunUnordered = status == Status.MORE ? lane : null;
+}
     Bytes lines = chunk.lines();
     boolean caughtUp = status != Status.MORE && status != Status.WAITING;
     boolean quiet = caughtUp && lines.length() == 0;
@@ -388,7 +395,7 @@ public final class SourceIntake {
         if (lane.reader instanceof FollowedFile file) {
           file.failed(e);
         }
-        throw e;
+        throw lane.reader instanceof FileRangeReader files ? e.in(files.place()) : e;
       }
     }
     if (lines.length() > 0 && !passedOver.getAsBoolean()) {

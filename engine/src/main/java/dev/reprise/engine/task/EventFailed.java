@@ -26,6 +26,11 @@ public final class EventFailed extends RuntimeException {
     this.thrown = thrown;
   }
 
+  /** The same, saying first where the event came from. */
+  public EventFailed in(String place) {
+    return new EventFailed(place + event, alone, before, thrown);
+  }
+
   /** The event, for people. */
   public String event() {
     return event;

@@ -1,5 +1,10 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.flow.Translation;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Locale;
+import java.util.List;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
@@ -8,9 +13,32 @@ import java.util.TreeMap;
 
 /** The connector {@code filesystem}. */
 final class FolderTables implements TableConnector {
+  private static final Pattern SIZE = Pattern.compile("([0-9]{1,9}) *([kmg]?)i?b?");
+
   @Override
   public Carries carries(TableOptions options) {
-    return Carries.VALUES;
+    return isParquet(options) ? Carries.ROWS : Carries.VALUES;
+  }
+
+  private static boolean isParquet(TableOptions options) {
+    return options.get("format", "").equalsIgnoreCase("parquet");
+  }
+
+  @Override
+  public boolean takesPartitions() {
+    return true;
+  }
+
+  @Override
+  public boolean replacesRows() {
+    return false;
+  }
+
+  @Override
+  public TableFormat inputFormat(TableOptions options, Translation translation) {
+    return isParquet(options)
+        ? new ParquetReading(new RowTableFormat(translation.source()), translation)
+        : TableConnector.super.inputFormat(options, translation);
   }
 
   @Override
@@ -18,17 +46,49 @@ final class FolderTables implements TableConnector {
     options.ignore("sink.", "auto-compaction", "compaction.", "source.report-statistics");
     Map<String, String> query = new TreeMap<>(Map.of("idle", TableUrls.idle(options, settings)));
     if (options.duration("source.monitor-interval").isZero()) {
-      return folder(options);
+      query.clear();
+    } else if (isParquet(options) || !table.partitionColumns().isEmpty()) {
+      throw options.refusal("source.monitor-interval", "is not supported for Parquet or with PARTITIONED BY");
+    } else {
+      query.put("follow", "true");
     }
-    query.put("follow", "true");
+    if (options.flag("source.ordered")) {
+      query.put("ordered", "true");
+    }
+    if (isParquet(options)) {
+      options.ignore("parquet.");
+      query.put("format", "parquet");
+    } else if (!table.partitionColumns().isEmpty()) {
+      query.put("partitions", "headers");
+    }
     return TableUrls.withQuery(folder(options), query);
   }
 
-  /** Files appear as epochs commit, whatever Flink's policies for rolling them say. */
+  /** Only Parquet's and partitioned files roll. Others appear as each epoch commits. */
   @Override
   public String output(Table table, TableOptions options, boolean updates) {
     options.ignore("source.", "scan.", "sink.rolling-policy.", "auto-compaction", "compaction.");
-    return folder(options);
+    if (!isParquet(options) && table.partitionColumns().isEmpty()) {
+      return folder(options);
+    }
+    options.ignore("sink.shuffle-by-partition.");
+    Map<String, String> query = TableUrls.rolling(table, options);
+    query.put("file-size", megabytes(options, "sink.rolling-policy.file-size") + "m");
+    if (isParquet(options)) {
+      query.put("format", "parquet");
+      TableUrls.pass(options, "parquet.compression", query, "compression");
+      options.ignore("parquet.");
+    }
+    return TableUrls.withQuery(folder(options), query);
+  }
+
+  private static long megabytes(TableOptions options, String option) {
+    Matcher size = SIZE.matcher(options.get(option, "128mb").toLowerCase(Locale.ROOT));
+    if (!size.matches()) {
+      throw options.refusal(option, "must be a size such as '128MB'");
+    }
+    int shift = 10 * List.of("", "k", "m", "g").indexOf(size.group(2));
+    return Math.clamp((Long.parseLong(size.group(1)) << shift) >> 20, 1, 999);
   }
 
   private static String folder(TableOptions options) {

@@ -38,6 +38,9 @@ final class FormattedSource implements RecordSource {
   private final @Nullable DebeziumEnvelope envelope;
   private final Set<String> metadata = new HashSet<>();
 
+  /** The columns that files' folders name, which come as headers. */
+  private final List<String> inPath;
+
   /** Whether a record is a whole message, and not only its value. */
   private final boolean whole;
 
@@ -55,11 +58,12 @@ final class FormattedSource implements RecordSource {
         .flatMap(it -> it.columns().stream())
         .flatMap(it -> Stream.ofNullable(table.stored().get(it).metadataKey()))
         .forEach(metadata::add);
-    layout = MessageLayout.of(table, options, kafka);
+    inPath = connector.carries(options) == TableConnector.Carries.ROWS ? List.of() : table.partitionColumns();
+    layout = MessageLayout.of(table, options, kafka).without(inPath);
     rows =
         new WireRecord(
             translation.source(),
-            TableFormats.ofValues(connector, options, translation),
+            connector.inputFormat(options, translation),
             layout.value(),
             NeededFields.by(scans));
     boolean needsKeys =
@@ -72,7 +76,7 @@ final class FormattedSource implements RecordSource {
         table.changes() == Table.Changes.RETRACTIONS
             ? new DebeziumEnvelope(rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata))
             : null;
-    whole = keys != null || (kafka && !metadata.isEmpty());
+    whole = keys != null || !inPath.isEmpty() || (kafka && !metadata.isEmpty());
   }
 
   @Override
@@ -123,7 +127,7 @@ final class FormattedSource implements RecordSource {
             arguments,
             table.changes() == Table.Changes.UPSERTS ? "" : "v == null" + corrupt + " ? null : ",
             key,
-            metadata.contains("headers") ? "KafkaMessages.headers(m)" : "null");
+            metadata.contains("headers") || !inPath.isEmpty() ? "KafkaMessages.headers(m)" : "null");
   }
 
   private String value() {
@@ -168,6 +172,9 @@ final class FormattedSource implements RecordSource {
                 .name()
                 .place()
                 .blame(() -> translation.casts().cast(metadata(key), column.type())));
+      } else if (inPath.contains(column.name())) {
+        String text = "KafkaMessages.headerText(r.headers(), %s)".formatted(JavaSource.quote(column.name()));
+        values.add(TextValues.fromPath(JavaValue.nullable(text, TextValues.STRING), column.type(), translation));
       } else if (row != null && layout.value().contains(column)) {
         values.add(rows.read(row, column, NeededFields.by(List.of(scan))));
       } else if (keys != null && layout.key().contains(column)) {

@@ -46,6 +46,11 @@ record MessageLayout(List<Field> key, List<Field> value, String keyPrefix) {
         options.get("key.fields-prefix", ""));
   }
 
+  /** The same, less the columns that a file's folders name. */
+  MessageLayout without(List<String> columns) {
+    return new MessageLayout(key, value.stream().filter(it -> !columns.contains(it.name())).toList(), keyPrefix);
+  }
+
   /** A column of the key, under the name that it has there. */
   Field inKey(Field column) {
     return new Field(

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
@@ -37,6 +38,16 @@ interface TableConnector {
   /** Null unless a lookup join asks the table for each row. */
   default @Nullable LookupTarget lookup(Table table, TableOptions options) {
     return null;
+  }
+
+  /** Whether a row that it writes replaces the one with the same primary key, if it carries rows. */
+  default boolean replacesRows() {
+    return true;
+  }
+
+  /** The format in which its values are read. */
+  default TableFormat inputFormat(TableOptions options, Translation translation) {
+    return TableFormats.ofValues(this, options, translation);
   }
 
   /** Whether the URLs take account of {@code PARTITIONED BY}, which is otherwise refused. */

@@ -1,5 +1,8 @@
 package dev.reprise.sql.compile.tables;
 
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import dev.reprise.sql.plan.types.SqlTypes;
+import dev.reprise.sql.plan.syntax.Statement;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -18,6 +21,7 @@ final class TableConnectors {
     ALL.put("upsert-kafka", new KafkaTables());
     ALL.put("jdbc", new JdbcTables());
     ALL.put("postgres-cdc", new PostgresCdcTables());
+    ALL.put("iceberg", new IcebergTables());
     ALL.put("url", new UrlTables());
     // These three are generated code, and need no URL.
     for (String name : List.of("datagen", "print", "blackhole")) {
@@ -38,6 +42,12 @@ final class TableConnectors {
     if (!table.definition().partitionedBy().isEmpty() && !connector.takesPartitions()) {
       throw SqlRefused.unsupported(
           table.definition().partitionedBy().getFirst().place(), "PARTITIONED BY");
+    }
+    for (Statement.Name column : table.definition().partitionedBy()) {
+      if (column.text().contains(",")
+          || table.stored().stream().noneMatch(it -> it.name().text().equals(column.text()) && it.metadataKey() == null && SqlTypes.parts(it.type()).isEmpty() && !SqlTypeUtil.isBinary(it.type()))) {
+        throw new SqlRefused(column.place(), "PARTITIONED BY takes physical columns of text, numbers or times that have no comma in their names, and " + column.text() + " is none");
+      }
     }
     return connector;
   }

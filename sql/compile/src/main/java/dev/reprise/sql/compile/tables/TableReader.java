@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile.tables;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.compile.code.JavaSource;
@@ -24,6 +26,7 @@ public final class TableReader {
   private final Translation translation;
   private final RecordSource records;
   private final String variable;
+  private final Map<String, String> order = new TreeMap<>();
 
   /**
    * Adds the input. {@code scans} are all those of the table, so that it reads only what they need.
@@ -51,6 +54,9 @@ public final class TableReader {
             ? new GeneratedSource(table, options, translation)
             : new FormattedSource(all, options, connector, translation);
     String future = options.flag("scan.allow-future-times") ? ".allowFutureTimes()" : "";
+    TableUrls.pass(options, "scan.after", order, "after");
+    TableUrls.pass(options, "scan.continues", order, "continues");
+    order.replaceAll((_, tables) -> tables.replace(" ", ""));
     options.refuseTheRest();
     variable =
         translation.local(
@@ -63,7 +69,7 @@ public final class TableReader {
   }
 
   public String url() {
-    return records.url();
+    return TableUrls.withQuery(records.url(), order);
   }
 
   /** A record has the time of the row that it adds, or else of the one that it retracts. */

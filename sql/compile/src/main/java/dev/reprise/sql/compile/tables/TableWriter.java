@@ -42,7 +42,7 @@ public final class TableWriter {
   public boolean takesUpserts() {
     return table.changes() == Table.Changes.UPSERTS
         || (connector.carries(options) == TableConnector.Carries.ROWS
-            && !table.primaryKey().isEmpty());
+            && connector.replacesRows() && !table.primaryKey().isEmpty());
   }
 
   /**
@@ -143,7 +143,7 @@ public final class TableWriter {
   }
 
   private void formatted(RowFlow rows, boolean kafka) {
-    MessageLayout layout = MessageLayout.of(table, options, kafka);
+    MessageLayout layout = MessageLayout.of(table, options, kafka).without(table.partitionColumns());
     var wire =
         new WireRecord(
             translation.source(),
@@ -188,6 +188,9 @@ public final class TableWriter {
     for (int i = 0; i < table.written().size(); i++) {
       Statement.Stored column = table.written().get(i);
       JavaValue value = rows.row().get("r", i);
+      if (table.partitionColumns().contains(column.name().text())) {
+        statements.add("e.header(%s, %s);".formatted(JavaSource.quote(column.name().text()), TextValues.inPath(value, translation)));
+      }
       String key = column.metadataKey();
       if (key != null) {
         statements.add(

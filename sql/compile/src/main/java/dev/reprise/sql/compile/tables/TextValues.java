@@ -70,4 +70,13 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
         .source()
         .strict(value, it -> JavaValue.notNull(template.formatted(it), STRING));
   }
+
+  /** A value as a partition's folder has it. A time with a zone is in UTC, whatever the script's. */
+  static JavaValue inPath(JavaValue value, Translation translation) {
+    return new TextValues(translation, ' ', false).write(value);
+  }
+
+  static JavaValue fromPath(JavaValue text, RelDataType type, Translation translation) {
+    return new TextValues(translation, ' ', false).read(text, type);
+  }
 }

@@ -47,6 +47,11 @@ public record Table(
     return definition.columns().stream().map(it -> it.name().text()).toList();
   }
 
+  /** The names in {@code PARTITIONED BY}. */
+  public List<String> partitionColumns() {
+    return definition.partitionedBy().stream().map(Statement.Name::text).toList();
+  }
+
   /** The columns that an INSERT fills. */
   public List<Statement.Stored> written() {
     return stored.stream().filter(it -> !it.virtual()).toList();

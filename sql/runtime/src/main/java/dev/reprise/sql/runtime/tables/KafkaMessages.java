@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.api.Envelope;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
@@ -48,5 +49,11 @@ public final class KafkaMessages {
 
   public static void setTimestamp(Envelope envelope, @Nullable Long micros) {
     envelope.timestamp(micros == null ? Message.NO_TIMESTAMP : Micros.toMillis(micros));
+  }
+
+  /** One header's value as text. A file's record has its partition's values as headers. */
+  public static @Nullable String headerText(Map<String, byte @Nullable []> headers, String name) {
+    byte[] value = headers.get(name);
+    return value == null ? null : new String(value, UTF_8);
   }
 }

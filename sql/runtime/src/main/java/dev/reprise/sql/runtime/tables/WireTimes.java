@@ -56,4 +56,9 @@ public final class WireTimes {
   public static String writeTime(int millis) {
     return writeTimestamp(millis * Micros.MILLI, ' ').substring(DATE_LENGTH + 1);
   }
+
+  /** A timestamp in ISO 8601, less the Z that says that it is in UTC. */
+  public static String withoutZ(String text) {
+    return text.endsWith("Z") ? text.substring(0, text.length() - 1) : text;
+  }
 }

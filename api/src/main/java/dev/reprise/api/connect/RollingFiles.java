@@ -1,0 +1,141 @@
+package dev.reprise.api.connect;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * For a sink that writes files: keeps one open for each partition, within a bound on memory, and
+ * ends each at a size. One thread owns each instance.
+ *
+ * @param <P> a partition, which must not change
+ */
+public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements Closeable {
+  private static final long MOST_BUFFERED_BYTES = 64 << 20;
+  private static final int MOST_OPEN = 1_000;
+  private static final int RECORDS_BETWEEN_CHECKS = 256;
+  private static final long RECORDS_A_THREAD = 1_000_000;
+
+  /** A file that is being written. Closing it frees what it holds, and gives it up if unfinished. */
+  public interface OpenFile extends Closeable {
+    long writtenBytes() throws IOException;
+
+    long bufferedBytes();
+
+    /** Makes it whole and durable. */
+    void finish() throws IOException;
+  }
+
+  @FunctionalInterface
+  public interface Maker<T, R> {
+    R make(T from) throws IOException;
+  }
+
+  private final Maker<P, F> opener;
+  private final long fileBytes;
+  private final Map<P, F> open = new LinkedHashMap<>();
+  private int untilCheck;
+
+  public RollingFiles(long fileBytes, Maker<P, F> opener) {
+    this.fileBytes = fileBytes;
+    this.opener = opener;
+  }
+
+  /** The file for a partition's next record. */
+  public F next(P partition) throws IOException {
+    if (--untilCheck <= 0) {
+      untilCheck = RECORDS_BETWEEN_CHECKS + open.size();
+      finishLargest();
+    }
+    F file = open.get(partition);
+    if (file == null) {
+      if (open.size() == MOST_OPEN) {
+        finish(open.keySet().iterator().next());
+      }
+      file = opener.make(partition);
+      open.put(partition, file);
+    }
+    return file;
+  }
+
+  private void finishLargest() throws IOException {
+    for (var each : List.copyOf(open.entrySet())) {
+      if (each.getValue().writtenBytes() + each.getValue().bufferedBytes() >= fileBytes) {
+        finish(each.getKey());
+      }
+    }
+    while (open.values().stream().mapToLong(OpenFile::bufferedBytes).sum() > MOST_BUFFERED_BYTES) {
+      finish(
+          Collections.max(open.entrySet(), comparingLong(it -> it.getValue().bufferedBytes()))
+              .getKey());
+    }
+  }
+
+  /** Finishes every file that is open. */
+  public void finish() throws IOException {
+    for (P partition : List.copyOf(open.keySet())) {
+      finish(partition);
+    }
+  }
+
+  private void finish(P partition) throws IOException {
+    try (F file = requireNonNull(open.remove(partition))) {
+      file.finish();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (F file : open.values()) {
+      file.close();
+    }
+  }
+
+  /**
+   * Cuts these parts into runs, and writes each on a thread of its own. Each run makes its
+   * own files, so there are several only if they have a million records each.
+   */
+  public static <R> List<R> writeInRuns(
+      List<Sink.Part> parts, Maker<List<Sink.Part>, List<R>> writer) throws IOException {
+    long records = parts.stream().mapToLong(Sink.Part::records).sum();
+    int threads =
+        Math.clamp(records / RECORDS_A_THREAD, 1, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+    if (threads == 1) {
+      return writer.make(parts);
+    }
+    List<Callable<List<R>>> runs = new ArrayList<>();
+    long taken = 0;
+    for (int from = 0, to = 1; to <= parts.size(); to++) {
+      taken += parts.get(to - 1).records();
+      if (to == parts.size() || taken * threads >= records * (runs.size() + 1)) {
+        List<Sink.Part> run = parts.subList(from, to);
+        runs.add(() -> writer.make(run));
+        from = to;
+      }
+    }
+    try (var pool = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("files").factory())) {
+      List<R> all = new ArrayList<>();
+      for (Future<List<R>> each : pool.invokeAll(runs)) {
+        all.addAll(each.get());
+      }
+      return all;
+    } catch (ExecutionException e) {
+      throw new IOException("a file was not written", e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}

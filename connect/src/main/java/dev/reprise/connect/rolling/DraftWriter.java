@@ -1,0 +1,131 @@
+package dev.reprise.connect.rolling;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.FileFormat;
+import dev.reprise.api.connect.RollingFiles;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.connect.rolling.CommitLog.Draft;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts some parts' records into partitions, and writes them as drafts. */
+final class DraftWriter {
+  /** An upgrade may change these between two epochs, and a file has only one of each. */
+  private record Layout(@Nullable RowSchema schema, @Nullable Encoding encoding) {}
+
+  private final RollingOptions options;
+  private final @Nullable FileFormat format;
+  private final DraftFile.Place place;
+  private final List<Draft> drafts = new ArrayList<>();
+
+  DraftWriter(RollingOptions options, @Nullable FileFormat format, DraftFile.Place place) {
+    this.options = options;
+    this.format = format;
+    this.place = place;
+  }
+
+  /** Refuses records that could not be written. */
+  static void check(RollingOptions options, @Nullable FileFormat format, @Nullable RowSchema schema)
+      throws IOException {
+    if (schema != null && !schema.key().isEmpty()) {
+      throw new IllegalArgumentException(
+          "its rows replace each other by a key, and files can only be added; write them to an Iceberg table");
+    }
+    RowSplitter rows = schema == null ? null : new RowSplitter(schema, options);
+    if (format == null) {
+      var _ = MessageFile.compression(options.compression());
+    } else if (rows == null) {
+      throw new IllegalArgumentException(
+          "format=%s needs rows: write records with writeTo(NAME) or Format.rows()"
+              .formatted(format.name()));
+    } else {
+      format.writer(OutputStream.nullOutputStream(), rows.stored, options.compression()).close();
+    }
+  }
+
+  List<Draft> write(List<Sink.Part> parts) throws IOException {
+    Map<Layout, List<Sink.Part>> alike = new LinkedHashMap<>();
+    for (Sink.Part part : parts) {
+      var layout = new Layout(part.schema(), part instanceof EncodedPart it ? it.encoding() : null);
+      alike.computeIfAbsent(layout, _ -> new ArrayList<>()).add(part);
+    }
+    for (var each : alike.entrySet()) {
+      Layout layout = each.getKey();
+      check(options, format, layout.schema);
+      RowSplitter rows = layout.schema == null ? null : new RowSplitter(layout.schema, options);
+      if (format == null) {
+        writeMessages(each.getValue(), rows, layout.encoding);
+      } else {
+        writeRows(each.getValue(), requireNonNull(rows), format);
+      }
+    }
+    return drafts;
+  }
+
+  private RollingFiles<List<@Nullable Object>, DraftFile> files(
+      String extension, RollingFiles.Maker<OutputStream, FileFormat.Writer> writer) {
+    return new RollingFiles<>(
+        options.fileBytes(),
+        values ->
+            new DraftFile(
+                place, PartitionPath.of(options.partitionBy(), values), extension, writer, drafts::add));
+  }
+
+  private void writeRows(List<Sink.Part> parts, RowSplitter rows, FileFormat as) throws IOException {
+    try (var files = files("." + as.name(), out -> as.writer(out, rows.stored, options.compression()))) {
+      for (Sink.Part part : parts) {
+        part.readRows(row -> {
+          try {
+            files.next(rows.partitionOf(row)).writer.write(rows.storedOf(row));
+          } catch (IllegalArgumentException | ArithmeticException e) {
+            throw new IOException("the record " + row.id() + " can't be written", e);
+          }
+        });
+      }
+      files.finish();
+    }
+  }
+
+  private void writeMessages(
+      List<Sink.Part> parts, @Nullable RowSplitter rows, @Nullable Encoding encoding)
+      throws IOException {
+    var compression = MessageFile.compression(options.compression());
+    try (var files =
+        files(MessageFile.extension(encoding, compression), out -> new MessageFile(out, encoding, compression))) {
+      for (Sink.Part part : parts) {
+        Queue<List<@Nullable Object>> partitions = new ArrayDeque<>();
+        if (rows != null && !options.partitionBy().isEmpty()) {
+          part.readRows(row -> partitions.add(rows.partitionOf(row)));
+        }
+        part.readInto((_, message) ->
+            files
+                .next(partitions.isEmpty() ? partitionOf(message) : partitions.remove())
+                .writer
+                .write(List.of(message)));
+      }
+      files.finish();
+    }
+  }
+
+  /** A record that is no row has its partition's values in its headers. */
+  private List<@Nullable Object> partitionOf(Message message) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (String column : options.partitionBy()) {
+      byte[] value = message.headerBytes(column);
+      values.add(value == null ? null : new String(value, UTF_8));
+    }
+    return values;
+  }
+}

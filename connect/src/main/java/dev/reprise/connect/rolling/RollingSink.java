@@ -1,0 +1,108 @@
+package dev.reprise.connect.rolling;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.connect.FileFormat;
+import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.RollingFiles;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.connect.rolling.CommitLog.Draft;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Writes many epochs' records as a few files, which the nodes make and the leader commits. */
+final class RollingSink implements PreparingSink, Sink.Marks {
+  private static final String MARKS = CommitLog.HIDDEN + "marks/";
+
+  private final String pipeline;
+  private final String output;
+  private final RollingOptions options;
+  private final @Nullable FileFormat format;
+  private final Store folder;
+  private final Map<String, CommitLog> logs = new HashMap<>();
+
+  RollingSink(String pipeline, String output, RollingOptions options, @Nullable FileFormat format) {
+    this.pipeline = pipeline;
+    this.output = output;
+    this.options = options;
+    this.format = format;
+    this.folder = Stores.open(options.folder());
+  }
+
+  private CommitLog log(String publisher) {
+    return logs.computeIfAbsent(publisher, _ -> new CommitLog(folder, publisher + "-" + output));
+  }
+
+  @Override
+  public void check(@Nullable RowSchema schema) throws IOException {
+    DraftWriter.check(options, format, schema);
+    Stores.probeCreate(folder, CommitLog.HIDDEN + "probe-" + UUID.randomUUID(), "output could be doubled");
+  }
+
+  @Override
+  public Duration interval() {
+    return options.roll();
+  }
+
+  @Override
+  public @Nullable PublishedEpoch lastPublished(String publisher) throws IOException {
+    return log(publisher).last();
+  }
+
+  @Override
+  public byte[] prepare(List<Output> outputs) throws IOException {
+    Output first = outputs.getFirst();
+    var place = new DraftFile.Place(folder, log(first.publisher()), pipeline, first.epoch());
+    return Json.bytes(
+        RollingFiles.writeInRuns(
+            outputs.stream().flatMap(it -> it.parts().stream()).toList(), parts -> new DraftWriter(options, format, place).write(parts)));
+  }
+
+  @Override
+  public void commit(@Nullable PublishedEpoch after, List<Output> outputs, List<byte[]> prepared)
+      throws IOException {
+    List<Draft> files = new ArrayList<>();
+    for (byte[] each : prepared) {
+      files.addAll(List.of(Json.parse(each, Draft[].class)));
+    }
+    Output last = outputs.getLast();
+    log(last.publisher())
+        .append(
+            after == null ? 0 : after.epoch(),
+            new CommitLog.Commit(last.epoch(), last.committed().toEpochMilli(), files));
+  }
+
+  @Override
+  public Marks marks() {
+    return this;
+  }
+
+  @Override
+  public List<String> read(String family) throws IOException {
+    List<String> marks = new ArrayList<>();
+    for (Store.Listed mark : folder.list(MARKS + family + "/", "")) {
+      marks.add(new String(folder.read(mark.name()), UTF_8));
+    }
+    return marks;
+  }
+
+  @Override
+  public void write(String family, String writer, String mark) throws IOException {
+    folder.put(MARKS + family + "/" + writer, UTF_8.encode(mark));
+  }
+
+  @Override
+  public void close() {
+    folder.close();
+  }
+}

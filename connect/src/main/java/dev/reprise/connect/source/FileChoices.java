@@ -1,0 +1,48 @@
+package dev.reprise.connect.source;
+
+import dev.reprise.api.connect.FileFormat;
+import dev.reprise.connect.rolling.FileFormats;
+import java.io.IOException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the files of a bounded folder are read.
+ *
+ * @param format {@code format=NAME}: a plug-in's format, whatever the files are called
+ * @param columns {@code columns=A,B}: those to read of such files, or null for all
+ * @param ordered {@code ordered=true}: the records follow time if files are taken by name
+ * @param headers {@code partitions=headers}: other files' records are messages, with a header for
+ *     each {@code NAME=VALUE} folder in the file's path
+ */
+public record FileChoices(
+    FileFormats formats,
+    @Nullable String format,
+    @Nullable Set<String> columns,
+    boolean ordered,
+    boolean headers) {
+  /** No text is in a file with this extension, so it needs no {@code format=}. */
+  private static final String PARQUET = "parquet";
+
+  public static final FileChoices NONE =
+      new FileChoices(
+          name -> {
+            throw new IOException("there is no format " + name);
+          },
+          null,
+          null,
+          false,
+          false);
+
+  boolean hasRows(String file) {
+    return format != null || file.endsWith("." + PARQUET);
+  }
+
+  FileFormat rowFormat() throws IOException {
+    return formats.named(format == null ? PARQUET : format);
+  }
+
+  boolean wants(String column) {
+    return columns == null || columns.contains(column);
+  }
+}

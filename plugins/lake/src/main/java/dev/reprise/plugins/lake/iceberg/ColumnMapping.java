@@ -1,0 +1,125 @@
+package dev.reprise.plugins.lake.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.MICROS;
+
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.RowSchema.Field;
+import dev.reprise.api.connect.RowSchema.TypeName;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns rows into the values that a table will hold, in the order of its columns. They are matched
+ * by name, and a column that some value might not fit is refused at once.
+ */
+final class ColumnMapping {
+  private static final UnaryOperator<Object> SAME = it -> it;
+
+  /** For each of the table's fields, that of the rows, or -1. */
+  private final int[] sources;
+
+  private final List<UnaryOperator<Object>> conversions = new ArrayList<>();
+
+  ColumnMapping(List<Field> fields, Types.StructType table, String path) {
+    List<String> names = fields.stream().map(Field::name).toList();
+    for (String name : names) {
+      if (table.field(name) == null) {
+        throw new IllegalArgumentException(
+            "the table has no column '%s%s'; add it%s".formatted(path, name, path.isEmpty() ? ", or set the table's property " + TableMaker.ADDS_COLUMNS + " to true" : ""));
+      }
+    }
+    sources = table.fields().stream().mapToInt(it -> names.indexOf(it.name())).toArray();
+    for (NestedField column : table.fields()) {
+      int source = sources[conversions.size()];
+      if (source < 0 && (column.isRequired() || column.writeDefault() != null)) {
+        throw new IllegalArgumentException("the table needs a value for '%s%s', which the rows lack".formatted(path, column.name()));
+      }
+      conversions.add(source < 0 ? SAME : conversion(fields.get(source), column, path + column.name()));
+    }
+  }
+
+  List<@Nullable Object> apply(List<?> row) {
+    @Nullable Object[] values = new Object[sources.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = sources[i] < 0 ? null : convert(conversions.get(i), row.get(sources[i]));
+    }
+    return Arrays.asList(values);
+  }
+
+  private static @Nullable Object convert(UnaryOperator<Object> conversion, @Nullable Object value) {
+    return value == null || conversion == SAME ? value : conversion.apply(value);
+  }
+
+  private static UnaryOperator<Object> conversion(Field field, NestedField column, String path) {
+    if (field.nullable() && column.isRequired()) {
+      throw new IllegalArgumentException("'%s' may be null, but the table requires it".formatted(path));
+    }
+    UnaryOperator<Object> conversion =
+        column.type().isNestedType() ? nested(field.type(), column.type(), path) : scalar(field.type(), column.type());
+    if (conversion == null) {
+      throw new IllegalArgumentException(
+          "'%s' is %s in the table, which can't hold the rows' %s".formatted(path, column.type(), IcebergSchemas.typeOf(field.type())));
+    }
+    return conversion;
+  }
+
+  private static @Nullable UnaryOperator<Object> nested(RowSchema.Type from, Type to, String path) {
+    if (from.name() == TypeName.ROW && to.isStructType()) {
+      var fields = new ColumnMapping(from.parts(), to.asStructType(), path + ".");
+      return row -> fields.apply((List<?>) row);
+    }
+    if (to.isStructType() || from.name() != (to.isListType() ? TypeName.LIST : TypeName.MAP)) {
+      return null;
+    }
+    List<NestedField> parts = to.asNestedType().fields();
+    var first = conversion(from.parts().getFirst(), parts.getFirst(), path + "." + parts.getFirst().name());
+    if (to.isListType()) {
+      return list -> ((List<?>) list).stream().map(it -> convert(first, it)).toList();
+    }
+    var second = conversion(from.parts().getLast(), parts.getLast(), path + ".value");
+    return map -> {
+      Map<@Nullable Object, @Nullable Object> converted = new LinkedHashMap<>();
+      ((Map<?, ?>) map).forEach((key, value) -> converted.put(convert(first, key), convert(second, value)));
+      return converted;
+    };
+  }
+
+  private static @Nullable UnaryOperator<Object> scalar(RowSchema.Type from, Type to) {
+    TypeName name = from.name();
+    return switch (to) {
+      case Types.DecimalType digits -> decimal(from, digits);
+      case Types.LongType _ when name == TypeName.INT -> it -> ((Integer) it).longValue();
+      case Types.DoubleType _ when name == TypeName.FLOAT -> it -> ((Float) it).doubleValue();
+      case Types.StringType _ when name == TypeName.UUID -> Object::toString;
+      case Types.TimeType _ when name == TypeName.TIME -> it -> ((LocalTime) it).truncatedTo(MICROS);
+      case Types.TimestampType time when name == timestamp(time.shouldAdjustToUTC()) ->
+          it -> it instanceof Instant at ? at.truncatedTo(MICROS) : ((LocalDateTime) it).truncatedTo(MICROS);
+      case Types.TimestampNanoType time when name == timestamp(time.shouldAdjustToUTC()) -> SAME;
+      default -> IcebergSchemas.typeOf(from).equals(to) ? SAME : null;
+    };
+  }
+
+  static TypeName timestamp(boolean hasZone) {
+    return hasZone ? TypeName.INSTANT : TypeName.TIMESTAMP;
+  }
+
+  /** A decimal whose digits were not declared takes the table's. */
+  private static @Nullable UnaryOperator<Object> decimal(RowSchema.Type from, Types.DecimalType to) {
+    boolean fits = from.scale() <= to.scale() && from.precision() - from.scale() <= to.precision() - to.scale();
+    return from.name() == TypeName.DECIMAL && fits ? it -> ((BigDecimal) it).setScale(to.scale(), RoundingMode.HALF_UP) : null;
+  }
+}

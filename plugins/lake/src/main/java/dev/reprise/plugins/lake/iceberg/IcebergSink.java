@@ -1,0 +1,251 @@
+package dev.reprise.plugins.lake.iceberg;
+
+import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.RollingFiles;
+import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.util.PropertyUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Appends or upserts rows. Nodes write the files, and the leader commits them with the last epoch. */
+final class IcebergSink implements PreparingSink, Sink.Marks {
+  static final List<String> OPTIONS = List.of("partition-by", "roll", "id-column");
+
+  private static final String MARKS = "reprise.mark.";
+  private static final int MOST_TRIES = 5;
+
+  private final CatalogTable place;
+  private final String output;
+  private final Duration roll;
+  private final String idColumn;
+
+  /** How much memory the rows of one snapshot of upserts may take. */
+  long upsertBytes = UpsertWriter.MOST_BYTES;
+
+  IcebergSink(CatalogTable place, String output) {
+    this.place = place;
+    this.output = output;
+    String time = place.option("roll", "1m");
+    if (!time.matches("([1-5]?[0-9]{1,2}|600)s|([0-9]|10)m")) {
+      throw new IllegalArgumentException("roll=%s is a bad option: roll takes a time such as 30s, up to 10m".formatted(time));
+    }
+    roll = Duration.parse("PT" + time);
+    idColumn = place.option("id-column", "");
+  }
+
+  @Override
+  public Duration interval() {
+    return roll;
+  }
+
+  @Override
+  public void check(@Nullable RowSchema schema) {
+    RowSchema rows = withId(schema);
+    UpsertChecks.checkKeyTypes(rows);
+    if (!place.catalog().tableExists(place.name)) {
+      TableMaker.create(place, rows);
+    }
+    BaseTable table = place.load();
+    var _ = new ColumnMapping(rows.columns(), TableMaker.widening(table, rows).apply().asStruct(), "");
+    UpsertChecks.checkUpserts(table, rows);
+  }
+
+  private RowSchema withId(@Nullable RowSchema schema) {
+    if (schema == null) {
+      throw new IllegalArgumentException("a table needs rows: write records with writeTo(NAME) or Format.rows()");
+    }
+    if (idColumn.isEmpty()) {
+      return schema;
+    }
+    if (schema.indexOf(idColumn) >= 0) {
+      throw new IllegalArgumentException("the rows have a column '" + idColumn + "' already, so it can't be id-column");
+    }
+    List<RowSchema.Field> columns = new ArrayList<>(schema.columns());
+    columns.add(new RowSchema.Field(idColumn, RowSchema.Type.of(RowSchema.TypeName.STRING), false));
+    return new RowSchema(columns, schema.key());
+  }
+
+  private interface MappedRows {
+    void accept(Row row, List<@Nullable Object> columns) throws IOException;
+  }
+
+  private void readMapped(Part part, BaseTable table, MappedRows into) throws IOException {
+    var mapping = new ColumnMapping(withId(part.schema()).columns(), table.schema().asStruct(), "");
+    part.readRows(row -> {
+      List<@Nullable Object> values = row.values();
+      if (!idColumn.isEmpty()) {
+        values = new ArrayList<>(values);
+        values.add(row.id());
+      }
+      into.accept(row, mapping.apply(values));
+    });
+  }
+
+  /** A key's rows may come from several nodes, so only one call can find the last of them. */
+  @Override
+  public boolean preparesInParallel(List<Output> outputs) {
+    return partsOf(outputs).stream().allMatch(it -> keyOf(it).isEmpty());
+  }
+
+  private static List<Part> partsOf(List<Output> outputs) {
+    return outputs.stream().flatMap(it -> it.parts().stream()).toList();
+  }
+
+  private List<String> keyOf(Part part) {
+    return withId(part.schema()).key();
+  }
+
+  @Override
+  public byte[] prepare(List<Output> outputs) throws IOException {
+    BaseTable table = place.load();
+    for (RowSchema rows : partsOf(outputs).stream().map(it -> withId(it.schema())).distinct().toList()) {
+      TableMaker.widen(table, rows);
+      UpsertChecks.checkUpserts(table, rows);
+    }
+    List<List<ContentFile<?>>> snapshots = new ArrayList<>();
+    // An upgrade may have changed the key between two epochs.
+    for (List<Part> left = partsOf(outputs); !left.isEmpty(); ) {
+      List<String> key = keyOf(left.getFirst());
+      List<Part> alike = left.stream().takeWhile(it -> keyOf(it).equals(key)).toList();
+      snapshots.addAll(
+          key.isEmpty() ? List.of(RollingFiles.writeInRuns(alike, run -> append(table, run))) : upsert(table, key, alike));
+      left = left.subList(alike.size(), left.size());
+    }
+    return PreparedFiles.write(table, snapshots);
+  }
+
+  private List<ContentFile<?>> append(BaseTable table, List<Part> parts) throws IOException {
+    try (var files = TableFiles.ofRows(table)) {
+      for (Part part : parts) {
+        readMapped(part, table, (row, columns) -> files.write(row.id(), columns));
+      }
+      return files.finish();
+    }
+  }
+
+  private List<List<ContentFile<?>>> upsert(BaseTable table, List<String> key, List<Part> parts) throws IOException {
+    var writer = new UpsertWriter(table, key, upsertBytes);
+    for (Part part : parts) {
+      readMapped(part, table, writer::write);
+    }
+    return writer.finish();
+  }
+
+  private String property(String publisher) {
+    return "reprise.published." + publisher + "." + output;
+  }
+
+  private static String text(PublishedEpoch epoch) {
+    return epoch.epoch() + " " + epoch.committed();
+  }
+
+  @Override
+  public @Nullable PublishedEpoch lastPublished(String publisher) {
+    String text = place.load().properties().get(property(publisher));
+    if (text == null) {
+      return null;
+    }
+    String[] words = text.split(" ", 2);
+    return new PublishedEpoch(Long.parseLong(words[0]), Instant.parse(words[1]));
+  }
+
+  @Override
+  public void commit(@Nullable PublishedEpoch after, List<Output> outputs, List<byte[]> prepared) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        tryToCommit(after, outputs.getLast(), prepared);
+        return;
+      } catch (FencedOperations.Conflict e) {
+        if (tries == MOST_TRIES) {
+          throw new IOException("other writers kept changing the table", e);
+        }
+      }
+    }
+  }
+
+  private void tryToCommit(@Nullable PublishedEpoch after, Output last, List<byte[]> prepared) throws IOException {
+    BaseTable table = place.load();
+    String property = property(last.publisher());
+    var fenced = new FencedOperations(table.operations(), property, after == null ? null : text(after));
+    Transaction all = new BaseTable(fenced, table.name(), table.reporter()).newTransaction();
+    for (List<ContentFile<?>> files : sideBySide(table, prepared)) {
+      SnapshotUpdate<?> snapshot = adding(files, all);
+      snapshot.set("reprise.epoch", Long.toString(last.epoch()));
+      snapshot.commit();
+    }
+    all.updateProperties().set(property, text(new PublishedEpoch(last.epoch(), last.committed()))).commit();
+    all.commitTransaction();
+  }
+
+  /**
+   * Joins the nodes' appends into one snapshot. There is at least one, since a
+   * REST catalog checks a commit's base only if it adds a snapshot.
+   */
+  private static List<List<ContentFile<?>>> sideBySide(BaseTable table, List<byte[]> prepared) throws IOException {
+    List<List<ContentFile<?>>> joined = new ArrayList<>();
+    for (byte[] each : prepared) {
+      List<List<ContentFile<?>>> own = PreparedFiles.read(table, each);
+      for (int i = 0; i < own.size(); i++) {
+        if (i == joined.size()) {
+          joined.add(new ArrayList<>());
+        }
+        joined.get(i).addAll(own.get(i));
+      }
+    }
+    return joined.isEmpty() ? List.of(List.of()) : joined;
+  }
+
+  /** Readers that follow a table see only the snapshots that are appends. */
+  private static SnapshotUpdate<?> adding(List<ContentFile<?>> files, Transaction to) {
+    if (files.stream().allMatch(DataFile.class::isInstance)) {
+      AppendFiles append = to.newAppend();
+      files.forEach(it -> append.appendFile((DataFile) it));
+      return append;
+    }
+    RowDelta delta = to.newRowDelta();
+    for (ContentFile<?> file : files) {
+      if (file instanceof DataFile rows) {
+        delta.addRows(rows);
+      } else {
+        delta.addDeletes((DeleteFile) file);
+      }
+    }
+    return delta;
+  }
+
+  @Override
+  public Marks marks() {
+    return this;
+  }
+
+  @Override
+  public List<String> read(String family) {
+    return place.catalog().tableExists(place.name)
+        ? List.copyOf(PropertyUtil.propertiesWithPrefix(place.load().properties(), MARKS + family + ".").values())
+        : List.of();
+  }
+
+  @Override
+  public void write(String family, String writer, String mark) {
+    place.load().updateProperties().set(MARKS + family + "." + writer, mark).commit();
+  }
+
+  @Override
+  public void close() throws IOException {
+    place.close();
+  }
+}

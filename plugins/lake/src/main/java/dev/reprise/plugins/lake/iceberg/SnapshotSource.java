@@ -1,0 +1,124 @@
+package dev.reprise.plugins.lake.iceberg;
+
+import dev.reprise.api.connect.Source;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a table had at one snapshot. Its files are cut into splits, which are dealt out to
+ * the partitions. A snapshot never changes, so each task can work those out again for itself.
+ */
+final class SnapshotSource implements Source {
+  static final List<String> OPTIONS = List.of("snapshot", "columns");
+
+  private static final int MOST_PARTITIONS = 256;
+
+  /** Cursors count splits, so this can't change. */
+  private static final long SPLIT_BYTES = 128 << 20;
+
+  private final CatalogTable place;
+  private final List<SplitsReader> readers = new ArrayList<>();
+  private @Nullable Scan scan;
+
+  private record Scan(Table table, Schema columns, List<FileScanTask> splits) {}
+
+  SnapshotSource(CatalogTable place) {
+    this.place = place;
+  }
+
+  @Override
+  public boolean bounded() {
+    return true;
+  }
+
+  /** Each partition's note has the snapshot, and its end is the number of splits in all. */
+  @Override
+  public List<Partition> plan() throws IOException {
+    Table table = place.load();
+    String wanted = place.option("snapshot", "");
+    Snapshot snapshot =
+        wanted.isEmpty()
+            ? table.currentSnapshot()
+            : wanted.matches("-?[0-9]+") ? table.snapshot(Long.parseLong(wanted)) : table.snapshot(wanted);
+    if (snapshot == null && !wanted.isEmpty()) {
+      throw new IllegalArgumentException("%s has no snapshot, tag or branch %s".formatted(place.name, wanted));
+    }
+    var _ = columns(table.schema());
+    if (snapshot == null) {
+      return List.of();
+    }
+    int splits = splits(table, snapshot.snapshotId()).size();
+    var start = new Cursor(0, Long.toString(snapshot.snapshotId()));
+    return IntStream.range(0, Math.min(splits, MOST_PARTITIONS))
+        .mapToObj(i -> new Partition(Integer.toString(i), start, splits))
+        .toList();
+  }
+
+  private Schema columns(Schema all) {
+    String names = place.option("columns", "");
+    List<String> wanted = names.isEmpty() ? List.of() : List.of(names.split(","));
+    for (String name : wanted) {
+      if (all.asStruct().field(name) == null) {
+        throw new IllegalArgumentException("%s has no column '%s'".formatted(place.name, name));
+      }
+    }
+    Schema chosen = wanted.isEmpty() ? all : all.select(wanted);
+    var _ = TableValues.schemaOf(chosen);
+    return chosen;
+  }
+
+  private List<FileScanTask> splits(Table table, long snapshot) throws IOException {
+    if (table.snapshot(snapshot) == null) {
+      throw new IOException(
+          "%s no longer has the snapshot %d, which is being read. A tag keeps a snapshot from expiring".formatted(place.name, snapshot));
+    }
+    List<FileScanTask> splits = new ArrayList<>();
+    try (var files = table.newScan().useSnapshot(snapshot).planFiles()) {
+      for (FileScanTask each : files) {
+        if (each.file().format() != FileFormat.PARQUET) {
+          throw new IllegalArgumentException("%s has files in %s, and only Parquet can be read".formatted(place.name, each.file().format()));
+        }
+        each.split(SPLIT_BYTES).forEach(splits::add);
+      }
+    }
+    splits.sort(
+        Comparator.comparing((FileScanTask it) -> it.file().location())
+            .thenComparing(it -> it.file().dataSequenceNumber())
+            .thenComparingLong(FileScanTask::start));
+    return splits;
+  }
+
+  @Override
+  public Reader open(Partition partition, Cursor from) throws IOException {
+    if (scan == null) {
+      Table table = place.load();
+      scan = new Scan(table, columns(table.schema()), splits(table, Long.parseLong(partition.start().note())));
+    }
+    List<FileScanTask> all = scan.splits;
+    if (all.size() != partition.end()) {
+      throw new IOException("the snapshot of %s had %d splits, and now has %d".formatted(place.name, partition.end(), all.size()));
+    }
+    List<FileScanTask> own =
+        IntStream.iterate(Integer.parseInt(partition.name()), i -> i < all.size(), i -> i + MOST_PARTITIONS).mapToObj(all::get).toList();
+    readers.add(new SplitsReader(scan.table, scan.columns, own, from));
+    return readers.getLast();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (place) {
+      for (SplitsReader reader : readers) {
+        reader.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.reprise.plugins.lake.iceberg;
+
+import java.nio.file.Path;
+import org.apache.iceberg.aws.s3.S3FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+
+/** Reaches a warehouse on S3, or in a directory that every node has. Neither needs Hadoop's own file systems. */
+public final class WarehouseIO extends S3FileIO {
+  private static boolean isLocal(String location) {
+    return location.startsWith("/") || location.startsWith("file:");
+  }
+
+  private static LocalFile local(String location) {
+    return new LocalFile(location, Path.of(location.replaceFirst("^file:(//)?", "")));
+  }
+
+  @Override
+  public InputFile newInputFile(String location) {
+    return isLocal(location) ? local(location) : super.newInputFile(location);
+  }
+
+  @Override
+  public InputFile newInputFile(String location, long length) {
+    return isLocal(location) ? local(location) : super.newInputFile(location, length);
+  }
+
+  @Override
+  public OutputFile newOutputFile(String location) {
+    return isLocal(location) ? local(location) : super.newOutputFile(location);
+  }
+
+  @Override
+  public void deleteFile(String location) {
+    if (isLocal(location)) {
+      local(location).delete();
+    } else {
+      super.deleteFile(location);
+    }
+  }
+
+  @Override
+  public void deleteFiles(Iterable<String> locations) {
+    locations.forEach(this::deleteFile);
+  }
+}

@@ -1,0 +1,2 @@
+/** Iceberg tables as outputs and inputs. */
+package dev.reprise.plugins.lake.iceberg;

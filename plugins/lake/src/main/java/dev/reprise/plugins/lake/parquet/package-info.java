@@ -1,0 +1,2 @@
+/** Rows to and from Parquet files. */
+package dev.reprise.plugins.lake.parquet;

@@ -1,0 +1,62 @@
+package dev.reprise.sql.compile.tables;
+
+import dev.reprise.sql.plan.catalog.ScriptSettings;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.catalog.TableOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The connector {@code iceberg}, with the options that Iceberg's connector for Flink has. */
+final class IcebergTables implements TableConnector {
+  @Override
+  public Carries carries(TableOptions options) {
+    return Carries.ROWS;
+  }
+
+  @Override
+  public boolean takesPartitions() {
+    return true;
+  }
+
+  @Override
+  public String input(Table table, TableOptions options, ScriptSettings settings) {
+    options.ignore("sink.", "write.", "history.", "format-version");
+    options.oneOf("streaming", "false");
+    Map<String, String> query = new TreeMap<>();
+    for (String option : List.of("snapshot-id", "tag", "branch")) {
+      TableUrls.pass(options, option, query, "snapshot");
+    }
+    return url(table, options, query);
+  }
+
+  @Override
+  public String output(Table table, TableOptions options, boolean updates) {
+    options.ignore("scan.", "streaming");
+    options.oneOf("write.format.default", "parquet");
+    Map<String, String> query = TableUrls.rolling(table, options);
+    TableUrls.pass(options, "format-version", query, "table.format-version");
+    for (String prefix : List.of("write.", "history.")) {
+      options.under(prefix).forEach((key, value) -> query.put("table." + prefix + key, value));
+    }
+    return url(table, options, query);
+  }
+
+  private static String url(Table table, TableOptions options, Map<String, String> query) {
+    options.oneOf("catalog-type", "rest", "jdbc");
+    options.oneOf("catalog-impl", "org.apache.iceberg.rest.RESTCatalog", "org.apache.iceberg.jdbc.JdbcCatalog");
+    query.put("uri", options.required("uri"));
+    TableUrls.pass(options, "catalog-name", query, "catalog");
+    for (String option : List.of("warehouse", "io-impl", "prefix", "token", "credential", "scope", "oauth2-server-uri")) {
+      TableUrls.pass(options, option, query, option);
+    }
+    for (String prefix : List.of("jdbc.", "s3.", "client.", "rest.", "header.")) {
+      options.under(prefix).forEach((key, value) -> query.put(prefix + key, value));
+    }
+    String name = options.get("catalog-database", "default_database") + "." + options.get("catalog-table", table.name());
+    if (name.contains("?")) {
+      throw options.refusal("catalog-table", "must name a table that has no question mark");
+    }
+    return TableUrls.withQuery("iceberg://" + name, query);
+  }
+}
