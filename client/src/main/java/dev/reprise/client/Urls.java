@@ -1,7 +1,7 @@
 package dev.reprise.client;
 
-import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.host.Secrets;
 import dev.reprise.store.Url;
 import java.nio.file.Path;

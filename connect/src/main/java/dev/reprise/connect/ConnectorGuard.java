@@ -1,9 +1,8 @@
 package dev.reprise.connect;
 
-import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.BatchSink;
-import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
+import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.RowFinder;

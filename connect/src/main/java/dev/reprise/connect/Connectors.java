@@ -1,16 +1,16 @@
 package dev.reprise.connect;
 
-import dev.reprise.connect.rolling.RollingConnector;
-import dev.reprise.connect.rolling.RollingOptions;
-import dev.reprise.api.connect.FileFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
+import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
+import dev.reprise.connect.rolling.RollingConnector;
+import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.connect.source.FolderSource;
 import dev.reprise.effects.TableClient;
 import dev.reprise.formats.table.StagedRows;
@@ -57,7 +57,8 @@ public final class Connectors {
           folder.follow(),
           FolderUrl.lost(url),
           FolderUrl.files(url),
-          encoding, FolderUrl.choices(url, this::format));
+          encoding,
+          FolderUrl.choices(url, this::format));
     }
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());
@@ -110,9 +111,12 @@ public final class Connectors {
   }
 
   private FileFormat format(String name) throws IOException {
-    FileFormat found = Plugins.installed().find(FileFormat.class, code, it -> it.name().equals(name));
+    FileFormat found =
+        Plugins.installed().find(FileFormat.class, code, it -> it.name().equals(name));
     if (found == null) {
-      throw new IOException("format=%s is not installed on this node; give parquet, or install its plug-in".formatted(name));
+      throw new IOException(
+          "format=%s is not installed on this node; give parquet, or install its plug-in"
+              .formatted(name));
     }
     return new ConnectorGuard(found).around(found);
   }

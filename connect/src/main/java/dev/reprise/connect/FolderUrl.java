@@ -1,12 +1,12 @@
 package dev.reprise.connect;
 
-import dev.reprise.connect.rolling.FileFormats;
-import dev.reprise.connect.source.FileChoices;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import dev.reprise.connect.rolling.FileFormats;
 import dev.reprise.connect.source.FileAnswers;
+import dev.reprise.connect.source.FileChoices;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -57,7 +57,11 @@ public record FolderUrl(String folder, boolean follow) {
     return new FileChoices(
         formats,
         options.take("format", "\\w+", "a name such as parquet"),
-        columns == null ? null : Stream.of(columns.split(",")).map(it -> URLDecoder.decode(it.replace("+", "%2B"), UTF_8)).collect(toSet()),
+        columns == null
+            ? null
+            : Stream.of(columns.split(","))
+                .map(it -> URLDecoder.decode(it.replace("+", "%2B"), UTF_8))
+                .collect(toSet()),
         "true".equals(options.take("ordered", "true|false", "true or false")),
         options.take("partitions", "headers", "headers") != null);
   }

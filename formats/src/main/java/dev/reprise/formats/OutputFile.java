@@ -80,7 +80,9 @@ public final class OutputFile implements Sink.Receiver {
     }
   }
 
-  /** Hands the bytes so far over, if there are that many. They are not compressed, unless Avro's. */
+  /**
+   * Hands the bytes so far over, if there are that many. They are not compressed, unless Avro's.
+   */
   public void drainTo(OutputStream file, int leastBytes) throws IOException {
     if (out.size() >= leastBytes) {
       file.write(out.array(), 0, out.size());

@@ -28,7 +28,9 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
   private static final int RECORDS_BETWEEN_CHECKS = 256;
   private static final long RECORDS_A_THREAD = 1_000_000;
 
-  /** A file that is being written. Closing it frees what it holds, and gives it up if unfinished. */
+  /**
+   * A file that is being written. Closing it frees what it holds, and gives it up if unfinished.
+   */
   public interface OpenFile extends Closeable {
     long writtenBytes() throws IOException;
 
@@ -104,14 +106,17 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
   }
 
   /**
-   * Cuts these parts into runs, and writes each on a thread of its own. Each run makes its
-   * own files, so there are several only if they have a million records each.
+   * Cuts these parts into runs, and writes each on a thread of its own. Each run makes its own
+   * files, so there are several only if they have a million records each.
    */
   public static <R> List<R> writeInRuns(
       List<Sink.Part> parts, Maker<List<Sink.Part>, List<R>> writer) throws IOException {
     long records = parts.stream().mapToLong(Sink.Part::records).sum();
     int threads =
-        Math.clamp(records / RECORDS_A_THREAD, 1, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+        Math.clamp(
+            records / RECORDS_A_THREAD,
+            1,
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
     if (threads == 1) {
       return writer.make(parts);
     }
@@ -125,7 +130,8 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
         from = to;
       }
     }
-    try (var pool = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("files").factory())) {
+    try (var pool =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("files").factory())) {
       List<R> all = new ArrayList<>();
       for (Future<List<R>> each : pool.invokeAll(runs)) {
         all.addAll(each.get());

@@ -45,9 +45,14 @@ final class DraftFile implements RollingFiles.OpenFile {
     name =
         "%s%s-%s-%s%s"
             .formatted(
-                partition, place.pipeline, CommitLog.sortable(place.epoch), UUID.randomUUID(), extension);
+                partition,
+                place.pipeline,
+                CommitLog.sortable(place.epoch),
+                UUID.randomUUID(),
+                extension);
     // It loses its name at once, so a node that is killed leaves nothing behind.
-    file = FileChannel.open(Files.createTempFile("reprise-", ".draft"), READ, WRITE, DELETE_ON_CLOSE);
+    file =
+        FileChannel.open(Files.createTempFile("reprise-", ".draft"), READ, WRITE, DELETE_ON_CLOSE);
     writer =
         format.make(
             new BufferedOutputStream(Channels.newOutputStream(file)) {
@@ -72,7 +77,8 @@ final class DraftFile implements RollingFiles.OpenFile {
   public void finish() throws IOException {
     writer.close();
     try (Arena arena = Arena.ofShared()) {
-      ByteBuffer bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena).asByteBuffer();
+      ByteBuffer bytes =
+          file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena).asByteBuffer();
       StoredObject draft = Checked.describe(place.log.draftName(place.epoch), bytes);
       place.folder.put(draft, bytes);
       done.accept(new Draft(draft, name));

@@ -41,7 +41,8 @@ final class DraftWriter {
       throws IOException {
     if (schema != null && !schema.key().isEmpty()) {
       throw new IllegalArgumentException(
-          "its rows replace each other by a key, and files can only be added; write them to an Iceberg table");
+          "its rows replace each other by a key, and files can only be added; write them to an"
+              + " Iceberg table");
     }
     RowSplitter rows = schema == null ? null : new RowSplitter(schema, options);
     if (format == null) {
@@ -80,11 +81,17 @@ final class DraftWriter {
         options.fileBytes(),
         values ->
             new DraftFile(
-                place, PartitionPath.of(options.partitionBy(), values), extension, writer, drafts::add));
+                place,
+                PartitionPath.of(options.partitionBy(), values),
+                extension,
+                writer,
+                drafts::add));
   }
 
-  private void writeRows(List<Sink.Part> parts, RowSplitter rows, FileFormat as) throws IOException {
-    try (var files = files("." + as.name(), out -> as.writer(out, rows.stored, options.compression()))) {
+  private void writeRows(List<Sink.Part> parts, RowSplitter rows, FileFormat as)
+      throws IOException {
+    try (var files =
+        files("." + as.name(), out -> as.writer(out, rows.stored, options.compression()))) {
       for (Sink.Part part : parts) {
         part.readRows(row -> {
           try {
@@ -103,7 +110,9 @@ final class DraftWriter {
       throws IOException {
     var compression = MessageFile.compression(options.compression());
     try (var files =
-        files(MessageFile.extension(encoding, compression), out -> new MessageFile(out, encoding, compression))) {
+        files(
+            MessageFile.extension(encoding, compression),
+            out -> new MessageFile(out, encoding, compression))) {
       for (Sink.Part part : parts) {
         Queue<List<@Nullable Object>> partitions = new ArrayDeque<>();
         if (rows != null && !options.partitionBy().isEmpty()) {

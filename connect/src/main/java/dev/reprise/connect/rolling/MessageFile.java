@@ -26,7 +26,9 @@ final class MessageFile implements FileFormat.Writer {
       throws IOException {
     records =
         new OutputFile(
-            requireNonNullElse(encoding, new Encoding.Lines()), UUID.randomUUID().toString(), compression);
+            requireNonNullElse(encoding, new Encoding.Lines()),
+            UUID.randomUUID().toString(),
+            compression);
     out = encoding instanceof Encoding.Avro ? file : compression.around(file);
   }
 

@@ -44,7 +44,8 @@ public final class PartitionPath {
     return switch (value) {
       case null -> "";
       case BigDecimal number -> number.toPlainString();
-      case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
+      case LocalDateTime time ->
+          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
       default -> value.toString();
     };
   }

@@ -11,6 +11,7 @@ public record RollingConnector(String scheme, FileFormats formats) implements Co
   public Sink sink(Address address) throws IOException {
     var options = RollingOptions.of(scheme, address);
     String format = options.format();
-    return new RollingSink(address.pipeline(), address.name(), options, format == null ? null : formats.named(format));
+    return new RollingSink(
+        address.pipeline(), address.name(), options, format == null ? null : formats.named(format));
   }
 }

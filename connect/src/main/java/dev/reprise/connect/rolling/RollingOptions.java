@@ -48,7 +48,12 @@ public record RollingOptions(
 
   static RollingOptions of(String scheme, Address address) {
     Map<String, String> left = new TreeMap<>(address.options());
-    String columns = take(left, "partition-by", "[^,._][^,]*(,[^,._][^,]*)*", "columns' names, with commas between, of which none starts with . or _");
+    String columns =
+        take(
+            left,
+            "partition-by",
+            "[^,._][^,]*(,[^,._][^,]*)*",
+            "columns' names, with commas between, of which none starts with . or _");
     String roll = take(left, "roll", "[0-9]{1,3}[sm]", "a time such as 30s or 5m");
     String size = take(left, "file-size", "[1-9][0-9]{0,2}m", "a size from 1m to 999m");
     String format = left.remove("format");

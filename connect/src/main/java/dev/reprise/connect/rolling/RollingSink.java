@@ -46,7 +46,8 @@ final class RollingSink implements PreparingSink, Sink.Marks {
   @Override
   public void check(@Nullable RowSchema schema) throws IOException {
     DraftWriter.check(options, format, schema);
-    Stores.probeCreate(folder, CommitLog.HIDDEN + "probe-" + UUID.randomUUID(), "output could be doubled");
+    Stores.probeCreate(
+        folder, CommitLog.HIDDEN + "probe-" + UUID.randomUUID(), "output could be doubled");
   }
 
   @Override
@@ -65,7 +66,8 @@ final class RollingSink implements PreparingSink, Sink.Marks {
     var place = new DraftFile.Place(folder, log(first.publisher()), pipeline, first.epoch());
     return Json.bytes(
         RollingFiles.writeInRuns(
-            outputs.stream().flatMap(it -> it.parts().stream()).toList(), parts -> new DraftWriter(options, format, place).write(parts)));
+            outputs.stream().flatMap(it -> it.parts().stream()).toList(),
+            parts -> new DraftWriter(options, format, place).write(parts)));
   }
 
   @Override

@@ -43,7 +43,8 @@ final class RowSplitter {
     addsId = id != null;
     if (id != null) {
       if (schema.indexOf(id) >= 0) {
-        throw new IllegalArgumentException("the rows have a column '" + id + "' already, so it can't be id-column");
+        throw new IllegalArgumentException(
+            "the rows have a column '" + id + "' already, so it can't be id-column");
       }
       fields.add(new Field(id, RowSchema.Type.of(TypeName.STRING), false));
     }

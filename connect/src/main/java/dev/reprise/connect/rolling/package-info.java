@@ -1,2 +1,4 @@
-/** Output folders whose files cover many epochs, and may be partitioned or in a plug-in's format. */
+/**
+ * Output folders whose files cover many epochs, and may be partitioned or in a plug-in's format.
+ */
 package dev.reprise.connect.rolling;

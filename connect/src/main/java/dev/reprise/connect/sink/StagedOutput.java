@@ -1,10 +1,9 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.store.manifest.Encoding;
-import dev.reprise.connect.rolling.EncodedPart;
 import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.connect.rolling.EncodedPart;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Compression;
@@ -14,6 +13,7 @@ import dev.reprise.store.Damaged;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,16 +1,16 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.formats.decoding.UnreadableLine;
-import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.record.SourceLines;
-import dev.reprise.data.record.MessageLines;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Source;
+import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageFrame;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.formats.decoding.RecordLines;
+import dev.reprise.formats.decoding.UnreadableLine;
 import dev.reprise.formats.framing.Framing;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -137,7 +137,10 @@ final class Chunk implements Source.Receiver {
       if (value == null) {
         messages.write(line.array(), line.from(), line.length());
       } else {
-        MessageLines.write(reader.offset(), new Message(null, value.toArray(), headers, Message.NO_TIMESTAMP), messages);
+        MessageLines.write(
+            reader.offset(),
+            new Message(null, value.toArray(), headers, Message.NO_TIMESTAMP),
+            messages);
       }
     }
     lines = Bytes.EMPTY;

@@ -36,7 +36,8 @@ record FileRange(String first, String last, long files, long newestMillis, Strin
         .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), ranges)))
         .forEach(some -> {
           List<String> names = some.stream().map(Map.Entry::getKey).toList();
-          long newest = some.stream().mapToLong(it -> it.getValue().modifiedMillis()).max().orElse(0);
+          long newest =
+              some.stream().mapToLong(it -> it.getValue().modifiedMillis()).max().orElse(0);
           partitions.add(
               new Source.Partition(
                   names.getFirst() + BETWEEN + names.getLast(),
@@ -68,12 +69,15 @@ record FileRange(String first, String last, long files, long newestMillis, Strin
   @Nullable NavigableMap<String, Long> membersIn(FolderListing listing, Set<String> lost) {
     NavigableMap<String, Long> all = new TreeMap<>();
     NavigableMap<String, Long> old = new TreeMap<>();
-    listing.inputs.subMap(first, true, last, true).forEach((name, entry) -> {
-      all.put(name, entry.length());
-      if (entry.modifiedMillis() <= newestMillis) {
-        old.put(name, entry.length());
-      }
-    });
+    listing
+        .inputs
+        .subMap(first, true, last, true)
+        .forEach((name, entry) -> {
+          all.put(name, entry.length());
+          if (entry.modifiedMillis() <= newestMillis) {
+            old.put(name, entry.length());
+          }
+        });
     if (digest.equals(digest(all.keySet()))) {
       return all;
     }

@@ -1,9 +1,9 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.formats.InputCompression;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
+import dev.reprise.formats.InputCompression;
 import java.io.IOException;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -1,11 +1,9 @@
 package dev.reprise.connect.source;
 
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
-import dev.reprise.api.connect.FileFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.ledger.Share;
@@ -33,6 +31,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -108,7 +108,8 @@ public final class FolderSource implements Source {
       boolean follow,
       Set<String> lost,
       Predicate<String> isInput,
-      @Nullable Encoding encoding, FileChoices choices) {
+      @Nullable Encoding encoding,
+      FileChoices choices) {
     this.choices = choices;
     this.lister = new FolderLister(folder, isInput);
     this.lost = new HashSet<>(lost);
@@ -173,7 +174,8 @@ public final class FolderSource implements Source {
               .formatted(MAX_FILES, folder.url(), files.size()));
     }
     if (follow && (choices.format() != null || choices.ordered() || choices.headers())) {
-      throw new IllegalArgumentException("a followed folder can't have the options format, ordered or partitions");
+      throw new IllegalArgumentException(
+          "a followed folder can't have the options format, ordered or partitions");
     }
     if (files.size() > MAX_FILES || choices.ordered()) {
       return FileRange.plan(files);
@@ -257,7 +259,8 @@ public final class FolderSource implements Source {
 
   FileFormat rowFormat() throws IOException {
     if (encoding != null) {
-      throw new IOException(folder.url() + " has files of rows, so the pipeline must read it with no Format");
+      throw new IOException(
+          folder.url() + " has files of rows, so the pipeline must read it with no Format");
     }
     if (rowFormat == null) {
       rowFormat = choices.rowFormat();
@@ -278,7 +281,8 @@ public final class FolderSource implements Source {
       whole = listing;
     }
     if (whole.state() == Future.State.FAILED) {
-      throw new IOException(folder.url() + " can't be listed: " + whole.exceptionNow(), whole.exceptionNow());
+      throw new IOException(
+          folder.url() + " can't be listed: " + whole.exceptionNow(), whole.exceptionNow());
     }
     return whole.isDone() ? whole.resultNow() : null;
   }

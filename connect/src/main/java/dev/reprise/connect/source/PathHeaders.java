@@ -14,7 +14,8 @@ record PathHeaders(Source.Reader file, List<Message.Header> headers) implements 
   static PathHeaders around(Source.Reader file, String name) {
     List<Message.Header> headers = new ArrayList<>();
     PartitionPath.valuesIn(name)
-        .forEach((column, value) -> headers.add(new Message.Header(column, value == null ? null : value.getBytes(UTF_8))));
+        .forEach((column, value) ->
+            headers.add(new Message.Header(column, value == null ? null : value.getBytes(UTF_8))));
     return new PathHeaders(file, headers);
   }
 

@@ -34,7 +34,10 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
     this.source = source;
     this.name = file.name();
     String[] begun = from.note().split(" ", 2);
-    this.planned = from.offset() == 0 ? PlannedEnd.of(file) : new PlannedEnd(Long.parseLong(begun[0]), begun[1]);
+    this.planned =
+        from.offset() == 0
+            ? PlannedEnd.of(file)
+            : new PlannedEnd(Long.parseLong(begun[0]), begun[1]);
     this.rows = from.offset();
   }
 

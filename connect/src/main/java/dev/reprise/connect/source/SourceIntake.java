@@ -331,7 +331,8 @@ public final class SourceIntake {
     if (lane == null) {
       return partition;
     }
-    // Nothing is gained by taking unordered partitions in turns, and each that is begun takes memory.
+    // Nothing is gained by taking unordered partitions in turns, and each that is begun takes
+    // memory.
     if (!lane.ordered && begunUnordered != null) {
       return begunUnordered.number;
     }
@@ -365,8 +366,8 @@ public final class SourceIntake {
     long offset = lane.reader.cursor().offset();
     Status status = lane.read(limit, chunk.reset(lane.lines));
     if (!lane.ordered) {
- begunUnordered = status == Status.MORE ? lane : null;
-}
+      begunUnordered = status == Status.MORE ? lane : null;
+    }
     Bytes lines = chunk.lines();
     boolean caughtUp = status != Status.MORE && status != Status.WAITING;
     boolean quiet = caughtUp && lines.length() == 0;

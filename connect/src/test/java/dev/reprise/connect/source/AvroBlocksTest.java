@@ -98,7 +98,8 @@ class AvroBlocksTest {
                       : method.invoke(bucket, arguments);
                 });
     try (var run = new Followers(in + "?follow=true");
-        var bounded = new FolderSource(counting, false, Set.of(), _ -> true, AVRO, FileChoices.NONE)) {
+        var bounded =
+            new FolderSource(counting, false, Set.of(), _ -> true, AVRO, FileChoices.NONE)) {
       if (follow) {
         run.encoding = AVRO;
         run.objects = () -> counting;

@@ -219,7 +219,8 @@ final class Followers implements AutoCloseable {
       index = self.index();
       source =
           objects != null
-              ? new FolderSource(objects.get(), true, FolderUrl.lost(url), _ -> true, encoding, FileChoices.NONE)
+              ? new FolderSource(
+                  objects.get(), true, FolderUrl.lost(url), _ -> true, encoding, FileChoices.NONE)
               : (FolderSource) new Connectors("p", null).source("in", url, encoding);
       seen =
           new SeenFiles(

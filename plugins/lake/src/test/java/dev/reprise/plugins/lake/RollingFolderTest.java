@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RollingFolderTest {
   @ParameterizedTest
   @ValueSource(strings = {"format=parquet", "format=parquet&partition-by=item&compression=zstd"})
-  void eachRowIsThereOnceThroughKillsZombiesAndARestore(String options, @TempDir Path dir) throws Exception {
+  void eachRowIsThereOnceThroughKillsZombiesAndARestore(String options, @TempDir Path dir)
+      throws Exception {
     var connectors = new Connectors("p", getClass().getClassLoader());
     String files = "'" + dir + "/**/*.parquet'";
 

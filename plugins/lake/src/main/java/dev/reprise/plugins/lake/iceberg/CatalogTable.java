@@ -24,7 +24,21 @@ final class CatalogTable implements Closeable {
 
   /** Any option that has a dot in its name is the catalog's too. */
   private static final Set<String> CATALOG_OPTIONS =
-      Set.of("uri", "warehouse", "catalog", "io-impl", "prefix", "token", "credential", "scope", "audience", "resource", "oauth2-server-uri", "token-refresh-enabled", "token-exchange-enabled", "clients");
+      Set.of(
+          "uri",
+          "warehouse",
+          "catalog",
+          "io-impl",
+          "prefix",
+          "token",
+          "credential",
+          "scope",
+          "audience",
+          "resource",
+          "oauth2-server-uri",
+          "token-refresh-enabled",
+          "token-exchange-enabled",
+          "clients");
 
   final TableIdentifier name;
 
@@ -35,13 +49,17 @@ final class CatalogTable implements Closeable {
   /** {@code own} names the options that the caller reads. */
   CatalogTable(Address address, List<String> own) {
     options = address.options();
-    if (!address.place().matches("[^./]+(\\.[^./]+)+") || !option("uri", "").matches("(https?|jdbc):.+")) {
+    if (!address.place().matches("[^./]+(\\.[^./]+)+")
+        || !option("uri", "").matches("(https?|jdbc):.+")) {
       throw new IllegalArgumentException(
-          "write iceberg://NAMESPACE.TABLE?uri=URL, where the URL is a REST catalog's, or starts with jdbc:");
+          "write iceberg://NAMESPACE.TABLE?uri=URL, where the URL is a REST catalog's, or starts"
+              + " with jdbc:");
     }
     name = TableIdentifier.parse(address.place());
     properties.put(CatalogProperties.FILE_IO_IMPL, WarehouseIO.class.getName());
-    properties.put(CatalogProperties.METRICS_REPORTER_IMPL, "org.apache.iceberg.metrics.InMemoryMetricsReporter");
+    properties.put(
+        CatalogProperties.METRICS_REPORTER_IMPL,
+        "org.apache.iceberg.metrics.InMemoryMetricsReporter");
     properties.put("rest-metrics-reporting-enabled", "false");
     properties.put("http-client.type", "urlconnection");
     options.forEach((option, value) -> {
@@ -49,7 +67,8 @@ final class CatalogTable implements Closeable {
         properties.put(option, value);
       } else if (!own.contains(option)) {
         throw new IllegalArgumentException(
-            "%s is not an option here; give %s, or one of the catalog's".formatted(option, String.join(", ", own)));
+            "%s is not an option here; give %s, or one of the catalog's"
+                .formatted(option, String.join(", ", own)));
       }
     });
   }

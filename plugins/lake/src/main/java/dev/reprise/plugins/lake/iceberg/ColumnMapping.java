@@ -1,6 +1,5 @@
 package dev.reprise.plugins.lake.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.MICROS;
 
 import dev.reprise.api.connect.RowSchema;
@@ -39,16 +38,25 @@ final class ColumnMapping {
     for (String name : names) {
       if (table.field(name) == null) {
         throw new IllegalArgumentException(
-            "the table has no column '%s%s'; add it%s".formatted(path, name, path.isEmpty() ? ", or set the table's property " + TableMaker.ADDS_COLUMNS + " to true" : ""));
+            "the table has no column '%s%s'; add it%s"
+                .formatted(
+                    path,
+                    name,
+                    path.isEmpty()
+                        ? ", or set the table's property " + TableMaker.ADDS_COLUMNS + " to true"
+                        : ""));
       }
     }
     sources = table.fields().stream().mapToInt(it -> names.indexOf(it.name())).toArray();
     for (NestedField column : table.fields()) {
       int source = sources[conversions.size()];
       if (source < 0 && (column.isRequired() || column.writeDefault() != null)) {
-        throw new IllegalArgumentException("the table needs a value for '%s%s', which the rows lack".formatted(path, column.name()));
+        throw new IllegalArgumentException(
+            "the table needs a value for '%s%s', which the rows lack"
+                .formatted(path, column.name()));
       }
-      conversions.add(source < 0 ? SAME : conversion(fields.get(source), column, path + column.name()));
+      conversions.add(
+          source < 0 ? SAME : conversion(fields.get(source), column, path + column.name()));
     }
   }
 
@@ -60,19 +68,24 @@ final class ColumnMapping {
     return Arrays.asList(values);
   }
 
-  private static @Nullable Object convert(UnaryOperator<Object> conversion, @Nullable Object value) {
+  private static @Nullable Object convert(
+      UnaryOperator<Object> conversion, @Nullable Object value) {
     return value == null || conversion == SAME ? value : conversion.apply(value);
   }
 
   private static UnaryOperator<Object> conversion(Field field, NestedField column, String path) {
     if (field.nullable() && column.isRequired()) {
-      throw new IllegalArgumentException("'%s' may be null, but the table requires it".formatted(path));
+      throw new IllegalArgumentException(
+          "'%s' may be null, but the table requires it".formatted(path));
     }
     UnaryOperator<Object> conversion =
-        column.type().isNestedType() ? nested(field.type(), column.type(), path) : scalar(field.type(), column.type());
+        column.type().isNestedType()
+            ? nested(field.type(), column.type(), path)
+            : scalar(field.type(), column.type());
     if (conversion == null) {
       throw new IllegalArgumentException(
-          "'%s' is %s in the table, which can't hold the rows' %s".formatted(path, column.type(), IcebergSchemas.typeOf(field.type())));
+          "'%s' is %s in the table, which can't hold the rows' %s"
+              .formatted(path, column.type(), IcebergSchemas.typeOf(field.type())));
     }
     return conversion;
   }
@@ -86,14 +99,16 @@ final class ColumnMapping {
       return null;
     }
     List<NestedField> parts = to.asNestedType().fields();
-    var first = conversion(from.parts().getFirst(), parts.getFirst(), path + "." + parts.getFirst().name());
+    var first =
+        conversion(from.parts().getFirst(), parts.getFirst(), path + "." + parts.getFirst().name());
     if (to.isListType()) {
       return list -> ((List<?>) list).stream().map(it -> convert(first, it)).toList();
     }
     var second = conversion(from.parts().getLast(), parts.getLast(), path + ".value");
     return map -> {
       Map<@Nullable Object, @Nullable Object> converted = new LinkedHashMap<>();
-      ((Map<?, ?>) map).forEach((key, value) -> converted.put(convert(first, key), convert(second, value)));
+      ((Map<?, ?>) map)
+          .forEach((key, value) -> converted.put(convert(first, key), convert(second, value)));
       return converted;
     };
   }
@@ -105,9 +120,13 @@ final class ColumnMapping {
       case Types.LongType _ when name == TypeName.INT -> it -> ((Integer) it).longValue();
       case Types.DoubleType _ when name == TypeName.FLOAT -> it -> ((Float) it).doubleValue();
       case Types.StringType _ when name == TypeName.UUID -> Object::toString;
-      case Types.TimeType _ when name == TypeName.TIME -> it -> ((LocalTime) it).truncatedTo(MICROS);
+      case Types.TimeType _ when name == TypeName.TIME ->
+          it -> ((LocalTime) it).truncatedTo(MICROS);
       case Types.TimestampType time when name == timestamp(time.shouldAdjustToUTC()) ->
-          it -> it instanceof Instant at ? at.truncatedTo(MICROS) : ((LocalDateTime) it).truncatedTo(MICROS);
+          it ->
+              it instanceof Instant at
+                  ? at.truncatedTo(MICROS)
+                  : ((LocalDateTime) it).truncatedTo(MICROS);
       case Types.TimestampNanoType time when name == timestamp(time.shouldAdjustToUTC()) -> SAME;
       default -> IcebergSchemas.typeOf(from).equals(to) ? SAME : null;
     };
@@ -118,8 +137,13 @@ final class ColumnMapping {
   }
 
   /** A decimal whose digits were not declared takes the table's. */
-  private static @Nullable UnaryOperator<Object> decimal(RowSchema.Type from, Types.DecimalType to) {
-    boolean fits = from.scale() <= to.scale() && from.precision() - from.scale() <= to.precision() - to.scale();
-    return from.name() == TypeName.DECIMAL && fits ? it -> ((BigDecimal) it).setScale(to.scale(), RoundingMode.HALF_UP) : null;
+  private static @Nullable UnaryOperator<Object> decimal(
+      RowSchema.Type from, Types.DecimalType to) {
+    boolean fits =
+        from.scale() <= to.scale()
+            && from.precision() - from.scale() <= to.precision() - to.scale();
+    return from.name() == TypeName.DECIMAL && fits
+        ? it -> ((BigDecimal) it).setScale(to.scale(), RoundingMode.HALF_UP)
+        : null;
   }
 }

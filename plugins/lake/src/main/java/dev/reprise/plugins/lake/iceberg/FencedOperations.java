@@ -9,9 +9,9 @@ import org.apache.iceberg.io.LocationProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a commit depend on a property of the table, which the commit also changes. The
- * catalog refuses a commit whose base is no longer current, so no rival can come between the check
- * and the change. Unlike a snapshot's summary, a property does not expire.
+ * Makes a commit depend on a property of the table, which the commit also changes. The catalog
+ * refuses a commit whose base is no longer current, so no rival can come between the check and the
+ * change. Unlike a snapshot's summary, a property does not expire.
  */
 record FencedOperations(TableOperations table, String property, @Nullable String expected)
     implements TableOperations {

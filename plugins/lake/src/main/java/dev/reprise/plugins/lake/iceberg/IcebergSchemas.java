@@ -20,14 +20,21 @@ final class IcebergSchemas {
     Types.StructType columns = new IcebergSchemas().struct(rows.columns());
     List<NestedField> key = rows.key().stream().map(columns::field).toList();
     return key.stream().allMatch(NestedField::isRequired)
-        ? new Schema(columns.fields(), key.stream().map(NestedField::fieldId).collect(Collectors.toSet()))
+        ? new Schema(
+            columns.fields(), key.stream().map(NestedField::fieldId).collect(Collectors.toSet()))
         : new Schema(columns.fields());
   }
 
   private Types.StructType struct(List<Field> fields) {
     return Types.StructType.of(
         fields.stream()
-            .map(it -> NestedField.builder().withId(++lastId).withName(it.name()).isOptional(it.nullable()).ofType(type(it.type())).build())
+            .map(it ->
+                NestedField.builder()
+                    .withId(++lastId)
+                    .withName(it.name())
+                    .isOptional(it.nullable())
+                    .ofType(type(it.type()))
+                    .build())
             .toList());
   }
 

@@ -21,7 +21,9 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Appends or upserts rows. Nodes write the files, and the leader commits them with the last epoch. */
+/**
+ * Appends or upserts rows. Nodes write the files, and the leader commits them with the last epoch.
+ */
 final class IcebergSink implements PreparingSink, Sink.Marks {
   static final List<String> OPTIONS = List.of("partition-by", "roll", "id-column");
 
@@ -41,7 +43,8 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
     this.output = output;
     String time = place.option("roll", "1m");
     if (!time.matches("([1-5]?[0-9]{1,2}|600)s|([0-9]|10)m")) {
-      throw new IllegalArgumentException("roll=%s is a bad option: roll takes a time such as 30s, up to 10m".formatted(time));
+      throw new IllegalArgumentException(
+          "roll=%s is a bad option: roll takes a time such as 30s, up to 10m".formatted(time));
     }
     roll = Duration.parse("PT" + time);
     idColumn = place.option("id-column", "");
@@ -60,19 +63,22 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
       TableMaker.create(place, rows);
     }
     BaseTable table = place.load();
-    var _ = new ColumnMapping(rows.columns(), TableMaker.widening(table, rows).apply().asStruct(), "");
+    var _ =
+        new ColumnMapping(rows.columns(), TableMaker.widening(table, rows).apply().asStruct(), "");
     UpsertChecks.checkUpserts(table, rows);
   }
 
   private RowSchema withId(@Nullable RowSchema schema) {
     if (schema == null) {
-      throw new IllegalArgumentException("a table needs rows: write records with writeTo(NAME) or Format.rows()");
+      throw new IllegalArgumentException(
+          "a table needs rows: write records with writeTo(NAME) or Format.rows()");
     }
     if (idColumn.isEmpty()) {
       return schema;
     }
     if (schema.indexOf(idColumn) >= 0) {
-      throw new IllegalArgumentException("the rows have a column '" + idColumn + "' already, so it can't be id-column");
+      throw new IllegalArgumentException(
+          "the rows have a column '" + idColumn + "' already, so it can't be id-column");
     }
     List<RowSchema.Field> columns = new ArrayList<>(schema.columns());
     columns.add(new RowSchema.Field(idColumn, RowSchema.Type.of(RowSchema.TypeName.STRING), false));
@@ -112,7 +118,8 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   @Override
   public byte[] prepare(List<Output> outputs) throws IOException {
     BaseTable table = place.load();
-    for (RowSchema rows : partsOf(outputs).stream().map(it -> withId(it.schema())).distinct().toList()) {
+    for (RowSchema rows :
+        partsOf(outputs).stream().map(it -> withId(it.schema())).distinct().toList()) {
       TableMaker.widen(table, rows);
       UpsertChecks.checkUpserts(table, rows);
     }
@@ -122,7 +129,9 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
       List<String> key = keyOf(left.getFirst());
       List<Part> alike = left.stream().takeWhile(it -> keyOf(it).equals(key)).toList();
       snapshots.addAll(
-          key.isEmpty() ? List.of(RollingFiles.writeInRuns(alike, run -> append(table, run))) : upsert(table, key, alike));
+          key.isEmpty()
+              ? List.of(RollingFiles.writeInRuns(alike, run -> append(table, run)))
+              : upsert(table, key, alike));
       left = left.subList(alike.size(), left.size());
     }
     return PreparedFiles.write(table, snapshots);
@@ -137,7 +146,8 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
     }
   }
 
-  private List<List<ContentFile<?>>> upsert(BaseTable table, List<String> key, List<Part> parts) throws IOException {
+  private List<List<ContentFile<?>>> upsert(BaseTable table, List<String> key, List<Part> parts)
+      throws IOException {
     var writer = new UpsertWriter(table, key, upsertBytes);
     for (Part part : parts) {
       readMapped(part, table, writer::write);
@@ -164,7 +174,8 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   }
 
   @Override
-  public void commit(@Nullable PublishedEpoch after, List<Output> outputs, List<byte[]> prepared) throws IOException {
+  public void commit(@Nullable PublishedEpoch after, List<Output> outputs, List<byte[]> prepared)
+      throws IOException {
     for (int tries = 1; ; tries++) {
       try {
         tryToCommit(after, outputs.getLast(), prepared);
@@ -177,25 +188,30 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
     }
   }
 
-  private void tryToCommit(@Nullable PublishedEpoch after, Output last, List<byte[]> prepared) throws IOException {
+  private void tryToCommit(@Nullable PublishedEpoch after, Output last, List<byte[]> prepared)
+      throws IOException {
     BaseTable table = place.load();
     String property = property(last.publisher());
-    var fenced = new FencedOperations(table.operations(), property, after == null ? null : text(after));
+    var fenced =
+        new FencedOperations(table.operations(), property, after == null ? null : text(after));
     Transaction all = new BaseTable(fenced, table.name(), table.reporter()).newTransaction();
     for (List<ContentFile<?>> files : sideBySide(table, prepared)) {
       SnapshotUpdate<?> snapshot = adding(files, all);
       snapshot.set("reprise.epoch", Long.toString(last.epoch()));
       snapshot.commit();
     }
-    all.updateProperties().set(property, text(new PublishedEpoch(last.epoch(), last.committed()))).commit();
+    all.updateProperties()
+        .set(property, text(new PublishedEpoch(last.epoch(), last.committed())))
+        .commit();
     all.commitTransaction();
   }
 
   /**
-   * Joins the nodes' appends into one snapshot. There is at least one, since a
-   * REST catalog checks a commit's base only if it adds a snapshot.
+   * Joins the nodes' appends into one snapshot. There is at least one, since a REST catalog checks
+   * a commit's base only if it adds a snapshot.
    */
-  private static List<List<ContentFile<?>>> sideBySide(BaseTable table, List<byte[]> prepared) throws IOException {
+  private static List<List<ContentFile<?>>> sideBySide(BaseTable table, List<byte[]> prepared)
+      throws IOException {
     List<List<ContentFile<?>>> joined = new ArrayList<>();
     for (byte[] each : prepared) {
       List<List<ContentFile<?>>> own = PreparedFiles.read(table, each);
@@ -235,7 +251,9 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   @Override
   public List<String> read(String family) {
     return place.catalog().tableExists(place.name)
-        ? List.copyOf(PropertyUtil.propertiesWithPrefix(place.load().properties(), MARKS + family + ".").values())
+        ? List.copyOf(
+            PropertyUtil.propertiesWithPrefix(place.load().properties(), MARKS + family + ".")
+                .values())
         : List.of();
   }
 

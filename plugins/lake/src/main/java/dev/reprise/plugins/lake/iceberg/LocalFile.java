@@ -16,7 +16,10 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.SeekableInputStream;
 
-/** A file in a directory. Unlike Iceberg's own, it is synced when it is closed, before a commit names it. */
+/**
+ * A file in a directory. Unlike Iceberg's own, it is synced when it is closed, before a commit
+ * names it.
+ */
 record LocalFile(String location, Path path) implements InputFile, OutputFile {
   @Override
   public long getLength() {
@@ -101,7 +104,9 @@ record LocalFile(String location, Path path) implements InputFile, OutputFile {
         out.flush();
         file.force(true);
       }
-      for (Path folder = path.getParent(); folder != null && Files.isWritable(folder); folder = folder.getParent()) {
+      for (Path folder = path.getParent();
+          folder != null && Files.isWritable(folder);
+          folder = folder.getParent()) {
         try (var open = FileChannel.open(folder)) {
           open.force(true);
         }

@@ -32,7 +32,8 @@ final class Partitioner {
       List<Integer> path = new ArrayList<>();
       for (Integer id = field.sourceId(); id != null; id = parents.get(id)) {
         Integer parent = parents.get(id);
-        Types.StructType owner = parent == null ? columns.asStruct() : columns.findType(parent).asStructType();
+        Types.StructType owner =
+            parent == null ? columns.asStruct() : columns.findType(parent).asStructType();
         path.addFirst(owner.fields().indexOf(owner.field(id)));
       }
       Type type = columns.findType(field.sourceId());

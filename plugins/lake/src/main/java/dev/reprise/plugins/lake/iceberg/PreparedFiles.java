@@ -49,7 +49,9 @@ final class PreparedFiles {
       if (line.isEmpty()) {
         snapshots.add(new ArrayList<>());
       } else {
-        snapshots.getLast().add(JsonUtil.parse(line, json -> ContentFileParser.fromJson(json, table.specs())));
+        snapshots
+            .getLast()
+            .add(JsonUtil.parse(line, json -> ContentFileParser.fromJson(json, table.specs())));
       }
     }
     return snapshots;

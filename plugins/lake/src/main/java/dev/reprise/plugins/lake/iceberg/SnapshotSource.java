@@ -48,9 +48,12 @@ final class SnapshotSource implements Source {
     Snapshot snapshot =
         wanted.isEmpty()
             ? table.currentSnapshot()
-            : wanted.matches("-?[0-9]+") ? table.snapshot(Long.parseLong(wanted)) : table.snapshot(wanted);
+            : wanted.matches("-?[0-9]+")
+                ? table.snapshot(Long.parseLong(wanted))
+                : table.snapshot(wanted);
     if (snapshot == null && !wanted.isEmpty()) {
-      throw new IllegalArgumentException("%s has no snapshot, tag or branch %s".formatted(place.name, wanted));
+      throw new IllegalArgumentException(
+          "%s has no snapshot, tag or branch %s".formatted(place.name, wanted));
     }
     var _ = columns(table.schema());
     if (snapshot == null) {
@@ -79,13 +82,16 @@ final class SnapshotSource implements Source {
   private List<FileScanTask> splits(Table table, long snapshot) throws IOException {
     if (table.snapshot(snapshot) == null) {
       throw new IOException(
-          "%s no longer has the snapshot %d, which is being read. A tag keeps a snapshot from expiring".formatted(place.name, snapshot));
+          "%s no longer has the snapshot %d, which is being read. A tag keeps a snapshot from expiring"
+              .formatted(place.name, snapshot));
     }
     List<FileScanTask> splits = new ArrayList<>();
     try (var files = table.newScan().useSnapshot(snapshot).planFiles()) {
       for (FileScanTask each : files) {
         if (each.file().format() != FileFormat.PARQUET) {
-          throw new IllegalArgumentException("%s has files in %s, and only Parquet can be read".formatted(place.name, each.file().format()));
+          throw new IllegalArgumentException(
+              "%s has files in %s, and only Parquet can be read"
+                  .formatted(place.name, each.file().format()));
         }
         each.split(SPLIT_BYTES).forEach(splits::add);
       }
@@ -101,14 +107,23 @@ final class SnapshotSource implements Source {
   public Reader open(Partition partition, Cursor from) throws IOException {
     if (scan == null) {
       Table table = place.load();
-      scan = new Scan(table, columns(table.schema()), splits(table, Long.parseLong(partition.start().note())));
+      scan =
+          new Scan(
+              table,
+              columns(table.schema()),
+              splits(table, Long.parseLong(partition.start().note())));
     }
     List<FileScanTask> all = scan.splits;
     if (all.size() != partition.end()) {
-      throw new IOException("the snapshot of %s had %d splits, and now has %d".formatted(place.name, partition.end(), all.size()));
+      throw new IOException(
+          "the snapshot of %s had %d splits, and now has %d"
+              .formatted(place.name, partition.end(), all.size()));
     }
     List<FileScanTask> own =
-        IntStream.iterate(Integer.parseInt(partition.name()), i -> i < all.size(), i -> i + MOST_PARTITIONS).mapToObj(all::get).toList();
+        IntStream.iterate(
+                Integer.parseInt(partition.name()), i -> i < all.size(), i -> i + MOST_PARTITIONS)
+            .mapToObj(all::get)
+            .toList();
     readers.add(new SplitsReader(scan.table, scan.columns, own, from));
     return readers.getLast();
   }

@@ -82,7 +82,8 @@ final class SplitsReader implements Source.Reader, Closeable {
         Parquet.read(table.io().newInputFile(split.file()))
             .project(needed)
             .split(split.start(), split.length())
-            .createReaderFunc(stored -> GenericParquetReaders.buildReader(needed, stored, constants));
+            .createReaderFunc(
+                stored -> GenericParquetReaders.buildReader(needed, stored, constants));
     String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mapping != null) {
       file.withNameMapping(NameMappingParser.fromJson(mapping));

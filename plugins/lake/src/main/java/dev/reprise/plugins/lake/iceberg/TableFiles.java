@@ -30,7 +30,10 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Writes new files for a table's partitions: of rows, or of the keys whose earlier rows are deleted. */
+/**
+ * Writes new files for a table's partitions: of rows, or of the keys whose earlier rows are
+ * deleted.
+ */
 final class TableFiles implements Closeable {
   private final Table table;
   private final PartitionSpec spec;
@@ -48,7 +51,10 @@ final class TableFiles implements Closeable {
     partitioner = new Partitioner(spec, columns);
     open =
         new RollingFiles<>(
-            PropertyUtil.propertyAsLong(table.properties(), WRITE_TARGET_FILE_SIZE_BYTES, WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT),
+            PropertyUtil.propertyAsLong(
+                table.properties(),
+                WRITE_TARGET_FILE_SIZE_BYTES,
+                WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT),
             NewFile::new);
   }
 
@@ -100,7 +106,9 @@ final class TableFiles implements Closeable {
           new ParquetRowWriter(
               out,
               ParquetSchemaUtil.convert(columns, "table"),
-              table.properties().getOrDefault(PARQUET_COMPRESSION, PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0));
+              table
+                  .properties()
+                  .getOrDefault(PARQUET_COMPRESSION, PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0));
     }
 
     @Override
@@ -117,17 +125,27 @@ final class TableFiles implements Closeable {
     public void finish() throws IOException {
       rows.close();
       whole = true;
-      Metrics metrics = ParquetUtil.footerMetrics(rows.footer(), Stream.empty(), MetricsConfig.forTable(table));
+      Metrics metrics =
+          ParquetUtil.footerMetrics(rows.footer(), Stream.empty(), MetricsConfig.forTable(table));
       finished.add(
           deletes
               ? FileMetadata.deleteFileBuilder(spec)
-                  .ofEqualityDeletes(columns.columns().stream().mapToInt(Types.NestedField::fieldId).toArray())
-                  .withPath(location).withFormat(FileFormat.PARQUET).withPartition(partition)
-                  .withFileSizeInBytes(out.getPos()).withMetrics(metrics).build()
+                  .ofEqualityDeletes(
+                      columns.columns().stream().mapToInt(Types.NestedField::fieldId).toArray())
+                  .withPath(location)
+                  .withFormat(FileFormat.PARQUET)
+                  .withPartition(partition)
+                  .withFileSizeInBytes(out.getPos())
+                  .withMetrics(metrics)
+                  .build()
               : DataFiles.builder(spec)
-                  .withPath(location).withFormat(FileFormat.PARQUET).withPartition(partition)
-                  .withFileSizeInBytes(out.getPos()).withMetrics(metrics)
-                  .withSplitOffsets(ParquetUtil.getSplitOffsets(rows.footer())).build());
+                  .withPath(location)
+                  .withFormat(FileFormat.PARQUET)
+                  .withPartition(partition)
+                  .withFileSizeInBytes(out.getPos())
+                  .withMetrics(metrics)
+                  .withSplitOffsets(ParquetUtil.getSplitOffsets(rows.footer()))
+                  .build());
     }
 
     @Override

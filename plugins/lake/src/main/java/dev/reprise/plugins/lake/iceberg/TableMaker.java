@@ -15,13 +15,16 @@ import org.apache.iceberg.catalog.SupportsNamespaces;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 
-/** Creates a table for an output, and adds the columns that later versions of the pipeline write. */
+/**
+ * Creates a table for an output, and adds the columns that later versions of the pipeline write.
+ */
 final class TableMaker {
   /** A table's property. It is true of those that Reprise creates. */
   static final String ADDS_COLUMNS = "reprise.add-columns";
 
   private static final Pattern BETWEEN_FIELDS = Pattern.compile(",(?![^(]*\\))");
-  private static final Pattern TRANSFORM = Pattern.compile("(\\w+)\\((?:([1-9][0-9]{0,8}), *)?(.+)\\)");
+  private static final Pattern TRANSFORM =
+      Pattern.compile("(\\w+)\\((?:([1-9][0-9]{0,8}), *)?(.+)\\)");
 
   private TableMaker() {}
 
@@ -68,7 +71,8 @@ final class TableMaker {
         case "truncate N" -> spec.truncate(column, Integer.parseInt(call.group(2)));
         default ->
             throw new IllegalArgumentException(
-                "can't partition by %s; give COLUMN, year, month, day or hour(COLUMN), bucket(N,COLUMN) or truncate(N,COLUMN)".formatted(field));
+                "can't partition by %s; give COLUMN, year, month, day or hour(COLUMN), bucket(N,COLUMN) or truncate(N,COLUMN)"
+                    .formatted(field));
       }
     }
     return spec.build();
@@ -76,14 +80,17 @@ final class TableMaker {
 
   private static List<RowSchema.Field> newColumns(BaseTable table, RowSchema rows) {
     return Boolean.parseBoolean(table.properties().get(ADDS_COLUMNS))
-        ? rows.columns().stream().filter(it -> table.schema().asStruct().field(it.name()) == null).toList()
+        ? rows.columns().stream()
+            .filter(it -> table.schema().asStruct().field(it.name()) == null)
+            .toList()
         : List.of();
   }
 
   /** The change that would give the table these rows' new columns, if it takes new ones. */
   static UpdateSchema widening(BaseTable table, RowSchema rows) {
     UpdateSchema update = table.updateSchema();
-    newColumns(table, rows).forEach(it -> update.addColumn(null, it.name(), IcebergSchemas.typeOf(it.type())));
+    newColumns(table, rows)
+        .forEach(it -> update.addColumn(null, it.name(), IcebergSchemas.typeOf(it.type())));
     return update;
   }
 

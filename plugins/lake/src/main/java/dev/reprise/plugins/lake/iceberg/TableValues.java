@@ -30,7 +30,13 @@ final class TableValues {
         .map(it ->
             new Field(
                 it.name(),
-                new RowSchema.Type(name(it), 0, 0, it.type().isNestedType() ? fields(it.type().asNestedType().fields()) : List.of()),
+                new RowSchema.Type(
+                    name(it),
+                    0,
+                    0,
+                    it.type().isNestedType()
+                        ? fields(it.type().asNestedType().fields())
+                        : List.of()),
                 it.isOptional()))
         .toList();
   }
@@ -48,14 +54,17 @@ final class TableValues {
       case UUID -> TypeName.UUID;
       case DATE -> TypeName.DATE;
       case TIME -> TypeName.TIME;
-      case TIMESTAMP -> ColumnMapping.timestamp(((Types.TimestampType) field.type()).shouldAdjustToUTC());
-      case TIMESTAMP_NANO -> ColumnMapping.timestamp(((Types.TimestampNanoType) field.type()).shouldAdjustToUTC());
+      case TIMESTAMP ->
+          ColumnMapping.timestamp(((Types.TimestampType) field.type()).shouldAdjustToUTC());
+      case TIMESTAMP_NANO ->
+          ColumnMapping.timestamp(((Types.TimestampNanoType) field.type()).shouldAdjustToUTC());
       case STRUCT -> TypeName.ROW;
       case LIST -> TypeName.LIST;
       case MAP -> TypeName.MAP;
       default ->
           throw new IllegalArgumentException(
-              "'%s' is %s, which can't be read; leave it out with columns=".formatted(field.name(), field.type()));
+              "'%s' is %s, which can't be read; leave it out with columns="
+                  .formatted(field.name(), field.type()));
     };
   }
 
@@ -73,13 +82,20 @@ final class TableValues {
       return null;
     }
     return switch (type.typeId()) {
-      case BINARY, FIXED -> value instanceof ByteBuffer bytes ? ByteBuffers.toByteArray(bytes) : value;
-      case TIMESTAMP, TIMESTAMP_NANO -> value instanceof OffsetDateTime time ? time.toInstant() : value;
+      case BINARY, FIXED ->
+          value instanceof ByteBuffer bytes ? ByteBuffers.toByteArray(bytes) : value;
+      case TIMESTAMP, TIMESTAMP_NANO ->
+          value instanceof OffsetDateTime time ? time.toInstant() : value;
       case STRUCT -> of((Record) value, type.asStructType());
-      case LIST -> ((List<?>) value).stream().map(it -> value(it, type.asListType().elementType())).toList();
+      case LIST ->
+          ((List<?>) value).stream().map(it -> value(it, type.asListType().elementType())).toList();
       case MAP -> {
         Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
-        ((Map<?, ?>) value).forEach((key, it) -> map.put(value(key, type.asMapType().keyType()), value(it, type.asMapType().valueType())));
+        ((Map<?, ?>) value)
+            .forEach((key, it) ->
+                map.put(
+                    value(key, type.asMapType().keyType()),
+                    value(it, type.asMapType().valueType())));
         yield map;
       }
       default -> value;

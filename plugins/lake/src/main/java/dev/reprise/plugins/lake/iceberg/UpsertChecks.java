@@ -21,7 +21,8 @@ final class UpsertChecks {
     for (String column : rows.key()) {
       if (NOT_IN_A_KEY.contains(rows.columns().get(rows.indexOf(column)).type().name())) {
         throw new IllegalArgumentException(
-            "'%s' can't be in the key, since Iceberg allows no floating-point or nested column there".formatted(column));
+            "'%s' can't be in the key, since Iceberg allows no floating-point or nested column there"
+                .formatted(column));
       }
     }
   }
@@ -31,18 +32,25 @@ final class UpsertChecks {
       return;
     }
     if (table.operations().current().formatVersion() < 2) {
-      throw new IllegalArgumentException("rows that have a key need a table with format-version 2 or later");
+      throw new IllegalArgumentException(
+          "rows that have a key need a table with format-version 2 or later");
     }
     Set<String> own = table.schema().identifierFieldNames();
     if (!own.isEmpty() && !own.equals(Set.copyOf(rows.key()))) {
-      throw new IllegalArgumentException("the table's key is %s, but the rows' is %s".formatted(own, rows.key()));
+      throw new IllegalArgumentException(
+          "the table's key is %s, but the rows' is %s".formatted(own, rows.key()));
     }
     checkPartitions(rows, table.spec());
     Snapshot now = table.currentSnapshot();
-    for (ManifestFile files : now == null || table.spec().isUnpartitioned() ? List.<ManifestFile>of() : now.dataManifests(table.io())) {
-      if (files.partitionSpecId() != table.spec().specId() && (files.hasAddedFiles() || files.hasExistingFiles())) {
+    for (ManifestFile files :
+        now == null || table.spec().isUnpartitioned()
+            ? List.<ManifestFile>of()
+            : now.dataManifests(table.io())) {
+      if (files.partitionSpecId() != table.spec().specId()
+          && (files.hasAddedFiles() || files.hasExistingFiles())) {
         throw new IllegalArgumentException(
-            "the table has files from before its partitioning changed, whose rows can't be replaced; rewrite its data files first");
+            "the table has files from before its partitioning changed, whose rows can't be"
+                + " replaced; rewrite its data files first");
       }
     }
   }
@@ -53,7 +61,8 @@ final class UpsertChecks {
       String column = spec.schema().findColumnName(field.sourceId());
       if (!rows.key().isEmpty() && !rows.key().contains(column)) {
         throw new IllegalArgumentException(
-            "the table is partitioned by '%s', so that must be in the key %s".formatted(column, rows.key()));
+            "the table is partitioned by '%s', so that must be in the key %s"
+                .formatted(column, rows.key()));
       }
     }
   }

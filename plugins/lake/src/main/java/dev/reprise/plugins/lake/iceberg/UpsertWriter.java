@@ -48,7 +48,8 @@ final class UpsertWriter {
   void write(Row row, List<@Nullable Object> values) throws IOException {
     List<@Nullable Object> asStored = keyOf(values);
     asStored.replaceAll(UpsertWriter::comparable);
-    Change before = last.put(asStored, new Change(row.id(), values, row.change() == Row.Change.DELETE));
+    Change before =
+        last.put(asStored, new Change(row.id(), values, row.change() == Row.Change.DELETE));
     bytes += sizeOf(values) + (before == null ? 6 * OBJECT_BYTES : -sizeOf(before.values));
     if (bytes > mostBytes) {
       endSnapshot();

@@ -5,7 +5,10 @@ import org.apache.iceberg.aws.s3.S3FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
-/** Reaches a warehouse on S3, or in a directory that every node has. Neither needs Hadoop's own file systems. */
+/**
+ * Reaches a warehouse on S3, or in a directory that every node has. Neither needs Hadoop's own file
+ * systems.
+ */
 public final class WarehouseIO extends S3FileIO {
   private static boolean isLocal(String location) {
     return location.startsWith("/") || location.startsWith("file:");

@@ -15,12 +15,15 @@ public final class ParquetFormat implements FileFormat {
   }
 
   @Override
-  public Reader reader(StoredFile file, Predicate<String> columns, long firstRow) throws IOException {
+  public Reader reader(StoredFile file, Predicate<String> columns, long firstRow)
+      throws IOException {
     return new ParquetRowReader(new StoredInput(file), columns, firstRow);
   }
 
   @Override
-  public Writer writer(OutputStream file, RowSchema schema, @Nullable String compression) throws IOException {
-    return new ParquetRowWriter(file, ParquetSchemas.of(schema), compression == null ? "snappy" : compression);
+  public Writer writer(OutputStream file, RowSchema schema, @Nullable String compression)
+      throws IOException {
+    return new ParquetRowWriter(
+        file, ParquetSchemas.of(schema), compression == null ? "snappy" : compression);
   }
 }

@@ -20,7 +20,8 @@ import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
 /** Reads some columns of one Parquet file, a row group at a time. */
-final class ParquetRowReader extends RecordMaterializer<List<@Nullable Object>> implements FileFormat.Reader {
+final class ParquetRowReader extends RecordMaterializer<List<@Nullable Object>>
+    implements FileFormat.Reader {
   private final ParquetFileReader file;
   private final MessageColumnIO columns;
   private final RowAssembler assembler;
@@ -32,9 +33,14 @@ final class ParquetRowReader extends RecordMaterializer<List<@Nullable Object>> 
     file =
         new ParquetFileReader(
             input,
-            ParquetReadOptions.builder(new PlainParquetConfiguration()).usePageChecksumVerification().build());
+            ParquetReadOptions.builder(new PlainParquetConfiguration())
+                .usePageChecksumVerification()
+                .build());
     MessageType all = file.getFileMetaData().getSchema();
-    var chosen = new MessageType(all.getName(), all.getFields().stream().filter(it -> wanted.test(it.getName())).toList());
+    var chosen =
+        new MessageType(
+            all.getName(),
+            all.getFields().stream().filter(it -> wanted.test(it.getName())).toList());
     file.setRequestedSchema(chosen);
     columns = new ColumnIOFactory(file.getFileMetaData().getCreatedBy()).getColumnIO(chosen, all);
     assembler = new RowAssembler(chosen, _ -> {});

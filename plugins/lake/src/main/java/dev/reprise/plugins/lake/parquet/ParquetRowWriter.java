@@ -28,8 +28,7 @@ public final class ParquetRowWriter implements FileFormat.Writer {
       ParquetProperties.builder().withSizeStatisticsEnabled(false).build();
 
   private final MessageType schema;
-  private final CodecFactory codecs =
-      new CodecFactory(new PlainParquetConfiguration(), 4 << 10);
+  private final CodecFactory codecs = new CodecFactory(new PlainParquetConfiguration(), 4 << 10);
   private final BytesInputCompressor compressor;
   private final ParquetFileWriter file;
   private @Nullable RowGroup group;
@@ -37,18 +36,28 @@ public final class ParquetRowWriter implements FileFormat.Writer {
   private final class RowGroup {
     final ColumnChunkPageWriteStore pages =
         new ColumnChunkPageWriteStore(
-            compressor, schema, PROPERTIES.getAllocator(), PROPERTIES.getColumnIndexTruncateLength());
+            compressor,
+            schema,
+            PROPERTIES.getAllocator(),
+            PROPERTIES.getColumnIndexTruncateLength());
     final ColumnWriteStore columns = PROPERTIES.newColumnWriteStore(schema, pages);
     final Shredder shredder = Shredder.of(schema, columns);
     long rows;
   }
 
-  public ParquetRowWriter(OutputStream out, MessageType schema, String compression) throws IOException {
+  public ParquetRowWriter(OutputStream out, MessageType schema, String compression)
+      throws IOException {
     this.schema = schema;
     compressor = codecs.getCompressor(codec(compression));
     file =
         new ParquetFileWriter(
-            new StreamOutput(out), schema, ParquetFileWriter.Mode.CREATE, GROUP_BYTES, 0, null, PROPERTIES);
+            new StreamOutput(out),
+            schema,
+            ParquetFileWriter.Mode.CREATE,
+            GROUP_BYTES,
+            0,
+            null,
+            PROPERTIES);
     file.start();
   }
 
@@ -61,7 +70,8 @@ public final class ParquetRowWriter implements FileFormat.Writer {
       case "lz4", "lz4_raw" -> CompressionCodecName.LZ4_RAW;
       default ->
           throw new IllegalArgumentException(
-              "Parquet can't be compressed with %s; give none, snappy, zstd, gzip or lz4".formatted(name));
+              "Parquet can't be compressed with %s; give none, snappy, zstd, gzip or lz4"
+                  .formatted(name));
     };
   }
 

@@ -43,7 +43,9 @@ public final class ParquetSchemas {
     if (fields.isEmpty()) {
       throw new IllegalArgumentException("Parquet can't hold " + owner + " with no fields");
     }
-    return fields.stream().map(it -> field(it.name(), it.type(), it.nullable())).toArray(Type[]::new);
+    return fields.stream()
+        .map(it -> field(it.name(), it.type(), it.nullable()))
+        .toArray(Type[]::new);
   }
 
   private static Type field(String name, RowSchema.Type type, boolean nullable) {
@@ -68,11 +70,15 @@ public final class ParquetSchemas {
       case INSTANT -> Types.primitive(INT64, how).as(timestampType(true, MICROS)).named(name);
       case ROW -> Types.buildGroup(how).addFields(fields(name, parts)).named(name);
       case LIST ->
-          Types.buildGroup(how).as(listType())
-              .addField(Types.repeatedGroup().addFields(fields(name, parts)).named("list")).named(name);
+          Types.buildGroup(how)
+              .as(listType())
+              .addField(Types.repeatedGroup().addFields(fields(name, parts)).named("list"))
+              .named(name);
       case MAP ->
-          Types.buildGroup(how).as(mapType())
-              .addField(Types.repeatedGroup().addFields(fields(name, parts)).named("key_value")).named(name);
+          Types.buildGroup(how)
+              .as(mapType())
+              .addField(Types.repeatedGroup().addFields(fields(name, parts)).named("key_value"))
+              .named(name);
     };
   }
 
@@ -80,7 +86,8 @@ public final class ParquetSchemas {
     var stored =
         precision <= 18
             ? Types.primitive(precision <= 9 ? INT32 : INT64, how)
-            : Types.primitive(FIXED_LEN_BYTE_ARRAY, how).length(BigInteger.TEN.pow(precision).bitLength() / 8 + 1);
+            : Types.primitive(FIXED_LEN_BYTE_ARRAY, how)
+                .length(BigInteger.TEN.pow(precision).bitLength() / 8 + 1);
     return stored.as(decimalType(scale, precision)).named(name);
   }
 }

@@ -12,11 +12,11 @@ import java.util.function.Consumer;
 import org.apache.parquet.io.api.Converter;
 import org.apache.parquet.io.api.GroupConverter;
 import org.apache.parquet.schema.GroupType;
-import org.apache.parquet.schema.Type;
-import org.apache.parquet.schema.Type.Repetition;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Type.Repetition;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the fields of one of Parquet's groups together again, as a list of their values. */
@@ -36,7 +36,8 @@ final class RowAssembler extends GroupConverter {
     for (Type field : group.getFields()) {
       int at = fields.size();
       boolean many = field.isRepetition(Repetition.REPEATED);
-      Reading reading = reading(field, many ? it -> list(values[at]).add(it) : it -> values[at] = it);
+      Reading reading =
+          reading(field, many ? it -> list(values[at]).add(it) : it -> values[at] = it);
       converters[at] = reading.converter;
       RowSchema.Type type = reading.type;
       if (many) {
@@ -56,7 +57,8 @@ final class RowAssembler extends GroupConverter {
       case ListLogicalTypeAnnotation _ -> listReading(group, into);
       case MapLogicalTypeAnnotation _ -> mapReading(group, into);
       // Some writers put this on the map, and others on its entries.
-      case MapKeyValueTypeAnnotation _ when !type.isRepetition(Repetition.REPEATED) -> mapReading(group, into);
+      case MapKeyValueTypeAnnotation _ when !type.isRepetition(Repetition.REPEATED) ->
+          mapReading(group, into);
       case null, default -> {
         var row = new RowAssembler(group, into::accept);
         yield new Reading(row, nested(TypeName.ROW, row.fields));
@@ -83,7 +85,9 @@ final class RowAssembler extends GroupConverter {
               }
               into.accept(items);
             });
-    return new Reading(outer, wrapped ? nested(TypeName.LIST, outer.itemFields()) : outer.fields.getFirst().type());
+    return new Reading(
+        outer,
+        wrapped ? nested(TypeName.LIST, outer.itemFields()) : outer.fields.getFirst().type());
   }
 
   private static Reading mapReading(GroupType group, Consumer<Object> into) {
@@ -92,7 +96,8 @@ final class RowAssembler extends GroupConverter {
             group,
             values -> {
               Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
-              list(values.getFirst()).forEach(it -> map.put(list(it).getFirst(), list(it).getLast()));
+              list(values.getFirst())
+                  .forEach(it -> map.put(list(it).getFirst(), list(it).getLast()));
               into.accept(map);
             });
     return new Reading(outer, nested(TypeName.MAP, outer.itemFields()));

@@ -48,33 +48,46 @@ final class ScalarReader extends PrimitiveConverter {
 
   static RowAssembler.Reading of(PrimitiveType type, Consumer<Object> into) {
     Meaning meaning = meaning(type);
-    return new RowAssembler.Reading(new ScalarReader(type, meaning.ofStored, into), RowSchema.Type.of(meaning.name));
+    return new RowAssembler.Reading(
+        new ScalarReader(type, meaning.ofStored, into), RowSchema.Type.of(meaning.name));
   }
 
   private static Meaning meaning(PrimitiveType type) {
     return switch (type.getLogicalTypeAnnotation()) {
       case StringLogicalTypeAnnotation _, EnumLogicalTypeAnnotation _ ->
           new Meaning(TypeName.STRING, it -> ((Binary) it).toStringUsingUTF8());
-      case JsonLogicalTypeAnnotation _ -> new Meaning(TypeName.JSON, it -> ((Binary) it).toStringUsingUTF8());
+      case JsonLogicalTypeAnnotation _ ->
+          new Meaning(TypeName.JSON, it -> ((Binary) it).toStringUsingUTF8());
       case DecimalLogicalTypeAnnotation digits ->
-          new Meaning(TypeName.DECIMAL,
-              it -> it instanceof Binary bytes
-                  ? new BigDecimal(new BigInteger(bytes.getBytes()), digits.getScale())
-                  : BigDecimal.valueOf(((Number) it).longValue(), digits.getScale()));
-      case DateLogicalTypeAnnotation _ -> new Meaning(TypeName.DATE, it -> LocalDate.ofEpochDay((int) it));
+          new Meaning(
+              TypeName.DECIMAL,
+              it ->
+                  it instanceof Binary bytes
+                      ? new BigDecimal(new BigInteger(bytes.getBytes()), digits.getScale())
+                      : BigDecimal.valueOf(((Number) it).longValue(), digits.getScale()));
+      case DateLogicalTypeAnnotation _ ->
+          new Meaning(TypeName.DATE, it -> LocalDate.ofEpochDay((int) it));
       case TimeLogicalTypeAnnotation time ->
-          new Meaning(TypeName.TIME,
-              it -> LocalTime.ofNanoOfDay(((Number) it).longValue() * ScalarWriters.nanosIn(time.getUnit())));
+          new Meaning(
+              TypeName.TIME,
+              it ->
+                  LocalTime.ofNanoOfDay(
+                      ((Number) it).longValue() * ScalarWriters.nanosIn(time.getUnit())));
       case TimestampLogicalTypeAnnotation time when time.isAdjustedToUTC() ->
           new Meaning(TypeName.INSTANT, it -> instant((long) it, time));
       case TimestampLogicalTypeAnnotation time ->
-          new Meaning(TypeName.TIMESTAMP, it -> LocalDateTime.ofInstant(instant((long) it, time), ZoneOffset.UTC));
-      case UUIDLogicalTypeAnnotation _ -> new Meaning(TypeName.UUID, it -> uuid(((Binary) it).toByteBuffer()));
+          new Meaning(
+              TypeName.TIMESTAMP,
+              it -> LocalDateTime.ofInstant(instant((long) it, time), ZoneOffset.UTC));
+      case UUIDLogicalTypeAnnotation _ ->
+          new Meaning(TypeName.UUID, it -> uuid(((Binary) it).toByteBuffer()));
       case Float16LogicalTypeAnnotation _ ->
-          new Meaning(TypeName.FLOAT, it -> Float.float16ToFloat(((Binary) it).get2BytesLittleEndian()));
+          new Meaning(
+              TypeName.FLOAT, it -> Float.float16ToFloat(((Binary) it).get2BytesLittleEndian()));
       case IntLogicalTypeAnnotation bits when !bits.isSigned() ->
           bits.getBitWidth() == Long.SIZE
-              ? new Meaning(TypeName.DECIMAL, it -> new BigDecimal(Long.toUnsignedString((long) it)))
+              ? new Meaning(
+                  TypeName.DECIMAL, it -> new BigDecimal(Long.toUnsignedString((long) it)))
               : new Meaning(TypeName.LONG, it -> Integer.toUnsignedLong((int) it));
       case null, default ->
           switch (type.getPrimitiveTypeName()) {
@@ -84,7 +97,8 @@ final class ScalarReader extends PrimitiveConverter {
             case FLOAT -> new Meaning(TypeName.FLOAT, it -> it);
             case DOUBLE -> new Meaning(TypeName.DOUBLE, it -> it);
             case INT96 -> new Meaning(TypeName.INSTANT, it -> julian(((Binary) it).toByteBuffer()));
-            case BINARY, FIXED_LEN_BYTE_ARRAY -> new Meaning(TypeName.BYTES, it -> ((Binary) it).getBytes());
+            case BINARY, FIXED_LEN_BYTE_ARRAY ->
+                new Meaning(TypeName.BYTES, it -> ((Binary) it).getBytes());
           };
     };
   }
@@ -100,7 +114,9 @@ final class ScalarReader extends PrimitiveConverter {
     return new UUID(bytes.getLong(), bytes.getLong());
   }
 
-  /** The timestamps of Hive, Spark and Flink: the nanoseconds of a day, and then its Julian number. */
+  /**
+   * The timestamps of Hive, Spark and Flink: the nanoseconds of a day, and then its Julian number.
+   */
   private static Instant julian(ByteBuffer bytes) {
     long nanos = bytes.order(ByteOrder.LITTLE_ENDIAN).getLong();
     return Instant.ofEpochSecond((bytes.getInt() - JULIAN_DAY_OF_1970) * 86_400, nanos);

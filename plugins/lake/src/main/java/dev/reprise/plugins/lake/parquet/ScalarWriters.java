@@ -20,8 +20,8 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 
@@ -35,36 +35,47 @@ public final class ScalarWriters {
       case DateLogicalTypeAnnotation _ -> whole(type, column, it -> ((LocalDate) it).toEpochDay());
       case TimeLogicalTypeAnnotation time ->
           whole(type, column, it -> ((LocalTime) it).toNanoOfDay() / nanosIn(time.getUnit()));
-      case TimestampLogicalTypeAnnotation time -> whole(type, column, it -> ticks(it, nanosIn(time.getUnit())));
+      case TimestampLogicalTypeAnnotation time ->
+          whole(type, column, it -> ticks(it, nanosIn(time.getUnit())));
       case UUIDLogicalTypeAnnotation _ -> bytes(column, it -> bytesOf((UUID) it));
       case null, default ->
           switch (type.getPrimitiveTypeName()) {
-            case BOOLEAN -> (it, repeated, defined) -> column.write((boolean) it, repeated, defined);
+            case BOOLEAN ->
+                (it, repeated, defined) -> column.write((boolean) it, repeated, defined);
             case INT32, INT64 -> whole(type, column, it -> ((Number) it).longValue());
             case FLOAT -> (it, repeated, defined) -> column.write((float) it, repeated, defined);
-            case DOUBLE -> (it, repeated, defined) -> column.write(((Number) it).doubleValue(), repeated, defined);
+            case DOUBLE ->
+                (it, repeated, defined) ->
+                    column.write(((Number) it).doubleValue(), repeated, defined);
             case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 ->
-                bytes(column, it -> it instanceof byte[] bytes ? bytes : it.toString().getBytes(UTF_8));
+                bytes(
+                    column,
+                    it -> it instanceof byte[] bytes ? bytes : it.toString().getBytes(UTF_8));
           };
     };
   }
 
-  private static Shredder whole(PrimitiveType type, ColumnWriter column, ToLongFunction<Object> number) {
+  private static Shredder whole(
+      PrimitiveType type, ColumnWriter column, ToLongFunction<Object> number) {
     return type.getPrimitiveTypeName() == PrimitiveType.PrimitiveTypeName.INT32
-        ? (it, repeated, defined) -> column.write(Math.toIntExact(number.applyAsLong(it)), repeated, defined)
+        ? (it, repeated, defined) ->
+            column.write(Math.toIntExact(number.applyAsLong(it)), repeated, defined)
         : (it, repeated, defined) -> column.write(number.applyAsLong(it), repeated, defined);
   }
 
   private static Shredder bytes(ColumnWriter column, Function<Object, byte[]> bytes) {
-    return (it, repeated, defined) -> column.write(Binary.fromConstantByteArray(bytes.apply(it)), repeated, defined);
+    return (it, repeated, defined) ->
+        column.write(Binary.fromConstantByteArray(bytes.apply(it)), repeated, defined);
   }
 
-  private static Shredder decimal(PrimitiveType type, DecimalLogicalTypeAnnotation digits, ColumnWriter column) {
+  private static Shredder decimal(
+      PrimitiveType type, DecimalLogicalTypeAnnotation digits, ColumnWriter column) {
     Function<Object, BigInteger> unscaled =
         it -> {
           BigDecimal value = ((BigDecimal) it).setScale(digits.getScale(), RoundingMode.HALF_UP);
           if (value.precision() > digits.getPrecision()) {
-            throw new ArithmeticException("its %s does not fit %s".formatted(type.getName(), digits));
+            throw new ArithmeticException(
+                "its %s does not fit %s".formatted(type.getName(), digits));
           }
           return value.unscaledValue();
         };
@@ -82,7 +93,10 @@ public final class ScalarWriters {
   }
 
   private static byte[] bytesOf(UUID id) {
-    return ByteBuffer.allocate(16).putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits()).array();
+    return ByteBuffer.allocate(16)
+        .putLong(id.getMostSignificantBits())
+        .putLong(id.getLeastSignificantBits())
+        .array();
   }
 
   static long nanosIn(TimeUnit unit) {
@@ -95,8 +109,10 @@ public final class ScalarWriters {
 
   /** An {@link Instant} or a {@link LocalDateTime}, as whole ticks of that length since 1970. */
   public static long ticks(Object time, long tickNanos) {
-    Instant instant = time instanceof LocalDateTime local ? local.toInstant(ZoneOffset.UTC) : (Instant) time;
+    Instant instant =
+        time instanceof LocalDateTime local ? local.toInstant(ZoneOffset.UTC) : (Instant) time;
     return Math.addExact(
-        Math.multiplyExact(instant.getEpochSecond(), 1_000_000_000 / tickNanos), instant.getNano() / tickNanos);
+        Math.multiplyExact(instant.getEpochSecond(), 1_000_000_000 / tickNanos),
+        instant.getNano() / tickNanos);
   }
 }

@@ -16,7 +16,9 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads a value over the columns of its type, with Parquet's levels of repetition and definition. */
+/**
+ * Spreads a value over the columns of its type, with Parquet's levels of repetition and definition.
+ */
 @FunctionalInterface
 interface Shredder {
   void write(Object value, int repeated, int defined);
@@ -46,7 +48,10 @@ interface Shredder {
               .map(field -> {
                 String[] own = child(path, field);
                 return new Slot(
-                    field.getName(), field.isRepetition(Type.Repetition.OPTIONAL), value(field, own), leaves(own));
+                    field.getName(),
+                    field.isRepetition(Type.Repetition.OPTIONAL),
+                    value(field, own),
+                    leaves(own));
               })
               .toArray(Slot[]::new);
       return (row, repeated, defined) -> {
@@ -64,17 +69,29 @@ interface Shredder {
       GroupType group = type.asGroupType();
       return switch (type.getLogicalTypeAnnotation()) {
         case ListLogicalTypeAnnotation _ ->
-            repeated(group, path, list -> (List<?>) list, element -> Arrays.asList(new Object[] {element}));
+            repeated(
+                group,
+                path,
+                list -> (List<?>) list,
+                element -> Arrays.asList(new Object[] {element}));
         case MapLogicalTypeAnnotation _ ->
-            repeated(group, path, map -> ((Map<?, ?>) map).entrySet(),
-                it -> Arrays.asList(((Map.Entry<?, ?>) it).getKey(), ((Map.Entry<?, ?>) it).getValue()));
+            repeated(
+                group,
+                path,
+                map -> ((Map<?, ?>) map).entrySet(),
+                it ->
+                    Arrays.asList(
+                        ((Map.Entry<?, ?>) it).getKey(), ((Map.Entry<?, ?>) it).getValue()));
         case null, default -> row(group, path);
       };
     }
 
     /** A list or a map has one repeated group, with an element or with a key and a value. */
     private Shredder repeated(
-        GroupType type, String[] path, Function<Object, Collection<?>> items, UnaryOperator<Object> asRow) {
+        GroupType type,
+        String[] path,
+        Function<Object, Collection<?>> items,
+        UnaryOperator<Object> asRow) {
       String[] inner = child(path, type.getType(0));
       Shredder item = row(type.getType(0).asGroupType(), inner);
       List<ColumnWriter> leaves = leaves(path);

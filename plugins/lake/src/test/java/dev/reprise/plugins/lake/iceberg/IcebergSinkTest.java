@@ -1,7 +1,7 @@
 package dev.reprise.plugins.lake.iceberg;
 
-import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.junit.connectors.SinkKit;
 import dev.reprise.junit.connectors.SinkKit.Item;
@@ -40,12 +40,14 @@ class IcebergSinkTest {
   @ValueSource(strings = {"rest", "jdbc"})
   void appendsEachRowOnce(String catalog) throws Exception {
     create(catalog, List.of());
-    SinkKit.assertAppendsOnce(() -> sink(catalog, UpsertWriter.MOST_BYTES), this::rows, catalog.hashCode());
+    SinkKit.assertAppendsOnce(
+        () -> sink(catalog, UpsertWriter.MOST_BYTES), this::rows, catalog.hashCode());
   }
 
   @ParameterizedTest
   @CsvSource({"rest, 1000000", "jdbc, 2000"})
-  void keepsEachKeysLastRowHoweverManySnapshotsThatTakes(String catalog, long bytes) throws Exception {
+  void keepsEachKeysLastRowHoweverManySnapshotsThatTakes(String catalog, long bytes)
+      throws Exception {
     create(catalog, List.of("item"));
     SinkKit.assertKeepsLastRows(() -> sink(catalog, bytes), this::rows, bytes);
   }
@@ -53,7 +55,12 @@ class IcebergSinkTest {
   private void create(String catalog, List<String> key) throws IOException {
     var number = RowSchema.Type.of(RowSchema.TypeName.LONG);
     try (Sink sink = sink(catalog, 0)) {
-      sink.check(new RowSchema(List.of(new RowSchema.Field("item", number, false), new RowSchema.Field("amount", number, false)), key));
+      sink.check(
+          new RowSchema(
+              List.of(
+                  new RowSchema.Field("item", number, false),
+                  new RowSchema.Field("amount", number, false)),
+              key));
     }
   }
 
@@ -62,15 +69,19 @@ class IcebergSinkTest {
     for (String option : server.options(catalog).split("&", -1)) {
       options.put(option.split("=", 2)[0], option.split("=", 2)[1]);
     }
-    var sink = (IcebergSink) new IcebergConnector().sink(new Address("shop.items", options, "p", "out"));
+    var sink =
+        (IcebergSink) new IcebergConnector().sink(new Address("shop.items", options, "p", "out"));
     sink.upsertBytes = upsertBytes;
     return sink;
   }
 
   private List<Item> rows() throws IOException {
     List<Item> items = new ArrayList<>();
-    try (var rows = IcebergGenerics.read(server.catalog.loadTable(TableIdentifier.of("shop", "items"))).build()) {
-      rows.forEach(it -> items.add(new Item((long) it.getField("item"), (long) it.getField("amount"))));
+    try (var rows =
+        IcebergGenerics.read(server.catalog.loadTable(TableIdentifier.of("shop", "items")))
+            .build()) {
+      rows.forEach(
+          it -> items.add(new Item((long) it.getField("item"), (long) it.getField("amount"))));
     }
     return items;
   }

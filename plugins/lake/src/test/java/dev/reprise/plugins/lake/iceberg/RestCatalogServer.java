@@ -46,7 +46,9 @@ public final class RestCatalogServer implements AutoCloseable {
     json.setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY);
     json.setPropertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE);
     RESTSerializers.registerAll(json);
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/", this::handle);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/v1/", this::handle);
     server.start();
   }
 
@@ -54,14 +56,19 @@ public final class RestCatalogServer implements AutoCloseable {
   public String options(String kind) {
     return kind.equals("rest")
         ? "uri=http://127.0.0.1:" + server.getAddress().getPort()
-        : "uri=%s&warehouse=%s&jdbc.busy_timeout=60000".formatted(properties.get("uri"), properties.get("warehouse"));
+        : "uri=%s&warehouse=%s&jdbc.busy_timeout=60000"
+            .formatted(properties.get("uri"), properties.get("warehouse"));
   }
 
   private void handle(HttpExchange exchange) throws IOException {
     int code = 200;
     Object answer;
     try {
-      answer = answer(exchange.getRequestMethod(), exchange.getRequestURI().getPath().split("/", -1), exchange.getRequestBody().readAllBytes());
+      answer =
+          answer(
+              exchange.getRequestMethod(),
+              exchange.getRequestURI().getPath().split("/", -1),
+              exchange.getRequestBody().readAllBytes());
     } catch (RuntimeException e) {
       code =
           switch (e) {
@@ -69,7 +76,12 @@ public final class RestCatalogServer implements AutoCloseable {
             case CommitFailedException _, AlreadyExistsException _ -> 409;
             default -> 500;
           };
-      answer = ErrorResponse.builder().responseCode(code).withType(e.getClass().getSimpleName()).withMessage(e.toString()).build();
+      answer =
+          ErrorResponse.builder()
+              .responseCode(code)
+              .withType(e.getClass().getSimpleName())
+              .withMessage(e.toString())
+              .build();
     }
     try (exchange) {
       exchange.sendResponseHeaders(code, 0);
@@ -77,15 +89,27 @@ public final class RestCatalogServer implements AutoCloseable {
     }
   }
 
-  /** A path is such as {@code /v1/namespaces/NAMESPACE/tables/TABLE/metrics}, or a start of that. */
+  /**
+   * A path is such as {@code /v1/namespaces/NAMESPACE/tables/TABLE/metrics}, or a start of that.
+   */
   private Object answer(String method, String[] path, byte[] body) throws IOException {
     return switch (method + " " + path.length) {
       case "GET 3" -> ConfigResponse.builder().build();
-      case "POST 3" -> CatalogHandlers.createNamespace(catalog, json.readValue(body, CreateNamespaceRequest.class));
+      case "POST 3" ->
+          CatalogHandlers.createNamespace(
+              catalog, json.readValue(body, CreateNamespaceRequest.class));
       case "GET 4" -> CatalogHandlers.loadNamespace(catalog, Namespace.of(path[3]));
-      case "POST 5" -> CatalogHandlers.createTable(catalog, Namespace.of(path[3]), json.readValue(body, CreateTableRequest.class));
-      case "GET 6" -> CatalogHandlers.loadTable(catalog, TableIdentifier.of(path[3], path[5]), SnapshotMode.ALL);
-      case "POST 6" -> CatalogHandlers.updateTable(catalog, TableIdentifier.of(path[3], path[5]), json.readValue(body, UpdateTableRequest.class));
+      case "POST 5" ->
+          CatalogHandlers.createTable(
+              catalog, Namespace.of(path[3]), json.readValue(body, CreateTableRequest.class));
+      case "GET 6" ->
+          CatalogHandlers.loadTable(
+              catalog, TableIdentifier.of(path[3], path[5]), SnapshotMode.ALL);
+      case "POST 6" ->
+          CatalogHandlers.updateTable(
+              catalog,
+              TableIdentifier.of(path[3], path[5]),
+              json.readValue(body, UpdateTableRequest.class));
       default -> Map.of();
     };
   }

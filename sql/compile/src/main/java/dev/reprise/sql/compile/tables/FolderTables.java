@@ -1,15 +1,15 @@
 package dev.reprise.sql.compile.tables;
 
 import dev.reprise.sql.compile.flow.Translation;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Locale;
-import java.util.List;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The connector {@code filesystem}. */
 final class FolderTables implements TableConnector {
@@ -48,7 +48,8 @@ final class FolderTables implements TableConnector {
     if (options.duration("source.monitor-interval").isZero()) {
       query.clear();
     } else if (isParquet(options) || !table.partitionColumns().isEmpty()) {
-      throw options.refusal("source.monitor-interval", "is not supported for Parquet or with PARTITIONED BY");
+      throw options.refusal(
+          "source.monitor-interval", "is not supported for Parquet or with PARTITIONED BY");
     } else {
       query.put("follow", "true");
     }

@@ -58,7 +58,10 @@ final class FormattedSource implements RecordSource {
         .flatMap(it -> it.columns().stream())
         .flatMap(it -> Stream.ofNullable(table.stored().get(it).metadataKey()))
         .forEach(metadata::add);
-    inPath = connector.carries(options) == TableConnector.Carries.ROWS ? List.of() : table.partitionColumns();
+    inPath =
+        connector.carries(options) == TableConnector.Carries.ROWS
+            ? List.of()
+            : table.partitionColumns();
     layout = MessageLayout.of(table, options, kafka).without(inPath);
     rows =
         new WireRecord(
@@ -127,7 +130,9 @@ final class FormattedSource implements RecordSource {
             arguments,
             table.changes() == Table.Changes.UPSERTS ? "" : "v == null" + corrupt + " ? null : ",
             key,
-            metadata.contains("headers") || !inPath.isEmpty() ? "KafkaMessages.headers(m)" : "null");
+            metadata.contains("headers") || !inPath.isEmpty()
+                ? "KafkaMessages.headers(m)"
+                : "null");
   }
 
   private String value() {
@@ -173,8 +178,11 @@ final class FormattedSource implements RecordSource {
                 .place()
                 .blame(() -> translation.casts().cast(metadata(key), column.type())));
       } else if (inPath.contains(column.name())) {
-        String text = "KafkaMessages.headerText(r.headers(), %s)".formatted(JavaSource.quote(column.name()));
-        values.add(TextValues.fromPath(JavaValue.nullable(text, TextValues.STRING), column.type(), translation));
+        String text =
+            "KafkaMessages.headerText(r.headers(), %s)".formatted(JavaSource.quote(column.name()));
+        values.add(
+            TextValues.fromPath(
+                JavaValue.nullable(text, TextValues.STRING), column.type(), translation));
       } else if (row != null && layout.value().contains(column)) {
         values.add(rows.read(row, column, NeededFields.by(List.of(scan))));
       } else if (keys != null && layout.key().contains(column)) {

@@ -44,16 +44,30 @@ final class IcebergTables implements TableConnector {
 
   private static String url(Table table, TableOptions options, Map<String, String> query) {
     options.oneOf("catalog-type", "rest", "jdbc");
-    options.oneOf("catalog-impl", "org.apache.iceberg.rest.RESTCatalog", "org.apache.iceberg.jdbc.JdbcCatalog");
+    options.oneOf(
+        "catalog-impl",
+        "org.apache.iceberg.rest.RESTCatalog",
+        "org.apache.iceberg.jdbc.JdbcCatalog");
     query.put("uri", options.required("uri"));
     TableUrls.pass(options, "catalog-name", query, "catalog");
-    for (String option : List.of("warehouse", "io-impl", "prefix", "token", "credential", "scope", "oauth2-server-uri")) {
+    for (String option :
+        List.of(
+            "warehouse",
+            "io-impl",
+            "prefix",
+            "token",
+            "credential",
+            "scope",
+            "oauth2-server-uri")) {
       TableUrls.pass(options, option, query, option);
     }
     for (String prefix : List.of("jdbc.", "s3.", "client.", "rest.", "header.")) {
       options.under(prefix).forEach((key, value) -> query.put(prefix + key, value));
     }
-    String name = options.get("catalog-database", "default_database") + "." + options.get("catalog-table", table.name());
+    String name =
+        options.get("catalog-database", "default_database")
+            + "."
+            + options.get("catalog-table", table.name());
     if (name.contains("?")) {
       throw options.refusal("catalog-table", "must name a table that has no question mark");
     }

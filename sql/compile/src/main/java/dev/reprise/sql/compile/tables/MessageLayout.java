@@ -48,7 +48,8 @@ record MessageLayout(List<Field> key, List<Field> value, String keyPrefix) {
 
   /** The same, less the columns that a file's folders name. */
   MessageLayout without(List<String> columns) {
-    return new MessageLayout(key, value.stream().filter(it -> !columns.contains(it.name())).toList(), keyPrefix);
+    return new MessageLayout(
+        key, value.stream().filter(it -> !columns.contains(it.name())).toList(), keyPrefix);
   }
 
   /** A column of the key, under the name that it has there. */

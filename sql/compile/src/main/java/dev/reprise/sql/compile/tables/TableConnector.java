@@ -40,7 +40,9 @@ interface TableConnector {
     return null;
   }
 
-  /** Whether a row that it writes replaces the one with the same primary key, if it carries rows. */
+  /**
+   * Whether a row that it writes replaces the one with the same primary key, if it carries rows.
+   */
   default boolean replacesRows() {
     return true;
   }

@@ -1,15 +1,15 @@
 package dev.reprise.sql.compile.tables;
 
-import org.apache.calcite.sql.type.SqlTypeUtil;
-import dev.reprise.sql.plan.types.SqlTypes;
-import dev.reprise.sql.plan.syntax.Statement;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.syntax.Statement;
+import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Finds a connector by its name. */
 final class TableConnectors {
@@ -45,8 +45,18 @@ final class TableConnectors {
     }
     for (Statement.Name column : table.definition().partitionedBy()) {
       if (column.text().contains(",")
-          || table.stored().stream().noneMatch(it -> it.name().text().equals(column.text()) && it.metadataKey() == null && SqlTypes.parts(it.type()).isEmpty() && !SqlTypeUtil.isBinary(it.type()))) {
-        throw new SqlRefused(column.place(), "PARTITIONED BY takes physical columns of text, numbers or times that have no comma in their names, and " + column.text() + " is none");
+          || table.stored().stream()
+              .noneMatch(it ->
+                  it.name().text().equals(column.text())
+                      && it.metadataKey() == null
+                      && SqlTypes.parts(it.type()).isEmpty()
+                      && !SqlTypeUtil.isBinary(it.type()))) {
+        throw new SqlRefused(
+            column.place(),
+            "PARTITIONED BY takes physical columns of text, numbers or times that have no comma in"
+                + " their names, and "
+                + column.text()
+                + " is none");
       }
     }
     return connector;

@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.compile.code.JavaSource;
@@ -17,7 +15,9 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Pruner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** One table as an input, which all of its scans share. */

@@ -1,13 +1,13 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.plan.catalog.Table;
-import java.util.TreeMap;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.plan.catalog.ScriptSettings;
+import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** What connectors share in making their URLs. */
 final class TableUrls {

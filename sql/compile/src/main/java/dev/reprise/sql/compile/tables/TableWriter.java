@@ -42,7 +42,8 @@ public final class TableWriter {
   public boolean takesUpserts() {
     return table.changes() == Table.Changes.UPSERTS
         || (connector.carries(options) == TableConnector.Carries.ROWS
-            && connector.replacesRows() && !table.primaryKey().isEmpty());
+            && connector.replacesRows()
+            && !table.primaryKey().isEmpty());
   }
 
   /**
@@ -143,7 +144,8 @@ public final class TableWriter {
   }
 
   private void formatted(RowFlow rows, boolean kafka) {
-    MessageLayout layout = MessageLayout.of(table, options, kafka).without(table.partitionColumns());
+    MessageLayout layout =
+        MessageLayout.of(table, options, kafka).without(table.partitionColumns());
     var wire =
         new WireRecord(
             translation.source(),
@@ -189,7 +191,10 @@ public final class TableWriter {
       Statement.Stored column = table.written().get(i);
       JavaValue value = rows.row().get("r", i);
       if (table.partitionColumns().contains(column.name().text())) {
-        statements.add("e.header(%s, %s);".formatted(JavaSource.quote(column.name().text()), TextValues.inPath(value, translation)));
+        statements.add(
+            "e.header(%s, %s);"
+                .formatted(
+                    JavaSource.quote(column.name().text()), TextValues.inPath(value, translation)));
       }
       String key = column.metadataKey();
       if (key != null) {

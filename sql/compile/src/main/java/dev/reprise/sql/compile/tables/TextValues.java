@@ -71,7 +71,9 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
         .strict(value, it -> JavaValue.notNull(template.formatted(it), STRING));
   }
 
-  /** A value as a partition's folder has it. A time with a zone is in UTC, whatever the script's. */
+  /**
+   * A value as a partition's folder has it. A time with a zone is in UTC, whatever the script's.
+   */
   static JavaValue inPath(JavaValue value, Translation translation) {
     return new TextValues(translation, ' ', false).write(value);
   }

@@ -1,6 +1,7 @@
 package dev.reprise.sql.runtime.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.api.Envelope;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;

@@ -1,0 +1,85 @@
+package dev.reprise.connect.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.connect.Connectors;
+import dev.reprise.formats.Compression;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileRangesTest {
+  private final Connectors connectors = new Connectors("p", getClass().getClassLoader());
+  private final Random random = new Random(1);
+  private final List<String> written = new ArrayList<>();
+  private List<Source.Partition> plan;
+
+  @TempDir Path dir;
+
+  @BeforeEach
+  void writeAndPlan() throws IOException {
+    for (int file = 10; file < 60; file++) {
+      Compression how = Compression.values()[file % 3];
+      try (var out =
+          how.around(Files.newOutputStream(dir.resolve("file " + file + how.extension())))) {
+        for (int line = 0; line < file % 5; line++) {
+          written.add(file + " " + line);
+          out.write((written.getLast() + "\n").getBytes(UTF_8));
+        }
+      }
+    }
+    try (Source source = connectors.source("in", dir + "?ordered=true")) {
+      plan = source.plan();
+    }
+  }
+
+  @Test
+  void eachPlannedLineComesOnceAndInOrderThroughRestarts() throws IOException {
+    Path later = Files.writeString(dir.resolve("file 11 and a half"), "late\n");
+    Files.setLastModifiedTime(later, FileTime.from(Instant.now().plusSeconds(5)));
+
+    assertThat(plan).hasSize(8);
+    assertThat(readAll("")).isEqualTo(written);
+  }
+
+  @Test
+  void aMissingFileStopsTheInputUntilItIsGivenUp() throws IOException {
+    Files.delete(dir.resolve("file 12"));
+    written.removeIf(it -> it.startsWith("12 "));
+    String option = "lost=file+10.zst+%2F%2F+file+16.zst";
+
+    assertThatThrownBy(() -> readAll("")).hasMessageContaining(option);
+    assertThat(readAll("&" + option)).isEqualTo(written);
+  }
+
+  private List<String> readAll(String options) throws IOException {
+    List<String> lines = new ArrayList<>();
+    var chunk = new Chunk();
+    for (Source.Partition range : plan) {
+      Source.Cursor at = range.start();
+      for (Source.Status status = null; status != Source.Status.ENDED; ) {
+        try (Source source = connectors.source("in", dir + "?ordered=true" + options)) {
+          Source.Reader reader = source.open(range, at);
+          do {
+            status = reader.read(1 + random.nextInt(3), chunk.reset(lines.size()));
+            lines.addAll(new String(chunk.lines().toArray(), UTF_8).lines().toList());
+          } while (status == Source.Status.WAITING
+              || (status == Source.Status.MORE && random.nextBoolean()));
+          at = reader.cursor();
+        }
+      }
+    }
+    return lines;
+  }
+}

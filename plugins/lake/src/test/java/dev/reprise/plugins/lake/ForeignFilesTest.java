@@ -1,0 +1,81 @@
+package dev.reprise.plugins.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.connect.FileFormat;
+import dev.reprise.plugins.lake.parquet.ParquetFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads what DuckDB wrote. */
+class ForeignFilesTest {
+  @TempDir Path dir;
+
+  private record InMemory(ByteBuffer bytes) implements FileFormat.StoredFile {
+    @Override
+    public long length() {
+      return bytes.limit();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer into) {
+      into.put(bytes.slice((int) offset, into.remaining()));
+    }
+  }
+
+  @Test
+  void readsTypesThatItDoesNotWrite() throws Exception {
+    write(
+        """
+        SELECT 255::UTINYINT a, 4294967295::UINTEGER b, 18446744073709551615::UBIGINT c, (-3)::SMALLINT d,
+          '1969-12-31 23:59:59.999'::TIMESTAMP_MS e, '2027-01-31 03:00:00.123456789'::TIMESTAMP_NS f, '03:00:01'::TIME g,
+          '123e4567-e89b-12d3-a456-426614174000'::UUID h, MAP {7: [[1], NULL, []]} i, {'x': NULL::INT} j, 'b'::ENUM('a', 'b') k
+        """,
+        "");
+
+    assertThat(read(_ -> true, 0))
+        .containsExactly(
+            "[255, 4294967295, 18446744073709551615, -3, 1969-12-31T23:59:59.999,"
+                + " 2027-01-31T03:00:00.123456789, 03:00:01, 123e4567-e89b-12d3-a456-426614174000,"
+                + " {7=[[1], null, []]}, [null], b]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "zstd, PARQUET_VERSION V2", "gzip", "lz4_raw"})
+  void carriesOnFromAnyRow(String compression) throws Exception {
+    write(
+        "SELECT range AS id, 'n' || range % 7 AS name, 1 AS other FROM range(5000)",
+        ", ROW_GROUP_SIZE 2048, COMPRESSION " + compression);
+
+    List<String> all = read(it -> !it.equals("other"), 0);
+    assertThat(all).hasSize(5_000).startsWith("[0, n0]").endsWith("[4999, n1]");
+    for (int row : new int[] {1, 2_047, 2_048, 2_049, 4_999, 5_000}) {
+      assertThat(read(it -> !it.equals("other"), row)).isEqualTo(all.subList(row, 5_000));
+    }
+    assertThat(read(_ -> false, 10)).hasSize(4_990).containsOnly("[]");
+  }
+
+  private void write(String query, String options) throws Exception {
+    DuckDb.run("COPY (%s) TO '%s/file' (FORMAT parquet%s)".formatted(query, dir, options));
+  }
+
+  private List<String> read(Predicate<String> columns, long firstRow) throws IOException {
+    var file = new InMemory(ByteBuffer.wrap(Files.readAllBytes(dir.resolve("file"))));
+    List<String> rows = new ArrayList<>();
+    try (var reader = new ParquetFormat().reader(file, columns, firstRow)) {
+      for (List<Object> row; (row = reader.next()) != null; ) {
+        rows.add(row.toString());
+      }
+    }
+    return rows;
+  }
+}
