@@ -23,10 +23,10 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -261,9 +261,9 @@ final class RestoreCheck {
   }
 
   private Optional<String> missingObjects() throws IOException {
-    Set<Store.Listed> present = Set.copyOf(store.list(Layout.pipeline(name), ""));
-    Predicate<StoredObject> absent =
-        it -> !present.contains(new Store.Listed(it.name(), it.length()));
+    Map<String, Long> lengths = new HashMap<>();
+    store.list(Layout.pipeline(name), "").forEach(it -> lengths.put(it.name(), it.length()));
+    Predicate<StoredObject> absent = it -> !it.fits(lengths.getOrDefault(it.name(), -1L));
     var needs = new NeededObjects(new Manifest(store, name), history);
     long wholeStart = 0;
     int torn = 0;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.incident.Recording;
+import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
@@ -32,7 +33,7 @@ final class Published {
               Layout.outputIds(
                   task.operator(), task.index(), epoch.attempt(), epoch.number(), part.route());
           for (String line :
-              new String(run.store.read(part.object().name()), UTF_8).lines().toList()) {
+              new String(Checked.read(run.store, part.object()), UTF_8).lines().toList()) {
             of(part.output()).put(ids + (counts.merge(part.route(), 1, Integer::sum) - 1), line);
           }
         }

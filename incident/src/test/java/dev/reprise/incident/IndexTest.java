@@ -155,9 +155,10 @@ class IndexTest {
     StagedPart part = run.staged(1, "branches", 0).getFirst();
     byte[] whole = run.store.read(part.object().name());
     byte[] flipped = whole.clone();
-    int at = whole.length / 2;
+    int start = (int) part.object().start();
+    int at = start + (int) part.object().length() / 2;
     flipped[at] ^= 1;
-    long line = new String(whole, 0, at, UTF_8).chars().filter(c -> c == '\n').count();
+    long line = new String(whole, start, at - start, UTF_8).chars().filter(c -> c == '\n').count();
     run.store.put(part.object().name(), ByteBuffer.wrap(flipped));
     try {
       assertThatExceptionOfType(CannotVerify.class)

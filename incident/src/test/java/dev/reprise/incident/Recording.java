@@ -425,7 +425,7 @@ public final class Recording implements AutoCloseable {
   public String output(long epoch, String operator, int task) throws IOException {
     var text = new StringBuilder();
     for (StagedPart part : staged(epoch, operator, task)) {
-      text.append(new String(store.read(part.object().name()), UTF_8));
+      text.append(new String(Checked.read(store, part.object()), UTF_8));
     }
     return text.toString();
   }

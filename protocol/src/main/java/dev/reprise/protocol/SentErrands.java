@@ -4,7 +4,6 @@ import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.connect.sink.PublishingErrand;
 import dev.reprise.connect.sink.PublishingNodes;
-import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,11 +59,11 @@ public final class SentErrands {
    * The nodes at these addresses, for blocking work to use. The place of one that is gone is taken
    * by another.
    */
-  public PublishingNodes publishers(List<String> addresses, Map<StoredObject, Integer> places) {
+  public PublishingNodes publishers(List<String> addresses, Map<String, Integer> places) {
     return new PublishingNodes() {
       @Override
       public int placeOf(OutgoingPart part) {
-        return places.getOrDefault(part.object(), 0);
+        return places.getOrDefault(part.object().name(), 0);
       }
 
       @Override

@@ -7,6 +7,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class EpochReports {
   private final RunningTasks owner;
   private final List<Plan.Task> tasks;
   private final Map<Long, Open> open = new HashMap<>();
+  private final Map<Long, Integer> passing = new ConcurrentHashMap<>();
   private final Unlanded unlanded;
   private int drained;
   private long lastActiveEpoch;
@@ -92,12 +94,22 @@ final class EpochReports {
     }
   }
 
+  /** Says that a task has passed the epoch's barrier, and has nothing more for its packs. */
+  void passed(long epoch) {
+    if (passing.merge(epoch, 1, Integer::sum) == tasks.size()) {
+      passing.remove(epoch);
+      owner.runPacks.passed(epoch);
+      owner.staging.passed(epoch);
+    }
+  }
+
   /** Takes a snapshot whose runs and staged output are durable. */
   synchronized void durable(long epoch, TaskSnapshot snapshot) {
     Open ending = Objects.requireNonNull(open.get(epoch));
     ending.snapshots.add(snapshot);
     if (ending.snapshots.size() == tasks.size()) {
       open.remove(epoch);
+      ending.snapshots.sort(Comparator.comparingInt(TaskSnapshot::index));
       owner.report(new Report.Checkpointed(epoch, List.copyOf(ending.snapshots)));
       if (!ending.recorded) {
         owner.report(new Report.Recorded(epoch, List.of(), List.of(), Map.of()));

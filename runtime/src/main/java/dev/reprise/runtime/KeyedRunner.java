@@ -110,7 +110,8 @@ final class KeyedRunner extends TaskRunner {
                 lastGroup,
                 runs,
                 owner.uploads,
-                epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
+                epoch -> owner.objectName(epoch, Layout.Kind.STATE),
+                owner.runPacks));
     openedStates.add(opened);
     return opened;
   }

@@ -5,7 +5,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.capture.recorder.CompressionTrials;
 import dev.reprise.capture.recorder.Recording;
 import dev.reprise.connect.Connectors;
-import dev.reprise.connect.sink.TaskOutput;
+import dev.reprise.connect.sink.Staging;
 import dev.reprise.connect.source.SharedListing;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.NodeShuffles;
@@ -14,6 +14,7 @@ import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RunNames;
+import dev.reprise.store.upload.EpochPacks;
 import dev.reprise.store.upload.UploadQueue;
 import java.io.IOException;
 import java.lang.ref.Reference;
@@ -41,7 +42,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   final Supplier<PipelineDefinition> code;
   final UploadQueue.Session uploads;
-  final TaskOutput.Shared staging;
+  final EpochPacks runPacks;
+  final Staging staging;
   final EpochReports epochs;
   final NodeShuffles shuffles;
 
@@ -84,14 +86,16 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         worker.uploads.open(
             assignment.submission().name(),
             Duration.ofMillis(assignment.submission().longestEpochMillis()));
+    this.runPacks = new EpochPacks(uploads, epoch -> objectName(epoch, Layout.Kind.STATE));
     this.staging =
-        new TaskOutput.Shared(
+        new Staging(
             worker.output,
             uploads,
             worker.outputs(),
             assignment.submission(),
             assignment.attempt(),
-            assignment.pedigree());
+            assignment.pedigree(),
+            epoch -> objectName(epoch, Layout.Kind.OUTPUT));
     this.epochs = new EpochReports(this, here, reports);
     for (Plan.Task task : here) {
       TaskRunner runner =
@@ -265,7 +269,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     Thread.startVirtualThread(() -> {
       try {
         uploads.close();
+        runPacks.passed(Long.MAX_VALUE);
         runners.forEach(TaskRunner::join);
+        staging.discard();
         epochs.discard();
       } finally {
         worker.running.remove(this);

@@ -18,7 +18,6 @@ import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
-import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import java.io.IOException;
@@ -73,11 +72,7 @@ final class Shipper {
       throw new IllegalStateException("define built another dataflow than when it was submitted");
     }
     output =
-        new TaskOutput(
-            runner.owner.staging,
-            runner.self,
-            runner.owner.assignment.firstEpoch(),
-            () -> runner.objectName(Layout.Kind.OUTPUT));
+        new TaskOutput(runner.owner.staging, runner.self, runner.owner.assignment.firstEpoch());
     Plan.Operator operator = runner.self.operator();
     int room = Credit.room(operator.parallelism(), runner.owner.assignment.tasksOf(operator));
     outlets = runner.owner.shuffles.outlets(runner.self, runner::wake);
@@ -371,7 +366,6 @@ final class Shipper {
   }
 
   void discard() {
-    output.discard();
     for (Sink sink : sinks) {
       sink.stager.discard();
       if (sink.sender != null) {

@@ -398,6 +398,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         coordinator))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
+    owner.epochs.passed(ended);
     epoch = ended + 1;
     captured = barrier.captureNext();
     held = barrier.holds();

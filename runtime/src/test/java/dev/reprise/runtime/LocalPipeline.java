@@ -8,6 +8,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.Planner;
+import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -124,7 +125,7 @@ final class LocalPipeline implements AutoCloseable {
     for (TaskSnapshot snapshot : snapshots) {
       late += snapshot.late();
       for (StagedPart part : snapshot.staged()) {
-        var lines = new String(store.read(part.object().name()), UTF_8).lines().toList();
+        var lines = new String(Checked.read(store, part.object()), UTF_8).lines().toList();
         if (lines.size() != part.lines()) {
           throw new AssertionError(part + " has " + lines.size() + " lines");
         }

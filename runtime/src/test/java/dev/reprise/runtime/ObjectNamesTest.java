@@ -61,6 +61,6 @@ class ObjectNamesTest {
       }
     }
 
-    assertThat(names).hasSizeGreaterThan(12).doesNotHaveDuplicates();
+    assertThat(names).hasSize(3 * 3).doesNotHaveDuplicates();
   }
 }

@@ -89,7 +89,9 @@ final class DeferredUpload implements Content.Target {
 
   @Override
   public void copy(Store source, StoredObject original) throws IOException {
-    if (source.holder(original.name()) instanceof S3Store other && store.sharesServerWith(other)) {
+    if (!original.isPiece()
+        && source.holder(original.name()) instanceof S3Store other
+        && store.sharesServerWith(other)) {
       other.check(original);
       String id = begin(null);
       var part =

@@ -309,7 +309,9 @@ final class S3Store implements Deferring {
 
   @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
-    if (source.holder(original.name()) instanceof S3Store other && sharesServerWith(other)) {
+    if (!original.isPiece()
+        && source.holder(original.name()) instanceof S3Store other
+        && sharesServerWith(other)) {
       other.check(original);
       call(
           name,

@@ -94,11 +94,11 @@ final class CompactionPolicy {
         && sum >= TIER_RATIO * Math.max(layers.getLast().bytes(), liveBytes);
   }
 
-  /** An object that a rescale split holds keys which another task may have deleted. */
+  /** A pack, or an object that a rescale split, holds keys which another task may have deleted. */
   private static boolean isOld(List<Layer> layers, long nowMillis) {
     return layers.stream()
         .flatMap(layer -> layer.runs().stream())
-        .filter(run -> layers.size() > 1 || run.isShared())
+        .filter(run -> layers.size() > 1 || run.isShared() || run.run().object().isPiece())
         .map(RunReader::run)
         .anyMatch(run -> nowMillis - run.writtenMillis() > MAX_AGE.toMillis());
   }

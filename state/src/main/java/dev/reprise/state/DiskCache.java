@@ -9,6 +9,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.host.Threads;
 import dev.reprise.state.run.RunSource;
+import dev.reprise.store.NearbyPieces;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.RunNames;
@@ -518,7 +519,7 @@ final class DiskCache {
     }
 
     /** Fetches the object on this thread, if runs with a lesser claim can make ample room. */
-    void fetch() {
+    void fetch(@Nullable NearbyPieces neighbours) {
       boolean reserved;
       synchronized (DiskCache.this) {
         reserved =
@@ -526,7 +527,9 @@ final class DiskCache {
                 && makeRoom(run.length + limit / HEADROOM_SHARE, claim.rank)
                 && reserve(run, claim.rank);
       }
-      if (reserved) {
+      if (reserved && neighbours != null) {
+        fill(run, file -> writeAll(file, ByteBuffer.wrap(neighbours.read(store, object))));
+      } else if (reserved) {
         fill(run, this::copyFromStore);
       }
     }
@@ -561,7 +564,7 @@ final class DiskCache {
     private void copyFromStore(FileChannel file) throws IOException {
       var buffer = ByteBuffer.allocate((int) Math.min(run.length, DOWNLOAD_STEP_BYTES));
       while (file.position() < run.length) {
-        if (store.read(object.name(), file.position(), buffer.clear()) == 0) {
+        if (store.read(object, file.position(), buffer.clear()) == 0) {
           throw new EOFException(object.name() + " is cut short");
         }
         writeAll(file, buffer.flip());

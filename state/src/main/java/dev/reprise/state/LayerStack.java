@@ -11,6 +11,8 @@ import dev.reprise.state.run.RunIndexes;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.upload.EpochPacks;
+import dev.reprise.store.upload.Pack;
 import dev.reprise.store.upload.Uploads.Priority;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -21,14 +23,17 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One task's durable layers, and the background work that changes them. A layer joins only once it
- * is durable, so a snapshot never waits for a compaction and the disk never holds the only copy.
+ * is durable, so a snapshot never waits for a long compaction and the disk never holds the only
+ * copy.
  */
 final class LayerStack {
   private static final Logger LOG = LoggerFactory.getLogger(LayerStack.class);
@@ -40,6 +45,11 @@ final class LayerStack {
 
   private static final long LOOK_NANOS = 100_000_000;
   private static final int RUNS_IN_A_LARGE_LAYER = 32;
+
+  /**
+   * A small merge waits for the next barrier, unless spills have piled up more layers than this.
+   */
+  private static final int MOST_LAYERS_FOR_A_BARRIER = 12;
 
   /** The layers, and how many generations have been flushed into them. */
   record View(Layers layers, long flushes) {}
@@ -56,6 +66,12 @@ final class LayerStack {
   private volatile View view;
   private volatile long epoch;
   private volatile boolean lookedUp;
+
+  /**
+   * No merge begins meanwhile. So each piece is in the snapshot of its pack's epoch, and a pack
+   * that has left the snapshots never returns, which the collector relies on.
+   */
+  private boolean hasUnnamedPiece;
 
   /** The end of the task's flushes and snapshots, which happen one after another. */
   private CompletableFuture<?> tail = CompletableFuture.completedFuture(0);
@@ -117,12 +133,31 @@ final class LayerStack {
     epoch = newEpoch;
   }
 
-  /** Writes a generation as the newest layer. */
-  CompletableFuture<?> flush(Generation generation) {
-    LayerWriter.Order order = order(Priority.CHECKPOINT, generation.bytes());
+  /** Writes a generation as the newest layer. Only at a barrier may that wait for other tasks. */
+  CompletableFuture<?> flush(Generation generation, boolean atBarrier) {
+    // Cells take up to twice as much memory as they do in a run.
+    boolean packed = atBarrier && fitsAPack(generation.bytes() / 2);
+    LayerWriter.Order order = order(Priority.CHECKPOINT, generation.bytes(), packed);
     tail =
-        tail.thenComposeAsync(_ -> write(generation, order), engine.flushes).thenAccept(this::push);
+        tail.thenComposeAsync(_ -> write(generation, order), engine.flushes)
+            .whenComplete((_, _) -> order.leavePack())
+            .thenAccept(this::push);
     return tail;
+  }
+
+  private boolean fitsAPack(long bytes) {
+    return spec.packs() != null && bytes <= Pack.MOST_PIECE_BYTES;
+  }
+
+  /**
+   * Begins any small merge that is due, so that its run shares the barrier's pack. The barrier's
+   * snapshot waits for it.
+   */
+  synchronized void compactAtBarrier() {
+    Layers due = dueForCompaction();
+    if (due != null && fitsAPack(due.bytes())) {
+      tail = CompletableFuture.allOf(tail, compact(due, true));
+    }
   }
 
   private CompletableFuture<Layer> write(Generation generation, LayerWriter.Order order) {
@@ -150,8 +185,13 @@ final class LayerStack {
     view =
         new View(
             replace(0, 0, layer.runs().isEmpty() ? List.of() : List.of(layer)), view.flushes + 1);
+    notePieces(layer);
     preloadLater(layer.runs());
     compactIfDue();
+  }
+
+  private void notePieces(Layer added) {
+    hasUnnamedPiece |= added.runs().stream().anyMatch(run -> run.run().object().isPiece());
   }
 
   private Layers replace(int from, int to, List<Layer> with) {
@@ -171,11 +211,28 @@ final class LayerStack {
   private synchronized List<Run> name(long wakesFrom) {
     List<RunReader> runs = view.layers.runs();
     open.named(runs);
+    hasUnnamedPiece = false;
     compactIfDue();
     return runs.stream().map(run -> run.run().wakingFrom(wakesFrom)).toList();
   }
 
   private void compactIfDue() {
+    Layers due = dueForCompaction();
+    if (due != null && (!fitsAPack(due.bytes()) || due.list().size() > MOST_LAYERS_FOR_A_BARRIER)) {
+      var _ = compact(due, false);
+    }
+  }
+
+  private CompletableFuture<?> compact(Layers inputs, boolean packed) {
+    Priority priority = packed ? Priority.CHECKPOINT : Priority.COMPACTION;
+    boolean full = inputs.list().size() == view.layers.list().size();
+    var compaction = new Compaction(inputs, full, order(priority, inputs.bytes(), packed));
+    var ended = CompletableFuture.runAsync(compaction, engine.compactions);
+    running.add(compaction);
+    return ended;
+  }
+
+  private @Nullable Layers dueForCompaction() {
     List<Layer> layers = view.layers.list();
     int free =
         (int)
@@ -183,16 +240,16 @@ final class LayerStack {
                 .takeWhile(layer -> running.stream().noneMatch(it -> it.held.contains(layer)))
                 .count();
     int count = policy.choose(layers, free, engine.clock.millis());
-    if (count > 0 && !open.isClosed()) {
-      var compaction = new Compaction(new Layers(layers.subList(0, count)), count == layers.size());
-      engine.compactions.execute(compaction);
-      running.add(compaction);
-    }
+    return count > 0 && !open.isClosed() && !hasUnnamedPiece
+        ? new Layers(layers.subList(0, count))
+        : null;
   }
 
-  private LayerWriter.Order order(Priority priority, long layerBytes) {
+  private LayerWriter.Order order(Priority priority, long layerBytes, boolean packed) {
     int filterBits = CompactionPolicy.filterBits(layerBytes, view.layers.bytes());
-    return new LayerWriter.Order(priority, epoch, filterBits, lookedUp, engine.clock.millis());
+    EpochPacks.Place place = packed ? Objects.requireNonNull(spec.packs()).reserve(epoch) : null;
+    return new LayerWriter.Order(
+        priority, epoch, filterBits, lookedUp, engine.clock.millis(), place);
   }
 
   /**
@@ -210,10 +267,10 @@ final class LayerStack {
     private int installedRuns;
     private long copyBytes;
 
-    Compaction(Layers inputs, boolean full) {
+    Compaction(Layers inputs, boolean full, LayerWriter.Order order) {
       this.inputs = inputs;
       this.full = full;
-      order = order(Priority.COMPACTION, inputs.bytes());
+      this.order = order;
       held = inputs.list();
     }
 
@@ -234,6 +291,7 @@ final class LayerStack {
           LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
         }
       } finally {
+        order.leavePack();
         engine.memory.shared().charge(-inputs.bufferBytes(room));
         release(ended);
       }
@@ -285,6 +343,10 @@ final class LayerStack {
 
     private void writeRun(LayerWriter writer) throws IOException {
       try (var _ = engine.sorting.reserve(copyBytes)) {
+        if (order.priority() == Priority.CHECKPOINT) {
+          writer.writeRun(); // A commit must not wait for the turns of long merges.
+          return;
+        }
         engine.compactionTurns.acquireUninterruptibly();
         try {
           writer.writeRun();
@@ -326,6 +388,7 @@ final class LayerStack {
         new Layers(held)
             .runs().stream().filter(run -> !staying.contains(run)).forEach(replaced::add);
         held = now;
+        notePieces(merged);
         installedRuns = written.size();
         LayerStack.this.notifyAll();
       }

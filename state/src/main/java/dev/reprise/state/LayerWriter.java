@@ -8,6 +8,8 @@ import dev.reprise.state.run.RunWriter;
 import dev.reprise.store.Checked;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.upload.EpochPacks;
+import dev.reprise.store.upload.Pack;
 import dev.reprise.store.upload.Uploads.Priority;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -15,11 +17,31 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Writes cells as a layer: runs of bounded size whose ranges together cover the task's. */
 final class LayerWriter {
-  /** How to write a layer. {@code asOfMillis} is when its content was settled. */
-  record Order(Priority priority, long epoch, int filterBits, boolean copies, long asOfMillis) {}
+  /**
+   * How to write a layer.
+   *
+   * @param asOfMillis when its content was settled
+   * @param place where it goes if it is one small run
+   */
+  record Order(
+      Priority priority,
+      long epoch,
+      int filterBits,
+      boolean copies,
+      long asOfMillis,
+      EpochPacks.@Nullable Place place) {
+
+    /** Lets the pack go on, whether or not the layer has been put in it. */
+    void leavePack() {
+      if (place != null) {
+        place.close();
+      }
+    }
+  }
 
   private final StateEngine engine;
   private final StateSpec spec;
@@ -61,7 +83,20 @@ final class LayerWriter {
       var writer = new RunWriter(buffer, spec.keyGroups(), order.filterBits, order.copies);
       fill(writer);
       ByteBuffer[] content = buffer.content();
-      StoredObject object = Checked.describe(spec.nameInEpoch().apply(order.epoch), content);
+      StoredObject object;
+      EpochPacks.Place place = order.place;
+      if (place != null
+          && runs.isEmpty()
+          && !more
+          && Checked.length(content) <= Pack.MOST_PIECE_BYTES) {
+        EpochPacks.Placed placed = place.put(content);
+        object = placed.piece();
+        upload = placed.landed();
+      } else {
+        order.leavePack();
+        object = Checked.describe(spec.nameInEpoch().apply(order.epoch), content);
+        upload = spec.uploads().put(order.priority, object, content);
+      }
       long lastHash = more ? writer.lastHash() : spec.range().last();
       var run =
           new Run(
@@ -73,7 +108,6 @@ final class LayerWriter {
               writer.firstWake(),
               order.asOfMillis);
       nextHash = lastHash + 1;
-      upload = spec.uploads().put(order.priority, object, content);
       DiskCache.Handle handle = engine.disk.open(object);
       cached = handle.put(buffer.content(), order.priority == Priority.CHECKPOINT);
       runs.add(open.add(run, handle, false));

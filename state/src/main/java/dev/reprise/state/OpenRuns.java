@@ -107,7 +107,7 @@ final class OpenRuns {
         handle.release(unnamed.contains(run));
         justReplaced.add(handle);
       }
-      if (unnamed.remove(run)) {
+      if (unnamed.remove(run) && !run.run().object().isPiece()) {
         Thread.startVirtualThread(() -> delete(run.run().object().name()));
       }
     }

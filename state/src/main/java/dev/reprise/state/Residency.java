@@ -417,13 +417,13 @@ final class Residency {
     } catch (InterruptedException e) {
       throw interrupted();
     }
-    flush();
+    flush(false);
   }
 
-  private void flush() {
+  private void flush(boolean atBarrier) {
     lastSnapshot = null;
     Generation generation = table.freeze();
-    flushing.add(new Flush(generation, stack.flush(generation)));
+    flushing.add(new Flush(generation, stack.flush(generation, atBarrier)));
   }
 
   private void awaitFlush() throws IOException {
@@ -455,8 +455,9 @@ final class Residency {
     }
     stack.enter(epoch);
     if (table.dirtyBytes() > 0) {
-      flush();
+      flush(true);
     }
+    stack.compactAtBarrier();
     stack.enter(epoch + 1);
     CompletableFuture<List<Run>> runs = stack.snapshot(floor().time());
     lastSnapshot = runs;

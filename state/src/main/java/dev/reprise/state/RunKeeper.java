@@ -1,5 +1,6 @@
 package dev.reprise.state;
 
+import dev.reprise.store.NearbyPieces;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.WarmRuns;
@@ -8,8 +9,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,9 @@ final class RunKeeper implements WarmRuns {
     final int keyGroups;
     DiskCache.@Nullable Handle handle;
     boolean tried;
+
+    /** What its first fetch shares a read with. */
+    @Nullable NearbyPieces neighbours;
 
     /** Whether it waits for a fetcher or has one, which then sees to its release. */
     boolean queued = true;
@@ -72,12 +78,22 @@ final class RunKeeper implements WarmRuns {
   public synchronized void change(
       int keyGroups, List<Run> added, Collection<StoredObject> dropped) {
     dropped.forEach(object -> drop(object, true));
+    Map<StoredObject, Kept> fresh = new LinkedHashMap<>();
     for (Run run : added) {
       var kept = new Kept(run, keyGroups);
       if (runs.putIfAbsent(run.object(), kept) == null) {
+        fresh.put(run.object(), kept);
+      }
+    }
+    // Neighbours are fetched one after another, so that few reads' bytes are held at once.
+    for (NearbyPieces group : NearbyPieces.among(fresh.keySet())) {
+      for (StoredObject piece : group.pieces()) {
+        Kept kept = Objects.requireNonNull(fresh.remove(piece));
+        kept.neighbours = group;
         unclaimed.add(kept);
       }
     }
+    unclaimed.addAll(fresh.values());
     if (System.nanoTime() - retriedAt >= RETRY_NANOS) {
       for (Kept kept : runs.values()) {
         if (!kept.queued && !kept.isCached()) {
@@ -150,8 +166,10 @@ final class RunKeeper implements WarmRuns {
   }
 
   private void fetch(Kept kept, DiskCache.Handle handle) {
+    NearbyPieces neighbours = kept.neighbours;
+    kept.neighbours = null;
     try {
-      handle.fetch();
+      handle.fetch(neighbours);
       if (handle.isCached() && !handle.isInUse()) {
         engine.warmIndexes.read(kept.run, kept.keyGroups, handle, this);
       }

@@ -19,8 +19,10 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.RunNames;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.WarmRuns;
+import dev.reprise.store.upload.EpochPacks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -96,6 +98,7 @@ class StateModelTest {
     final List<Saved> saved = new ArrayList<>();
     TreeMap<byte[], Cell> cells = new TreeMap<>(Arrays::compareUnsigned);
     StateEngine engine;
+    EpochPacks packs;
     long now;
     long changedInPlace;
 
@@ -177,11 +180,12 @@ class StateModelTest {
     void open(Saved from, int parallelism) {
       tasks.clear();
       timers.clear();
+      packs = new EpochPacks(StateRig.uploadsTo(store), _ -> RunNames.unique("pack"));
       for (int task = 0; task < parallelism; task++) {
         int first = Keys.firstGroup(task, KEY_GROUPS, parallelism);
         int last = Keys.firstGroup(task + 1, KEY_GROUPS, parallelism) - 1;
         List<Run> runs = Runs.forTask(from.tasks(), first, last);
-        tasks.add(engine.open(StateRig.spec(StateRig.uploadsTo(store), first, last, runs)));
+        tasks.add(engine.open(StateRig.spec(StateRig.uploadsTo(store), first, last, runs, packs)));
         timers.add(new TreeSet<>(WAKE_ORDER));
       }
       cells = new TreeMap<>(Arrays::compareUnsigned);
@@ -357,6 +361,7 @@ class StateModelTest {
       saved.add(
           new Saved(
               tasks.stream().map(task -> task.snapshot(epoch)).toList(), new TreeMap<>(cells)));
+      packs.passed(epoch);
     }
 
     void check(Saved snapshot) throws IOException {

@@ -6,6 +6,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.RunNames;
+import dev.reprise.store.upload.EpochPacks;
 import dev.reprise.store.upload.Uploads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,8 +35,13 @@ final class StateRig {
   }
 
   static StateSpec spec(Uploads uploads, int firstGroup, int lastGroup, List<Run> runs) {
+    return spec(uploads, firstGroup, lastGroup, runs, null);
+  }
+
+  static StateSpec spec(
+      Uploads uploads, int firstGroup, int lastGroup, List<Run> runs, EpochPacks packs) {
     return new StateSpec(
-        KEY_GROUPS, firstGroup, lastGroup, runs, uploads, _ -> RunNames.unique("run"));
+        KEY_GROUPS, firstGroup, lastGroup, runs, uploads, _ -> RunNames.unique("run"), packs);
   }
 
   static KeyedState open(StateEngine engine, List<Run> runs) {

@@ -78,7 +78,7 @@ class WarmRunsTest {
 
       List<DiskCache.Handle> inUse = own.stream().map(it -> engine.disk.open(it.object())).toList();
       await(() -> {
-        inUse.forEach(DiskCache.Handle::fetch);
+        inUse.forEach(handle -> handle.fetch(null));
         return inUse.stream().allMatch(DiskCache.Handle::isCached);
       });
 

@@ -2,6 +2,7 @@ package dev.reprise.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -21,6 +22,10 @@ public final class Checked {
   private Checked() {}
 
   public static byte[] read(Store store, StoredObject object) throws IOException {
+    if (object.isPiece()) {
+      return read(
+          store, new Extent(object.name(), object.start(), (int) object.length(), object.crc32c()));
+    }
     byte[] bytes = store.read(object.name());
     checkLength(object, bytes.length);
     checkSum(object.name(), object.crc32c(), crc32c(bytes));
@@ -43,6 +48,17 @@ public final class Checked {
     return bytes;
   }
 
+  /** Takes a piece out of bytes that were read from its pack, from the offset {@code from} on. */
+  public static byte[] cut(StoredObject piece, byte[] read, long from) throws Damaged {
+    if (piece.end() - from > read.length) {
+      throw new Damaged(piece.name() + " is cut short: it ends before byte " + piece.end());
+    }
+    byte[] bytes =
+        Arrays.copyOfRange(read, (int) (piece.start() - from), (int) (piece.end() - from));
+    checkSum(piece.name(), piece.crc32c(), crc32c(bytes));
+    return bytes;
+  }
+
   /**
    * Makes {@code name} a checked copy by way of this process. The bytes pass through aligned native
    * memory, which is no work for the collector, and which both kinds of store write without
@@ -53,11 +69,11 @@ public final class Checked {
     if (original.length() < 0 || original.length() >= Integer.MAX_VALUE) {
       throw new Damaged(original.name() + " can't be " + original.length() + " bytes long");
     }
-    checkBeforeAllocating(source, original.name(), original.length(), original.length());
+    checkBeforeAllocating(source, original.name(), original.end(), original.length());
     long room = original.length() + 1; // One byte more shows an object that is too long.
     try (var buffer = CopyBuffer.of(room)) {
       ByteBuffer bytes = buffer.first(room);
-      checkLength(original, source.read(original.name(), 0, bytes));
+      checkLength(original, source.read(original, 0, bytes));
       checkSum(original.name(), original.crc32c(), crc32c(bytes.flip()));
       target.put(new StoredObject(name, original.length(), original.crc32c()), bytes);
     }

@@ -261,7 +261,7 @@ public final class DirectoryStore implements RenamingStore {
   public void copy(Store source, StoredObject original, String name) throws IOException {
     // A link to another directory would let whoever edits a file there change this store's object.
     boolean same = source instanceof DirectoryStore other && other.root.equals(root);
-    if (!(same && link(original, path(name)))) {
+    if (!(same && !original.isPiece() && link(original, path(name)))) {
       Checked.copy(source, original, this, name);
     }
   }

@@ -48,6 +48,17 @@ public interface Store extends AutoCloseable {
    */
   int read(String name, long offset, ByteBuffer into) throws IOException;
 
+  /** The same within a piece, or within a whole object. It checks nothing. */
+  default int read(StoredObject object, long offset, ByteBuffer into) throws IOException {
+    if (!object.isPiece()) {
+      return read(object.name(), offset, into);
+    }
+    int wanted = offset < 0 ? 0 : Math.clamp(object.length() - offset, 0, into.remaining());
+    int count = read(object.name(), object.start() + offset, into.slice(into.position(), wanted));
+    into.position(into.position() + count);
+    return count;
+  }
+
   /**
    * The objects whose names start with {@code prefix} and sort after {@code startAfter}, in order.
    * One that is created or deleted during the call may be left out.
@@ -124,7 +135,10 @@ public interface Store extends AutoCloseable {
     return server != null && server.equals(other.server());
   }
 
-  /** Makes {@code name} a copy of an immutable object of {@code source}. It may be repeated. */
+  /**
+   * Makes {@code name} a copy of an immutable object of {@code source}, or of a piece. It may be
+   * repeated.
+   */
   void copy(Store source, StoredObject original, String name) throws IOException;
 
   @Override

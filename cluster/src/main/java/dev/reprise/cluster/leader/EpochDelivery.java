@@ -12,12 +12,12 @@ import dev.reprise.connect.sink.PartSink;
 import dev.reprise.connect.sink.PublishingNodes;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.Parallel;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.PublishedFile;
 import dev.reprise.store.manifest.Seats;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
@@ -177,6 +177,7 @@ final class EpochDelivery {
     Submission submission = version.submission();
     Map<String, List<OutgoingPart>> parts =
         OutgoingPart.of(submission.name(), version.plan(), epoch, snapshots);
+    List<PublishedFile> files = PublishedFile.of(snapshots);
     for (Target target : targets(history, epoch)) {
       String name = target.output();
       Version to = history.destination(epoch, name);
@@ -184,6 +185,11 @@ final class EpochDelivery {
         parts.remove(name);
       } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
         parts.put(name, OutgoingPart.registeredAsIn(to.plan(), name, parts.get(name)));
+      }
+      if (parts.containsKey(name) && Connectors.isFolder(target.url())) {
+        parts.put(
+            name,
+            OutgoingPart.asFiles(parts.get(name), files, it -> it.name(submission.name(), epoch)));
       }
       if (parts.containsKey(name) && rescuesMessages(to, target)) {
         parts.put(name, OutgoingPart.withStagedLines(parts.get(name)));
@@ -239,14 +245,14 @@ final class EpochDelivery {
     return Connectors.isFolder(url) && option.find() ? option.group(1) : "";
   }
 
-  /** Where the task that staged each part now runs. */
-  private static Map<StoredObject, Integer> places(
+  /** By the name of a staged object, where a task that wrote to it now runs. */
+  private static Map<String, Integer> places(
       History history, Version version, List<TaskSnapshot> snapshots) {
     Seats seats = history.seats();
-    Map<StoredObject, Integer> places = new HashMap<>();
+    Map<String, Integer> places = new HashMap<>();
     for (TaskSnapshot task : snapshots) {
       int place = Math.max(0, seats.place(version.plan().tasks(task.operator()).get(task.index())));
-      task.staged().forEach(part -> places.put(part.object(), place));
+      task.staged().forEach(part -> places.put(part.object().name(), place));
     }
     return places;
   }

@@ -14,6 +14,7 @@ import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.PublishedFile;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.VersionedJson;
 import java.util.ArrayList;
@@ -65,6 +66,11 @@ final class Ledger {
   private final Map<Long, Member> leaderOfAttempt = new HashMap<>();
   private final Map<List<Long>, Set<String>> recorded = new HashMap<>();
   private final Set<String> sideFiles = new HashSet<>();
+
+  /** The names of the parts in each file that several share. A sink gets them one by one. */
+  private final Map<String, List<String>> partsOfFile = new HashMap<>();
+
+  private final Map<String, String> fileOfPart = new HashMap<>();
   private Fence fence = Fence.NONE;
   private int published;
   private long replaced;
@@ -109,6 +115,8 @@ final class Ledger {
     copy.histories.addAll(histories.subList(1, histories.size()));
     epochs.forEach(epoch -> copy.epochs.add(epoch.copy()));
     copy.epochOfFile.putAll(epochOfFile);
+    copy.partsOfFile.putAll(partsOfFile);
+    copy.fileOfPart.putAll(fileOfPart);
     copy.recorded.putAll(recorded);
     copy.fence = fence;
     return copy;
@@ -117,10 +125,10 @@ final class Ledger {
   /** Takes in what was published after this copy was made. */
   void restored() {
     for (var file : world.output.list(pipeline + "-", "")) {
-      Integer number = epochOfFile.get(file.name());
+      Integer number = epochOfFile.get(partsOf(file.name()).getFirst());
       places.found(file.name(), number != null, epochs.size());
       if (number != null) {
-        epoch(number).unpublished.remove(file.name());
+        epoch(number).unpublished.removeAll(partsOf(file.name()));
       }
     }
   }
@@ -258,15 +266,32 @@ final class Ledger {
         name);
   }
 
+  private List<String> partsOf(String file) {
+    return partsOfFile.getOrDefault(file, List.of(file));
+  }
+
+  /** The one line that a part was published as, or null. */
+  private String lineOf(String part) {
+    String file = places.read(part) != null ? part : fileOfPart.getOrDefault(part, part);
+    byte[] content = places.read(file);
+    if (content == null) {
+      return null;
+    }
+    List<String> lines = new String(content, US_ASCII).lines().toList();
+    check(lines.size() == partsOf(file).size(), "a file holds its parts and no others", file);
+    return lines.get(partsOf(file).indexOf(part));
+  }
+
   void published(Bucket place, String file) {
-    Integer number = epochOfFile.get(file);
+    String first = partsOf(file).getFirst();
+    Integer number = epochOfFile.get(first);
     check(number != null, "only committed output is published", file);
     check(
-        publishedUpTo(number - 1, sideFiles.contains(file)),
+        publishedUpTo(number - 1, sideFiles.contains(first)),
         "output is published in epoch order",
         file);
     places.published(place, file, number);
-    epoch(number).unpublished.remove(file);
+    epoch(number).unpublished.removeAll(partsOf(file));
   }
 
   void deploying(Member leader, Assignment assignment) {
@@ -354,9 +379,9 @@ final class Ledger {
     check(epochs.stream().noneMatch(e -> e.open), "every epoch is listed or a gap", pipeline);
     Map<Integer, TreeMap<Long, Long>> ranges = new TreeMap<>();
     for (String file : epochOfFile.keySet()) {
-      byte[] content = places.read(file);
-      check(content != null, "no output is lost", file);
-      String[] words = new String(content, US_ASCII).split(" ", -1);
+      String line = lineOf(file);
+      check(line != null, "no output is lost", file);
+      String[] words = line.split(" ", -1);
       if (takenBack(epochOfFile.get(file), Integer.parseInt(words[0]), Long.parseLong(words[1]))) {
         continue;
       }
@@ -420,6 +445,7 @@ final class Ledger {
             0,
             token,
             0);
+    Map<StoredObject, String> names = new HashMap<>();
     for (TaskSnapshot task : commit.snapshots()) {
       task.runs()
           .forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));
@@ -431,7 +457,13 @@ final class Ledger {
           sideFiles.add(file);
         }
         epochOfFile.put(file, epochs.size());
+        names.put(task.staged().get(part).object(), file);
       }
+    }
+    for (PublishedFile file : PublishedFile.of(commit.snapshots())) {
+      String name = file.name(pipeline, brief) + ".jsonl";
+      partsOfFile.put(name, file.parts().stream().map(it -> names.get(it.object())).toList());
+      partsOf(name).forEach(part -> fileOfPart.put(part, name));
     }
   }
 

@@ -27,25 +27,31 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Layout.Kind;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.PublishedFile;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.upload.Pack;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Stands in for the engine on one node. A source reads one line a millisecond from each partition,
  * and stages the range that it read as its output. A keyed task adds a run each epoch, and now and
- * then compacts them into one that a later snapshot names first.
+ * then compacts them into one that a later snapshot names first. Most of what a barrier writes goes
+ * in packs.
  */
 final class ModelTasks implements Deployment {
   static final int PARTITIONS = 4;
@@ -68,6 +74,39 @@ final class ModelTasks implements Deployment {
       outstanding++;
       landed();
     }
+  }
+
+  /** One of a barrier's packs. */
+  private final class Packing {
+    private final Pack pack;
+    private boolean used;
+
+    Packing(Kind kind) {
+      pack = new Pack(name(kind));
+    }
+
+    StoredObject add(byte[] content) {
+      used = true;
+      return pack.add(Checked.crc32c(content), ByteBuffer.wrap(content));
+    }
+
+    void send(Group group) {
+      if (used) {
+        pack.send((_, name, content) -> {
+          var whole = ByteBuffer.allocate((int) Checked.length(content));
+          Stream.of(content).forEach(piece -> whole.put(piece.duplicate()));
+          return CompletableFuture.completedFuture(upload(name, whole.array(), group));
+        });
+      }
+    }
+  }
+
+  /** What the tasks write at one barrier. */
+  private final class Checkpoint {
+    final Group uploads = new Group();
+    final Packing state = new Packing(Kind.STATE);
+    final Packing output = new Packing(Kind.OUTPUT);
+    final Map<StoredObject, byte[]> parts = new HashMap<>();
   }
 
   private final SimulatedNode node;
@@ -263,8 +302,13 @@ final class ModelTasks implements Deployment {
         task.index() + tasksOn, assignment.plan().keyGroups(), task.operator().parallelism());
   }
 
-  private Run newRun(Plan.Task task, Group group) {
-    var object = new StoredObject(upload(Kind.STATE, RUN, group).name(), node.world.runBytes, 0);
+  /** Whether what a task writes at this barrier stands for too much to share a pack. */
+  private boolean writesMuch(Plan.Task task) {
+    return (epoch + task.id()) % 5 == 0;
+  }
+
+  private Run newRun(Plan.Task task, StoredObject written) {
+    var object = new StoredObject(written.name(), node.world.runBytes, 0, written.offset());
     node.disk.cached.add(object);
     return new Run(object, firstGroup(task, 0), firstGroup(task, 1) - 1);
   }
@@ -281,10 +325,16 @@ final class ModelTasks implements Deployment {
   }
 
   private void endEpoch(Barrier barrier) {
-    var checkpoint = new Group();
+    var checkpoint = new Checkpoint();
     owedResults = !node.world.inputPaused;
     List<TaskSnapshot> snapshots = tasks.stream().map(task -> snapshot(task, checkpoint)).toList();
-    checkpoint.whenDone(() -> reports.accept(new Report.Checkpointed(barrier.epoch(), snapshots)));
+    checkpoint.state.send(checkpoint.uploads);
+    checkpoint.output.send(checkpoint.uploads);
+    PublishedFile.of(snapshots).stream()
+        .filter(file -> Connectors.isFolder(assignment.submission().outputs().get(file.output())))
+        .forEach(file -> copyEarly(file, checkpoint));
+    checkpoint.uploads.whenDone(
+        () -> reports.accept(new Report.Checkpointed(barrier.epoch(), snapshots)));
     record(barrier.epoch());
     readAt = time.now();
     capture = barrier.captureNext();
@@ -311,7 +361,7 @@ final class ModelTasks implements Deployment {
     }
   }
 
-  private TaskSnapshot snapshot(Plan.Task task, Group checkpoint) {
+  private TaskSnapshot snapshot(Plan.Task task, Checkpoint checkpoint) {
     List<Position> read = new ArrayList<>();
     List<StagedPart> staged = new ArrayList<>();
     List<Run> own = runs.getOrDefault(task.id(), List.of());
@@ -322,18 +372,23 @@ final class ModelTasks implements Deployment {
         positions.put(p, to);
         read.add(new Position(p, "p" + p, to, null, to, 0, false));
         if (to > from) {
-          byte[] range = (p + " " + from + " " + to).getBytes(US_ASCII);
+          byte[] range = (p + " " + from + " " + to + "\n").getBytes(US_ASCII);
           String output =
               p % 2 == 1 && assignment.submission().outputs().containsKey("side") ? "side" : "out";
-          var part = new StagedPart(output, 0, upload(Kind.OUTPUT, range, checkpoint), to - from);
-          if (Connectors.isFolder(assignment.submission().outputs().get(output))) {
-            copyEarly(task, staged, part, range);
-          }
-          staged.add(part);
+          StoredObject part =
+              writesMuch(task)
+                  ? upload(name(Kind.OUTPUT), range, checkpoint.uploads)
+                  : checkpoint.output.add(range);
+          checkpoint.parts.put(part, range);
+          staged.add(new StagedPart(output, 0, part, to - from));
         }
       }
     } else if (time.chance(0.7)) {
-      own.addFirst(newRun(task, checkpoint));
+      StoredObject run =
+          writesMuch(task)
+              ? upload(name(Kind.STATE), RUN, checkpoint.uploads)
+              : checkpoint.state.add(RUN);
+      own.addFirst(newRun(task, run));
     }
     boolean drained = read.stream().allMatch(position -> position.lines() == lines);
     return new TaskSnapshot(
@@ -368,43 +423,36 @@ final class ModelTasks implements Deployment {
         isSource(task) && task.index() == 0 ? coordinatorState(epoch, assignment.attempt()) : null);
   }
 
-  private void copyEarly(Plan.Task task, List<StagedPart> before, StagedPart part, byte[] bytes) {
+  private void copyEarly(PublishedFile file, Checkpoint checkpoint) {
     String pipeline = assignment.submission().name();
-    String operator = task.operator().name();
     long attempt = assignment.attempt();
     var outgoing =
         new OutgoingPart(
-            part.object(),
-            Layout.published(
-                    pipeline,
-                    attempt,
-                    assignment.pedigree().token(),
-                    epoch,
-                    operator,
-                    task.index(),
-                    before.size())
-                + ".jsonl",
-            task.index(),
+            file.staged(),
+            file.name(pipeline, attempt, assignment.pedigree().token(), epoch) + ".jsonl",
+            file.task(),
             0,
-            part.lines(),
-            Layout.outputIds(operator, task.index(), attempt, epoch, 0),
-            before.stream().mapToLong(StagedPart::lines).sum(),
+            file.lines(),
+            Layout.outputIds(file.operator(), file.task(), attempt, epoch, 0),
+            0,
             null);
     var to =
         new Destination(
-            pipeline, part.output(), assignment.submission().outputs().get(part.output()));
+            pipeline, file.output(), assignment.submission().outputs().get(file.output()));
+    ByteBuffer[] bytes =
+        file.parts().stream()
+            .map(it -> ByteBuffer.wrap(checkpoint.parts.get(it.object())))
+            .toArray(ByteBuffer[]::new);
     EarlyCopy copy = node.outputs().expect(to, epoch, outgoing);
     copy.epochEnded();
-    node.after(
-        time.between(0, 40),
-        () -> Fiber.start(() -> copy.make(_ -> new ByteBuffer[] {ByteBuffer.wrap(bytes)})));
+    node.after(time.between(0, 40), () -> Fiber.start(() -> copy.make(_ -> bytes)));
   }
 
   private void compact(Plan.Task task) {
     List<Run> own = runs.get(task.id());
     List<Run> inputs = List.copyOf(own);
     var group = new Group();
-    var merged = newRun(task, group);
+    var merged = newRun(task, upload(name(Kind.STATE), RUN, group));
     Runnable adopt =
         () -> {
           own.removeAll(inputs);
@@ -449,7 +497,7 @@ final class ModelTasks implements Deployment {
   private void crash() {
     failed = true;
     var group = new Group();
-    StoredObject evidence = upload(Kind.CRASH, RUN, group);
+    StoredObject evidence = upload(name(Kind.CRASH), RUN, group);
     var report =
         new Report.Failed(epoch, "count", 0, "java.lang.ArithmeticException", "{}", evidence);
     group.whenDone(() -> reports.accept(report));
@@ -460,8 +508,7 @@ final class ModelTasks implements Deployment {
     return Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
   }
 
-  private StoredObject upload(Kind kind, byte[] content, Group group) {
-    String name = name(kind);
+  private StoredObject upload(String name, byte[] content, Group group) {
     group.outstanding++;
     node.after(time.between(1, 40) + node.illness.uploadMillis(), () -> land(name, content, group));
     return Checked.describe(name, ByteBuffer.wrap(content));

@@ -11,6 +11,7 @@ import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.PublishedFile;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,37 @@ public record OutgoingPart(
       }
     }
     return outputs;
+  }
+
+  /**
+   * The same lines as a folder gets them, with one part for each of its files.
+   *
+   * @param names gives a file's name, less the extension
+   */
+  public static List<OutgoingPart> asFiles(
+      List<OutgoingPart> parts, List<PublishedFile> files, Function<PublishedFile, String> names) {
+    Map<StoredObject, PublishedFile> byFirstPart = new HashMap<>();
+    files.forEach(file -> byFirstPart.put(file.parts().getFirst().object(), file));
+    List<OutgoingPart> joined = new ArrayList<>();
+    for (OutgoingPart part : parts) {
+      PublishedFile file = byFirstPart.get(part.object);
+      if (file != null) {
+        joined.add(file.parts().size() == 1 ? part : part.extendedTo(file, names.apply(file)));
+      }
+    }
+    return joined;
+  }
+
+  private OutgoingPart extendedTo(PublishedFile file, String stem) {
+    return new OutgoingPart(
+        file.staged(),
+        stem + OutputFile.extension(encoding),
+        task,
+        share,
+        file.lines(),
+        ids,
+        first,
+        encoding);
   }
 
   /** The same parts, with any registry and subject that another plan has for their output. */

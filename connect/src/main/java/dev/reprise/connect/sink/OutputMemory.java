@@ -58,6 +58,11 @@ public final class OutputMemory {
     return uploading.availablePermits() < Math.max(count, halfChunks / 2);
   }
 
+  /** For chunks that went to the store in a pack, with no {@link #beginUpload}. */
+  void endGathering(int count) {
+    gathering.addAndGet(-count);
+  }
+
   void endUpload(int count) {
     uploading.release(Math.min(count, halfChunks));
   }

@@ -40,6 +40,7 @@ record PartFile(Store store, OutgoingPart part, Compression compression, Semapho
   /** Whether the folder's server can make it from the staged part by itself. */
   boolean isCopiedWithin(Store folder) {
     return isAsStaged()
+        && !part.object().isPiece()
         && folder.holder(name()).sharesServerWith(store.holder(part.object().name()));
   }
 

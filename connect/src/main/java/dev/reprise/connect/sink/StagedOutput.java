@@ -195,7 +195,7 @@ public final class StagedOutput implements EncodedPart {
   public static Bytes read(Store store, StoredObject object, ByteWriter buffer) throws IOException {
     byte[] array = roomFor(object, buffer);
     var into = ByteBuffer.wrap(array, 0, length(object));
-    return checked(object, array, store.read(object.name(), 0, into));
+    return checked(object, array, store.read(object, 0, into));
   }
 
   static byte[] roomFor(StoredObject object, ByteWriter buffer) throws Damaged {

@@ -3,21 +3,31 @@ package dev.reprise.connect.sink;
 import dev.reprise.capture.buffer.ChunkPool;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.store.upload.Pack;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
-/** Stages one route's lines in the store, as parts that each become one file of the output. */
+/** Stages one route's lines in the store, as parts. */
 public final class Stager {
   /**
-   * A part, whose chunks have room among the uploads until their taker gives it back.
+   * A part. Unless it is for a pack, its chunks have room among the uploads until their taker gives
+   * it back.
    *
    * @param firstLine how many lines the route had before it, in the epoch
    * @param awaited whether a commit or a task will soon be waiting for it
+   * @param packed whether it is small and is the route's only part of the epoch. Its chunks still
+   *     count as gathering, since it waits for other tasks, which may be waiting for room
    */
-  record Cut(List<ByteBuffer> chunks, int crc32c, long firstLine, long lines, boolean awaited) {}
+  record Cut(
+      List<ByteBuffer> chunks,
+      int crc32c,
+      long firstLine,
+      long lines,
+      boolean awaited,
+      boolean packed) {}
 
   private final OutputMemory memory;
   private final Consumer<Cut> cuts;
@@ -68,11 +78,17 @@ public final class Stager {
   }
 
   private void cut(long linesInEpoch, boolean atBarrier) throws InterruptedException {
-    boolean awaited = memory.beginUpload(chunks.size()) || atBarrier;
+    boolean packed = atBarrier && bytesStaged == 0 && bytes <= Pack.MOST_PIECE_BYTES;
+    boolean awaited = packed || memory.beginUpload(chunks.size()) || atBarrier;
     chunks.forEach(ByteBuffer::flip);
     var cut =
         new Cut(
-            chunks, (int) checksum.getValue(), linesStaged, linesInEpoch - linesStaged, awaited);
+            chunks,
+            (int) checksum.getValue(),
+            linesStaged,
+            linesInEpoch - linesStaged,
+            awaited,
+            packed);
     checksum.reset();
     bytesStaged += bytes;
     chunks = new ArrayList<>();

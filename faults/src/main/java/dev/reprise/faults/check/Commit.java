@@ -2,30 +2,34 @@ package dev.reprise.faults.check;
 
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.PublishedFile;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A committed epoch as the harness first saw it. */
 public record Commit(String pipeline, Epoch epoch, List<TaskSnapshot> snapshots) {
   /** A file that the commit promises to publish, and the staged object that it must equal. */
-  public record File(String output, String name, TaskSnapshot task, StoredObject staged) {}
+  public record File(String output, String name, StoredObject staged) {}
 
   public List<File> files() {
-    List<File> files = new ArrayList<>();
-    for (TaskSnapshot task : snapshots) {
-      for (int index = 0; index < task.staged().size(); index++) {
-        StagedPart part = task.staged().get(index);
-        String name = Layout.published(pipeline, epoch, task, index);
-        files.add(new File(part.output(), name, task, part.object()));
-      }
-    }
-    return files;
+    return PublishedFile.of(snapshots).stream()
+        .map(it -> new File(it.output(), it.name(pipeline, epoch) + ".jsonl", it.staged()))
+        .toList();
+  }
+
+  /** The file that has a part's lines. */
+  public File fileOf(StoredObject part) {
+    return files().stream()
+        .filter(it ->
+            it.staged.name().equals(part.name())
+                && it.staged.start() <= part.start()
+                && part.end() <= it.staged.end())
+        .findFirst()
+        .orElseThrow();
   }
 
   public List<StoredObject> runs() {
@@ -36,7 +40,10 @@ public record Commit(String pipeline, Epoch epoch, List<TaskSnapshot> snapshots)
   }
 
   public List<StoredObject> staged() {
-    return files().stream().map(File::staged).toList();
+    return snapshots.stream()
+        .flatMap(task -> task.staged().stream())
+        .map(StagedPart::object)
+        .toList();
   }
 
   /** The lines of input in this epoch and all before it. */

@@ -9,6 +9,7 @@ import dev.reprise.faults.rig.Cli;
 import dev.reprise.faults.rig.Wait;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -181,10 +182,16 @@ public final class ReplayCheck {
     // A capture may be listed before its output is out. If that never is, the read fails.
     Wait.until(PUBLISH_LIMIT, () -> watch.manifest().history().published() >= epoch.number());
     List<String> lines = new ArrayList<>();
-    for (Commit.File file :
-        requireNonNull(watch.manifest().commits().get(epoch.number())).files()) {
-      if (file.task().operator().equals(CHAIN) && tasks.test(file.task().index())) {
-        new String(watch.read(file), UTF_8).lines().forEach(lines::add);
+    Commit commit = requireNonNull(watch.manifest().commits().get(epoch.number()));
+    for (TaskSnapshot task : commit.snapshots()) {
+      if (task.operator().equals(CHAIN) && tasks.test(task.index())) {
+        for (StagedPart part : task.staged()) {
+          Commit.File file = commit.fileOf(part.object());
+          int from = (int) (part.object().start() - file.staged().start());
+          new String(watch.read(file), from, (int) part.object().length(), UTF_8)
+              .lines()
+              .forEach(lines::add);
+        }
       }
     }
     return lines;

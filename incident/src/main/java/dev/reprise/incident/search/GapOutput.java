@@ -143,8 +143,9 @@ final class GapOutput {
   }
 
   /**
-   * A line's id counts those before it on its route. Where that is in doubt, as an earlier part is
-   * gone or two routes lead to the folder, the line goes by its file and its number there.
+   * A line's id counts those before it on its route. Where that is in doubt, as the file is shared
+   * by several tasks, an earlier part is gone, or two routes lead to the folder, the line goes by
+   * its file and its number there.
    */
   private LongFunction<String> ids(Part part, List<Part> all) throws IOException {
     List<Part> earlier =

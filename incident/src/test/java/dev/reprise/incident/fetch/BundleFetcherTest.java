@@ -18,8 +18,10 @@ import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.state.Cell;
+import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.PublishedFile;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -197,15 +199,17 @@ class BundleFetcherTest {
   void aGapsLinesAreFoundWhereTheyWerePublished() throws Exception {
     List<Finder.Match> before = run.find("closing").stream().filter(it -> it.epoch() == 6).toList();
     var epoch = run.history.epoch(6).orElseThrow();
-    for (var task : run.manifest.snapshots(epoch)) {
-      for (int place = 0; place < task.staged().size(); place++) {
-        var part = task.staged().get(place);
-        Path folder = Files.createDirectories(dir.resolve(part.output()));
-        String name = Layout.published("bank", epoch, task, place);
-        Files.write(folder.resolve(name), run.store.read(part.object().name()));
-        run.store.delete(part.object().name());
-      }
+    List<PublishedFile> files = PublishedFile.of(run.manifest.snapshots(epoch));
+    for (PublishedFile file : files) {
+      Path folder = Files.createDirectories(dir.resolve(file.output()));
+      Files.write(
+          folder.resolve(file.name("bank", epoch) + ".jsonl"),
+          Checked.read(run.store, file.staged()));
     }
+    for (PublishedFile file : files) {
+      run.store.delete(file.staged().name());
+    }
+    assertThat(files).anyMatch(file -> file.parts().size() > 1);
     assertThat(before).isNotEmpty().allMatch(match -> match.status().equals("gap"));
     assertThat(run.find("closing")).containsAll(before);
   }

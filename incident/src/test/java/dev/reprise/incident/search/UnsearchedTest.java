@@ -11,12 +11,12 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Span;
 import dev.reprise.replay.describe.CsvTrees;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
-import dev.reprise.store.manifest.StagedPart;
-import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.PublishedFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,17 +54,14 @@ class UnsearchedTest {
 
   private static void publish(Recording run, long epoch) throws Exception {
     Epoch gap = run.history.epoch(epoch).orElseThrow();
-    for (TaskSnapshot task : run.manifest.snapshots(gap)) {
-      for (int place = 0; place < task.staged().size(); place++) {
-        StagedPart part = task.staged().get(place);
-        Compression as =
-            part.output().equals(Recording.COMPRESSED) ? Compression.ZSTD : Compression.NONE;
-        ByteBuffer file = as.apply(ByteBuffer.wrap(run.store.read(part.object().name())));
-        Files.write(
-            Files.createDirectories(run.dir.resolve(part.output()))
-                .resolve(Layout.published(Recording.NAME, gap, task, place) + as.extension()),
-            Arrays.copyOf(file.array(), file.limit()));
-      }
+    for (PublishedFile part : PublishedFile.of(run.manifest.snapshots(gap))) {
+      Compression as =
+          part.output().equals(Recording.COMPRESSED) ? Compression.ZSTD : Compression.NONE;
+      ByteBuffer file = as.apply(ByteBuffer.wrap(Checked.read(run.store, part.staged())));
+      Files.write(
+          Files.createDirectories(run.dir.resolve(part.output()))
+              .resolve(part.name(Recording.NAME, gap) + ".jsonl" + as.extension()),
+          Arrays.copyOf(file.array(), file.limit()));
     }
   }
 

@@ -13,8 +13,8 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.PublishedFile;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -56,11 +56,11 @@ public final class CommittedOutput implements AutoCloseable {
   /** All of an epoch's output, task by task and in order. */
   public List<Lines> all(Epoch epoch) throws IOException {
     List<Lines> all = new ArrayList<>();
-    for (TaskSnapshot task : archive.manifest().snapshots(epoch)) {
+    List<TaskSnapshot> snapshots = archive.manifest().snapshots(epoch);
+    List<PublishedFile> files = PublishedFile.of(snapshots);
+    for (TaskSnapshot task : snapshots) {
       Map<Integer, Long> before = new HashMap<>();
-      for (int number = 0; number < task.staged().size(); number++) {
-        int place = number;
-        StagedPart part = task.staged().get(place);
+      for (StagedPart part : task.staged()) {
         long firstLine = before.merge(part.route(), part.lines(), Long::sum) - part.lines();
         all.add(
             new Lines(
@@ -69,7 +69,7 @@ public final class CommittedOutput implements AutoCloseable {
                 part.route(),
                 part.output(),
                 firstLine,
-                buffer -> read(epoch, task, place, buffer)));
+                buffer -> read(epoch, part, files, buffer)));
       }
     }
     return all;
@@ -123,9 +123,8 @@ public final class CommittedOutput implements AutoCloseable {
     return found;
   }
 
-  private Bytes read(Epoch epoch, TaskSnapshot task, int place, ByteWriter buffer)
+  private Bytes read(Epoch epoch, StagedPart part, List<PublishedFile> files, ByteWriter buffer)
       throws IOException {
-    StagedPart part = task.staged().get(place);
     StoredObject object = part.object();
     try {
       return StagedOutput.read(archive.store(), object, buffer);
@@ -135,13 +134,18 @@ public final class CommittedOutput implements AutoCloseable {
         throw e;
       }
       OutputUrl to = OutputUrl.parse(url);
-      String name =
-          Layout.published(archive.pipeline(), epoch, task, place) + to.compression().extension();
-      return StagedOutput.readFile(
-          folder(to.url()),
-          new StoredObject(name, object.length(), object.crc32c()),
-          to.compression(),
-          buffer);
+      PublishedFile file =
+          files.stream().filter(it -> it.parts().contains(part)).findFirst().orElseThrow();
+      StoredObject whole = file.staged();
+      String name = file.name(archive.pipeline(), epoch) + ".jsonl" + to.compression().extension();
+      Bytes lines =
+          StagedOutput.readFile(
+              folder(to.url()),
+              new StoredObject(name, whole.length(), whole.crc32c()),
+              to.compression(),
+              buffer);
+      int from = lines.from() + (int) (object.start() - whole.start());
+      return new Bytes(lines.array(), from, (int) object.length());
     }
   }
 

@@ -78,7 +78,7 @@ final class StagedPieces implements RouteReader.Pieces {
   private static byte[] read(Store store, StoredObject object, long offset, int length)
       throws IOException {
     byte[] bytes = new byte[length];
-    if (store.read(object.name(), offset, ByteBuffer.wrap(bytes)) < length) {
+    if (store.read(object, offset, ByteBuffer.wrap(bytes)) < length) {
       throw new Damaged(object.name() + " is cut short");
     }
     return bytes;

@@ -30,7 +30,7 @@ public interface RunSource {
       public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
           throws IOException {
         try {
-          if (store.read(object.name(), offset, ByteBuffer.wrap(into, 0, length)) < length) {
+          if (store.read(object, offset, ByteBuffer.wrap(into, 0, length)) < length) {
             throw new Malformed("it ends before byte " + (offset + length));
           }
           return parser.apply(into);

@@ -2,6 +2,7 @@ package dev.reprise.store.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.store.Checked;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -107,7 +108,8 @@ public final class StoreCopy {
       objects.addAll(lastState);
       withState.add(history.lastEpoch());
     }
-    Parallel.forEach(Thread::startVirtualThread, List.copyOf(objects), this::copy);
+    var byName = objects.stream().collect(Collectors.groupingBy(StoredObject::name));
+    Parallel.forEach(Thread::startVirtualThread, List.copyOf(byName.values()), this::copy);
     objects.forEach(object -> present.remove(object.name()));
     Parallel.forEach(
         Thread::startVirtualThread,
@@ -119,7 +121,7 @@ public final class StoreCopy {
         history.lastEpoch(),
         history.published(),
         needs.captures().stream().filter(it -> it.status() == Epoch.Status.LISTED).count(),
-        objects.size(),
+        byName.size(),
         objects.stream().mapToLong(StoredObject::length).sum());
   }
 
@@ -170,13 +172,30 @@ public final class StoreCopy {
     target.put(SEALED);
   }
 
-  private void copy(StoredObject object) throws IOException {
+  /** Copies a whole object, or the pack that holds these pieces. */
+  private void copy(List<StoredObject> ofOneName) throws IOException {
+    StoredObject object = ofOneName.getFirst();
     room.acquireUninterruptibly();
     try {
-      target.copy(source, object, object.name());
+      if (object.isPiece()) {
+        target.put(object.name(), ByteBuffer.wrap(packOf(ofOneName)));
+      } else {
+        target.copy(source, object, object.name());
+      }
     } finally {
       room.release();
     }
+  }
+
+  /** A pack with these pieces, checked, and zeros in place of those that nothing needs. */
+  private byte[] packOf(List<StoredObject> pieces) throws IOException {
+    byte[] whole = source.read(pieces.getFirst().name());
+    byte[] needed = new byte[whole.length];
+    for (StoredObject piece : pieces) {
+      byte[] bytes = Checked.cut(piece, whole, 0);
+      System.arraycopy(bytes, 0, needed, (int) piece.start(), bytes.length);
+    }
+    return needed;
   }
 
   private void copyIfThere(String name) throws IOException {

@@ -93,7 +93,8 @@ public final class Layout {
   }
 
   /**
-   * The file in its output folder that a staged part becomes. A folder's names sort by epoch.
+   * A staged part's name, which its file has too unless that is {@linkplain PublishedFile shared}.
+   * A folder's names sort by epoch.
    *
    * @param part the part's place in {@code snapshot.staged()}
    */

@@ -5,7 +5,8 @@ import dev.reprise.store.StoredObject;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whole lines that a task wrote to {@code route}, which become one file of {@code output}.
+ * Whole lines that a task wrote to {@code route}, for {@code output}. In a folder they go to one
+ * {@link PublishedFile}.
  *
  * @param share the group that it is published in. The leader sets it in the commit; release 0.2.0
  *     did not
