@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,8 +49,13 @@ final class EpochDelivery {
    *
    * @param reachedSink false if the epochs had no records for it
    * @param batchInterval as {@link PartSink#batchInterval}
+   * @param tidyingMillis as {@link PartSink#tidyingMillis}
    */
-  record Delivered(Deliveries after, boolean reachedSink, @Nullable Duration batchInterval) {}
+  record Delivered(
+      Deliveries after,
+      boolean reachedSink,
+      @Nullable Duration batchInterval,
+      long tidyingMillis) {}
 
   private final Context context;
   private final Manifest manifest;
@@ -135,7 +141,7 @@ final class EpochDelivery {
               history.epochs().getFirst().number());
     }
     if (given.isEmpty()) {
-      return new Delivered(after, false, null);
+      return new Delivered(after, false, null, 0);
     }
 
     Epoch newest = history.epoch(given.getLast().epoch()).orElseThrow();
@@ -145,6 +151,7 @@ final class EpochDelivery {
     PublishingNodes publishers =
         context.errands.publishers(
             history.nodes(), places(history, history.version(last.attempt()), snapshots));
+    var tidying = new AtomicLong();
     sinks.use(
         history,
         target,
@@ -152,11 +159,12 @@ final class EpochDelivery {
           guard.checkPlace(history, target.to(), sink);
           if (sink.batchInterval() == null) {
             sink.publish(given.getFirst(), footprint, publishers);
+            tidying.set(sink.tidyingMillis());
           } else {
             sink.publishAll(given, footprint, publishers);
           }
         });
-    return new Delivered(after, true, batchInterval(history, target, sinks));
+    return new Delivered(after, true, batchInterval(history, target, sinks), tidying.get());
   }
 
   private static @Nullable Duration batchInterval(History history, Target target, OutputSinks sinks)

@@ -21,6 +21,7 @@ import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.ManifestWriter;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class Leader {
   private final String pipeline;
   private final Fence fence;
   private final Manifest manifest;
+  private final ManifestWriter changes;
   private final BlockingJob writer;
   private final Publisher publisher;
   private final LastCursors cursors;
@@ -95,6 +97,7 @@ public final class Leader {
     this.pipeline = pipeline;
     this.fence = fence;
     manifest = new Manifest(context.env.store(), pipeline, context.env.threads(), context.level);
+    changes = new ManifestWriter(manifest, fence);
     writer = new BlockingJob(context, "reach its manifest", this::step);
     guard = new RestoreGuard(context, pipeline, this::step);
     publisher = new Publisher(context, manifest, guard, this::step);
@@ -427,7 +430,7 @@ public final class Leader {
           if (makeRoom) {
             housekeeper.deleteReserve();
           }
-          return manifest.append(base, fence, draft.nowMillis(), draft.entries());
+          return changes.append(base, draft.nowMillis(), draft.entries());
         },
         appended -> {
           wroteAt = context.now();

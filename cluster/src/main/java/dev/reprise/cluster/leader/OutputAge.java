@@ -31,6 +31,8 @@ final class OutputAge {
     long inputAt = UNKNOWN;
     long barrierAt = UNKNOWN;
     long committedAt = UNKNOWN;
+
+    /** As if it had not queued behind the epoch before, which shorter epochs would only worsen. */
     long publishedAt = UNKNOWN;
 
     long delayMillis() {
@@ -80,7 +82,10 @@ final class OutputAge {
     }
     long out = publisher.publishedPromptly(history);
     if (published < out) {
-      epochs.subMap(published, false, out, true).values().forEach(it -> it.publishedAt = now);
+      long showing = publisher.showingMillis(history);
+      for (Timing each : epochs.subMap(published, false, out, true).values()) {
+        each.publishedAt = Math.min(now - showing, each.committedAt) + showing;
+      }
       published = out;
       epochs.headMap(out - RECENT_EPOCHS, true).clear();
       findSlowest();

@@ -45,6 +45,7 @@ final class OutputPublisher {
   private @Nullable Duration batchInterval;
 
   private long deliveredAt;
+  private long showingMillis;
 
   OutputPublisher(
       Context context, Manifest manifest, RestoreGuard guard, String output, Runnable wake) {
@@ -73,6 +74,11 @@ final class OutputPublisher {
     return job.running() && problem() == null && delay() == null;
   }
 
+  /** How long its last epoch took to become readable, once its turn had come. */
+  long showingMillis() {
+    return showingMillis;
+  }
+
   boolean takesBatches() {
     return batchInterval != null;
   }
@@ -96,10 +102,12 @@ final class OutputPublisher {
     tried = EpochDelivery.targets(history, trying);
     opened = true;
     OutputSinks open = sinks;
+    long begunAt = context.env.monotonicMillis();
     job.run(
         () -> delivery.run(history, epochs, before, farAhead, open),
         result -> {
           trying = null;
+          showingMillis = context.env.monotonicMillis() - begunAt - result.tidyingMillis();
           if (result.reachedSink()) {
             batchInterval = result.batchInterval();
             deliveredAt = context.now();

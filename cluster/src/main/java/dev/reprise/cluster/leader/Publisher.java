@@ -134,10 +134,23 @@ final class Publisher {
   /** The last epoch that is out in all the outputs that keep up. */
   long publishedPromptly(History history) {
     return outputs.values().stream()
-        .filter(it -> !it.takesBatches() && lag(history, it) <= EPOCHS_IN_FLIGHT)
+        .filter(it -> keepsUp(history, it))
         .mapToLong(it -> position(it.output))
         .min()
         .orElse(publishedAsDue(history));
+  }
+
+  /** The longest {@link OutputPublisher#showingMillis} of the outputs that keep up. */
+  long showingMillis(History history) {
+    return outputs.values().stream()
+        .filter(it -> keepsUp(history, it))
+        .mapToLong(OutputPublisher::showingMillis)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean keepsUp(History history, OutputPublisher each) {
+    return !each.takesBatches() && lag(history, each) <= EPOCHS_IN_FLIGHT;
   }
 
   /** The last epoch that is out in all the outputs but those that choose to wait. */

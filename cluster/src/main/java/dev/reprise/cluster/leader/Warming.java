@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,19 @@ final class Warming {
 
   private static final long LEAST_LISTING_MILLIS = 500;
 
+  /**
+   * Short epochs make small runs that are soon merged away, and each costs an heir a read. So an
+   * heir may lack this much for this long.
+   */
+  private static final long SMALL_LACK_BYTES = 16 << 20;
+
+  private static final long SMALL_LACK_MILLIS = 5_000;
+
   private static final class Keeper {
     Map<StoredObject, Run> runs = Map.of();
     long list;
     long sentAt;
+    long changedAt;
 
     /** The last list that was sent whole. Answers to earlier ones say nothing of it. */
     long wholeList;
@@ -50,6 +60,7 @@ final class Warming {
   private long lists;
   private long listedEpoch = -1;
   private long listAgainAt;
+  private boolean postponed;
 
   /** Runs that were written after this time of day are not added to any list. */
   long newestMillis = Long.MAX_VALUE;
@@ -81,7 +92,8 @@ final class Warming {
     long now = context.now();
     attempt = history.attempt();
     Map<Member, Map<StoredObject, Run>> wanted = null;
-    if (listedEpoch != history.lastEpoch() && now >= listAgainAt) {
+    if ((postponed || listedEpoch != history.lastEpoch()) && now >= listAgainAt) {
+      postponed = false;
       wanted = list(history, plan, keeperOf);
       wanted.keySet().forEach(node -> keepers.computeIfAbsent(node, _ -> new Keeper()));
       keepers.keySet().retainAll(wanted.keySet());
@@ -89,13 +101,30 @@ final class Warming {
     for (var each : keepers.entrySet()) {
       Keeper keeper = each.getValue();
       var runs = wanted == null ? keeper.runs : wanted.getOrDefault(each.getKey(), Map.of());
-      if (keeper.list == 0
-          || now - keeper.sentAt >= Warm.renewalMillis(purpose)
-          || (wanted != null && !runs.keySet().equals(keeper.runs.keySet()))) {
+      boolean changed = wanted != null && !runs.keySet().equals(keeper.runs.keySet());
+      if (changed && mayWait(keeper, runs.keySet())) {
+        postponed = true;
+        changed = false;
+        runs = keeper.runs;
+      } else if (changed) {
+        keeper.changedAt = now;
+      }
+      if (keeper.list == 0 || now - keeper.sentAt >= Warm.renewalMillis(purpose) || changed) {
         context.env.send(
             each.getKey(), news(keeper, runs, new Warm.Code(submission, plan), compiles));
       }
     }
+  }
+
+  private boolean mayWait(Keeper keeper, Set<StoredObject> wanted) {
+    return purpose == WarmRuns.Purpose.INHERITANCE
+        && !keeper.runs.isEmpty()
+        && context.now() - keeper.changedAt < SMALL_LACK_MILLIS
+        && wanted.stream()
+                .filter(it -> !keeper.runs.containsKey(it))
+                .mapToLong(StoredObject::length)
+                .sum()
+            < SMALL_LACK_BYTES;
   }
 
   private Map<Member, Map<StoredObject, Run>> list(

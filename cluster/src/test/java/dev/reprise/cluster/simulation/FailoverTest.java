@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each fault costs, in simulated time, while it lasts. */
 @Tag("slow")
@@ -218,13 +219,15 @@ class FailoverTest {
     assertThat(rig.status("p").gaps()).isEqualTo(gaps);
   }
 
-  @Test
-  void aLeaderPausedAcrossATrimDoesNotBelieveThatItCommitted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderPausedAcrossATrimDoesNotBelieveThatItCommitted(boolean nothingIsLeft) {
     var rig = new Rig(1, 3);
     Ledger ledger = rig.start("p", 3, new Retention(1_000, Long.MAX_VALUE));
     SimulatedNode leader = rig.leader("p");
     long epoch = ledger.history().lastEpoch();
     rig.timeUntil(() -> ledger.history().published() > epoch);
+    rig.time.run(100); // That change is followed by a read, which is not the call to pause at.
     rig.world.ambush =
         (host, name) -> {
           boolean aChange = name.matches(".*/changes/[0-9]{10}");
@@ -234,11 +237,16 @@ class FailoverTest {
           return aChange;
         };
     rig.time.run(90_000);
+    if (nothingIsLeft) {
+      rig.status(new Request.Cancel("p"));
+      rig.time.run(90_000);
+    }
     rig.except(leader).forEach(other -> rig.world.network.cut(other.member, leader.member));
     leader.resume();
     rig.time.run(20_000);
     // The ledger would have refused its output or its barrier.
-    assertThat(ledger.forgeries).isOne();
+    // Its successor's first change keeps its number taken for as long as any epoch is left.
+    assertThat(ledger.forgeries).isEqualTo(nothingIsLeft ? 1 : 0);
   }
 
   @Test

@@ -128,6 +128,9 @@ public final class OutputFolder {
   public interface Helpers {
     /** Returns the tickets of hidden copies of any of the files, by name. */
     Map<String, String> hide() throws IOException;
+
+    /** Says that the files are in view, and that only tidying is left. */
+    default void shown() {}
   }
 
   /** The folder belongs to a pipeline of the same name on another store. */
@@ -284,6 +287,7 @@ public final class OutputFolder {
     newest = newestMark(notes);
     if (newest.equals(mark) && !named.tickets().isEmpty()) {
       show(showing, mark, named, files, threads);
+      helpers.shown();
       // It tells other leaders where the copies went, and so must come before the witness goes.
       folder.put(mark, ByteBuffer.wrap(Json.bytes(named.spent())));
       if (hiding.isAPath()) { // If this leader was slow, that has made a deleted mark again.

@@ -25,6 +25,7 @@ public final class FolderSink implements PartSink {
   private final Executor threads;
   private @Nullable OutputFolder claimed;
   private boolean upToDate;
+  private long tidyingMillis;
 
   /**
    * The sink closes the folder.
@@ -98,6 +99,12 @@ public final class FolderSink implements PartSink {
       upToDate = true;
     }
     claimed().publish(commit, files, output::checkOwn, makers, threads);
+    tidyingMillis = makers.shownAt == null ? 0 : here.millis.getAsLong() - makers.shownAt;
+  }
+
+  @Override
+  public long tidyingMillis() {
+    return tidyingMillis;
   }
 
   @Override
@@ -113,12 +120,18 @@ public final class FolderSink implements PartSink {
   /** Each node hides the files of its own tasks. */
   private final class Makers implements OutputFolder.Helpers {
     final Map<Integer, List<PartFile>> files = new TreeMap<>();
+    @Nullable Long shownAt;
     private final long epoch;
     private final PublishingNodes publishers;
 
     Makers(long epoch, PublishingNodes publishers) {
       this.epoch = epoch;
       this.publishers = publishers;
+    }
+
+    @Override
+    public void shown() {
+      shownAt = here.millis.getAsLong();
     }
 
     @Override

@@ -49,7 +49,7 @@ public final class NodeOutputs implements AutoCloseable {
   final MarksUnderWay underWay = new MarksUnderWay();
   private final OpenSinks sinks;
   private final @Nullable Path disk;
-  private final LongSupplier millis;
+  final LongSupplier millis;
   private final Map<Destination, Semaphore> filesInHeap = new ConcurrentHashMap<>();
   private final Map<Key, EarlyCopy> copies = new LinkedHashMap<>();
 

@@ -26,6 +26,11 @@ public interface PartSink extends Closeable {
   void publish(CommittedParts output, Footprint commit, PublishingNodes publishers)
       throws IOException;
 
+  /** For how long the last call of {@link #publish} went on after its records could be read. */
+  default long tidyingMillis() {
+    return 0;
+  }
+
   /** Null unless it takes many epochs at once, and then as {@link BatchSink#interval}. */
   default @Nullable Duration batchInterval() {
     return null;

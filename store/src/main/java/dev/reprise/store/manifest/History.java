@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastHold the last change that made, changed or released a hold, or 0
  * @param lastRescale the last change that rescaled it, or 0
  * @param storedPedigree null in a summary of release 0.4.0 or earlier
+ * @param storedTakeovers the number of each leader's first change, but for change 1; null if none
+ *     is known
  */
 public record History(
     long change,
@@ -67,7 +69,8 @@ public record History(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cursorsOwed,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastHold,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastRescale,
-    @Nullable Pedigree storedPedigree) {
+    @Nullable Pedigree storedPedigree,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> storedTakeovers) {
 
   public History {
     epochs = EpochTable.from(epochs);
@@ -113,7 +116,13 @@ public record History(
           false,
           0,
           0,
+          null,
           null);
+
+  /** The changes that stand in the way of leaders that have been replaced, in order. */
+  List<Long> takeovers() {
+    return storedTakeovers == null ? List.of() : storedTakeovers;
+  }
 
   /**
    * This history with the next change.

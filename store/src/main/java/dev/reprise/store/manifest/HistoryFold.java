@@ -26,6 +26,7 @@ final class HistoryFold {
 
   private final List<Hold> holds;
   private final List<Crash> crashes;
+  private final List<Long> takeovers;
   private EpochTable epochs;
   private long change;
   private Fence fence;
@@ -55,6 +56,7 @@ final class HistoryFold {
     epochs = base.epochTable();
     holds = new ArrayList<>(base.holds());
     crashes = new ArrayList<>(base.crashes());
+    takeovers = new ArrayList<>(base.takeovers());
     change = base.change();
     fence = base.fence();
     state = base.state();
@@ -97,6 +99,9 @@ final class HistoryFold {
       long retention = versions.getLast().submission().retention().millis();
       setbacks = setbacks.without(time -> next.timeMillis() - time >= retention);
     }
+    if (change > 0 && !next.fence().equals(fence)) {
+      takeovers.add(next.number());
+    }
     change = next.number();
     fence = next.fence();
     return this;
@@ -135,7 +140,8 @@ final class HistoryFold {
         cursorsOwed,
         lastHold,
         lastRescale,
-        pedigree.equals(Pedigree.NONE) ? null : pedigree);
+        pedigree.equals(Pedigree.NONE) ? null : pedigree,
+        takeovers.isEmpty() ? null : List.copyOf(takeovers));
   }
 
   private void apply(Entry entry, long now) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Deleting a change frees its number, so a stalled leader could create it again and believe that
  * it had committed. The boundary is therefore raised before anything is deleted, and is checked
- * after each change is created or read. A listing that overlaps a later trim may show no boundary
- * at all, so that is believed only while the first changes are there. A trim deletes change 1
- * before any other, and can always do so, because no epoch commits in it.
+ * after changes are read, and after one is created unless {@link ManifestWriter} has other proof. A
+ * listing that overlaps a later trim may show no boundary at all, so that is believed only while
+ * the first changes are there. A trim deletes change 1 before any other, and can always do so,
+ * because no epoch commits in it.
  */
 public final class Manifest {
   /** The history after an append, which holds the entries only if they were {@code written}. */
@@ -176,25 +178,50 @@ public final class Manifest {
    */
   public Appended append(History base, Fence fence, long nowMillis, List<Entry> entries)
       throws IOException {
-    var change =
-        new Change(
-            base.change() + 1,
-            fence,
-            nowMillis,
-            entries.stream().map(it -> shortened(it, base)).toList());
-    History next = base.after(change);
-    long number = change.number();
-    if (!holds(base)) {
-      return new Appended(read(), false);
+    return new ManifestWriter(this, fence).append(base, nowMillis, entries);
+  }
+
+  /** The change that would follow {@code base}. */
+  static Change changeAfter(History base, Fence fence, long nowMillis, List<Entry> entries) {
+    return new Change(
+        base.change() + 1,
+        fence,
+        nowMillis,
+        entries.stream().map(it -> shortened(it, base)).toList());
+  }
+
+  /**
+   * Returns the first line of the change, which has its checksum, or null if its number is taken.
+   */
+  byte @Nullable [] create(Change change) throws IOException {
+    byte[] sealed = level.seal(change);
+    return store.create(changeName(change.number()), sealed)
+        ? Arrays.copyOf(sealed, VersionedJson.HEADER_BYTES)
+        : null;
+  }
+
+  /** Whether the change of that number is there, and has this first line. */
+  boolean stillHas(long number, byte[] header) throws IOException {
+    var found = ByteBuffer.allocate(header.length);
+    try {
+      store.read(changeName(number), 0, found);
+    } catch (NoSuchFileException _) {
+      return false;
     }
-    boolean created = store.create(changeName(number), level.seal(change));
-    if (created && boundary(base.change()) < number) {
-      return new Appended(next, true);
-    }
+    return Arrays.equals(found.array(), header);
+  }
+
+  void deleteChange(long number) throws IOException {
+    store.delete(changeName(number));
+  }
+
+  /** What the manifest holds in place of a change after {@code base} that does not count. */
+  Appended lost(History base, boolean created) throws IOException {
+    long number = base.change() + 1;
     History latest = refresh(base);
     // It may have re-created a trimmed change, and a pipeline at rest is trimmed no more.
-    if (created && changesUsed(latest).noneMatch(used -> used == number)) {
-      store.delete(changeName(number));
+    if (created && changesKept(latest).noneMatch(kept -> kept == number)) {
+      deleteChange(number);
     }
     return new Appended(latest, false);
   }
@@ -219,7 +246,7 @@ public final class Manifest {
   }
 
   /** A boundary that a listing missed is soon seen, as it is raised before any change goes. */
-  private boolean holds(History history) throws IOException {
+  boolean holds(History history) throws IOException {
     long last = history.change();
     if (last == 0 || hasChange(last)) {
       return true;
@@ -270,7 +297,7 @@ public final class Manifest {
     Marks now = marks();
     delete(now.names().stream().filter(name -> numberOf(name) < Math.max(summary, now.boundary())));
     List<String> unused = new ArrayList<>();
-    long[] used = changesUsed(latest).sorted().toArray();
+    long[] used = changesKept(latest).sorted().toArray();
     for (Store.Listed change : store.list(changes, "")) {
       long number = numberOf(change.name());
       if (number <= summary && Arrays.binarySearch(used, number) < 0) {
@@ -278,7 +305,15 @@ public final class Manifest {
       }
     }
     delete(unused.stream().filter(name -> numberOf(name) == 1));
-    delete(unused.stream().filter(name -> numberOf(name) != 1));
+    Set<Long> takeovers = Set.copyOf(latest.takeovers());
+    delete(
+        unused.stream().filter(name -> numberOf(name) != 1 && !takeovers.contains(numberOf(name))));
+    // Each goes only after the change before it: see ManifestWriter.
+    for (String name : unused) {
+      if (takeovers.contains(numberOf(name))) {
+        store.delete(name);
+      }
+    }
   }
 
   /** Makes this, which must be empty, a manifest that reads as a history of {@code source}'s. */
@@ -290,6 +325,12 @@ public final class Manifest {
         name -> store.put(name, ByteBuffer.wrap(source.store.read(name))));
     store.put(marks + BOUNDARY + Layout.number(history.change()));
     summarise(history);
+  }
+
+  private static LongStream changesKept(History history) {
+    boolean spent = history.ended() && history.epochs().isEmpty();
+    return LongStream.concat(
+        changesUsed(history), history.takeovers().stream().filter(_ -> !spent).mapToLong(it -> it));
   }
 
   private static LongStream changesUsed(History history) {
@@ -344,7 +385,7 @@ public final class Manifest {
   /**
    * At least the boundary that stood before this call. Changes up to {@code known} were written.
    */
-  private long boundary(long known) throws IOException {
+  long boundary(long known) throws IOException {
     long boundary = marks().boundary();
     if (boundary > 0 || known == 0 || firstChanges() >= Math.min(known, FIRST_CHANGES)) {
       return boundary;

@@ -31,7 +31,7 @@ public final class VersionedJson {
   /** These have a checksum of the JSON alone. */
   private static final List<String> UNCHECKED = READABLE.subList(0, 2);
 
-  private static final int HEADER_BYTES = FORMAT.length() + 9;
+  static final int HEADER_BYTES = FORMAT.length() + 9;
 
   private VersionedJson() {}
 

@@ -25,6 +25,8 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ManifestTest {
   private static final Fence FIRST = new Fence(1, 1);
@@ -148,9 +150,7 @@ class ManifestTest {
   @Test
   void aTrimmedNumberCanBeCreatedAgainButCountsForNothing() throws IOException {
     History stalled = history;
-    history = manifest.append(history, SECOND, 0, List.of(start(2))).history();
-    manifest.summarise(history);
-    manifest.trim(history.change(), history);
+    takeOverAndTrim();
 
     Manifest.Appended forged = manifest.append(stalled, FIRST, 0, List.of(commit(1, 1)));
 
@@ -158,6 +158,70 @@ class ManifestTest {
     assertThat(forged.written()).isFalse();
     forgeAndDie(stalled);
     assertThat(forged.history()).isEqualTo(manifest.refresh(stalled)).isEqualTo(history);
+  }
+
+  /**
+   * Has the first leader write one more change, as one does whose answer is lost. Then a second
+   * takes over, and trims all that it may.
+   */
+  private void takeOverAndTrim() throws IOException {
+    takeOver();
+    manifest.trim(history.change(), history);
+  }
+
+  private void takeOver() throws IOException {
+    append(new Entry.Cancelled());
+    history = manifest.append(history, SECOND, 0, List.of()).history();
+    manifest.summarise(history);
+  }
+
+  @Test
+  void aLeaderListsNothingAfterItsFirstChange() throws IOException {
+    List<String> calls = new ArrayList<>();
+    Store noting =
+        intercepted((method, _) -> {
+          calls.add(method.getName());
+          return null;
+        });
+    var writer = new ManifestWriter(new Manifest(noting, "p"), FIRST);
+    history = writer.append(history, 0, List.of(commit(1, 1))).history();
+    calls.clear();
+
+    assertThat(writer.append(history, 300, List.of(commit(1, 2))).written()).isTrue();
+
+    assertThat(calls).containsExactly("create", "read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "5000,false", "5000,true"})
+  void suchALeaderCommitsNothingOnceItsSuccessorHasTrimmed(long later, boolean ended)
+      throws IOException {
+    var writer = new ManifestWriter(manifest, FIRST);
+    History stalled = writer.append(history, 0, List.of()).history();
+    history =
+        manifest
+            .append(stalled, SECOND, 0, List.of(ended ? new Entry.Cancelled() : start(2)))
+            .history();
+    manifest.summarise(history);
+    manifest.trim(history.change(), history);
+    // A third leader that was stalled has made the first one's last number again.
+    store.put(
+        "pipelines/p/manifest/changes/" + Layout.number(stalled.change()),
+        ByteBuffer.wrap(VersionedJson.seal("another")));
+
+    assertThat(writer.append(stalled, later, List.of(commit(1, 1))))
+        .isEqualTo(new Manifest.Appended(history, false));
+  }
+
+  @Test
+  void suchALeaderTakesItsChangeBackFromAStoreThatHasBeenPutBack() throws IOException {
+    var writer = new ManifestWriter(manifest, FIRST);
+    History lost = writer.append(history, 0, List.of(commit(1, 1))).history();
+    store.delete("pipelines/p/manifest/changes/" + Layout.number(lost.change()));
+
+    assertThat(writer.append(lost, 0, List.of(commit(1, 2))))
+        .isEqualTo(new Manifest.Appended(history, false));
+    assertThat(store.list("", "")).hasSize(1);
   }
 
   /** Re-creates the change after {@code stalled}, and leaves it there. */
@@ -170,9 +234,7 @@ class ManifestTest {
   @Test
   void aListingThatMissesEveryBoundaryLetsNoTrimmedNumberCount() throws IOException {
     History stalled = history;
-    history = manifest.append(history, SECOND, 0, List.of(start(2))).history();
-    manifest.summarise(history);
-    manifest.trim(history.change(), history);
+    takeOverAndTrim();
     var misses = new AtomicInteger(1);
     var racing = new Manifest(missingMarks(misses), "p");
 
@@ -185,8 +247,7 @@ class ManifestTest {
   @Test
   void aTrimThatStopsHalfWayFreesNoNumberWhileTheFirstChangeIsThere() throws IOException {
     History stalled = history;
-    history = manifest.append(history, SECOND, 0, List.of(start(2))).history();
-    manifest.summarise(history);
+    takeOver();
     Store failing =
         intercepted((method, arguments) -> {
           if (method.getName().equals("delete") && arguments[0].toString().endsWith("0001")) {
