@@ -127,6 +127,10 @@ public final class Formats {
     if (isStagedAsJson(format) && unsigned(format, type) == null) {
       return asJson(format, type, rules);
     }
+    if (format instanceof Format.Converted<? super T, ?> converted
+        && (Format<?>) converted.value() instanceof Format.Json) {
+      return converting(converted, rules, toFile)::write;
+    }
     if (format instanceof Format.TableRows<? super T> rows) {
       return rowWriter(rows, type, writer(rows.value(), type, rules, toFile));
     }
@@ -144,6 +148,12 @@ public final class Formats {
       }
       TextLines.writeLine(bytes.array(), 0, bytes.size(), out);
     };
+  }
+
+  private static <T, V> LineWriter<T> converting(
+      Format.Converted<T, V> format, int rules, boolean toFile) {
+    LineWriter<V> values = writer(format.value(), format.valueType(), rules, toFile);
+    return (record, out) -> values.write(format.toValue().apply(record), out);
   }
 
   private static <T> LineWriter<T> rowWriter(

@@ -9,6 +9,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -35,6 +36,7 @@ final class Printers {
       case INT, LONG -> new Numbers(any);
       case DECIMAL -> new Amounts(any);
       case INSTANT -> new Instants(any);
+      case LOCAL_DATE_TIME -> new LocalTimes(any);
       case UUID -> new Uuids(any);
       case ENUM ->
           IntStream.range(0, shape.memberCount()).anyMatch(shape::isMarked)
@@ -108,6 +110,17 @@ final class Printers {
         out.size(
             JsonOutput.putInstant(
                 time.getEpochSecond(), time.getNano(), out.reserve(ROOM), out.size()));
+      } else {
+        any.print(value, out, scratch);
+      }
+    }
+  }
+
+  private record LocalTimes(Printer any) implements Printer {
+    @Override
+    public void print(@Nullable Object value, ByteWriter out, ByteWriter scratch) {
+      if (value instanceof LocalDateTime time) {
+        UsualTimes.write(time, out);
       } else {
         any.print(value, out, scratch);
       }

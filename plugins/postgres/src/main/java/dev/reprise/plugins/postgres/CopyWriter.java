@@ -7,6 +7,9 @@ import dev.reprise.api.connect.RowSchema;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -17,6 +20,7 @@ import org.postgresql.copy.CopyIn;
 /** One {@code COPY FROM STDIN}, in its text format. The server works while rows are still added. */
 final class CopyWriter implements AutoCloseable {
   private static final int SEND_BYTES = 32 << 10;
+  private static final int SCALAR_BYTES = 48;
 
   /** No UTF-8 has it, so the server refuses the row. */
   private static final byte INVALID = (byte) 0xFF;
@@ -53,7 +57,18 @@ final class CopyWriter implements AutoCloseable {
     List<RowSchema.Field> fields = fit.schema().columns();
     for (int i = 0; i < fields.size(); i++) {
       Object value = row.values().get(i);
-      add(value == null ? null : ValueText.of(value, fields.get(i).type(), fit.columns().get(i)));
+      // The commonest values go straight to the buffer.
+      if (value instanceof Long || value instanceof Integer) {
+        add(((Number) value).longValue());
+      } else if (value instanceof LocalDateTime time && time.getYear() > 0) {
+        add(time, false);
+      } else if (value instanceof Instant time && time.getEpochSecond() >= 0) {
+        add(
+            LocalDateTime.ofEpochSecond(time.getEpochSecond(), time.getNano(), ZoneOffset.UTC),
+            true);
+      } else {
+        add(value == null ? null : ValueText.of(value, fields.get(i).type(), fit.columns().get(i)));
+      }
     }
     if (fit.hasId()) {
       add(row.id());
@@ -86,6 +101,44 @@ final class CopyWriter implements AutoCloseable {
       }
     }
     buffer[size++] = '\t';
+  }
+
+  void add(long number) {
+    reserve(SCALAR_BYTES);
+    if (number < 0) {
+      buffer[size++] = '-';
+    }
+    addDigits(number, 1, '\t');
+  }
+
+  private void add(LocalDateTime time, boolean inUtc) {
+    reserve(SCALAR_BYTES);
+    addDigits(time.getYear(), 4, '-');
+    addDigits(time.getMonthValue(), 2, '-');
+    addDigits(time.getDayOfMonth(), 2, 'T');
+    addDigits(time.getHour(), 2, ':');
+    addDigits(time.getMinute(), 2, ':');
+    addDigits(time.getSecond(), 2, '.');
+    boolean millis = time.getNano() % 1_000_000 == 0;
+    addDigits(time.getNano() / (millis ? 1_000_000 : 1), millis ? 3 : 9, inUtc ? 'Z' : '\t');
+    if (inUtc) {
+      buffer[size++] = '\t';
+    }
+  }
+
+  /** Adds at least so many digits, with no sign, and then one more character. */
+  private void addDigits(long number, int least, char after) {
+    int count = 1;
+    for (long rest = number / 10; rest != 0; rest /= 10) {
+      count++;
+    }
+    int start = size;
+    size += Math.max(count, least);
+    long rest = number;
+    for (int at = size - 1; at >= start; at--, rest /= 10) {
+      buffer[at] = (byte) ('0' + Math.abs(rest % 10));
+    }
+    buffer[size++] = (byte) after;
   }
 
   private void addEscape(char letter) {

@@ -96,7 +96,7 @@ final class RowLoader {
     boolean deleted = row.change() == Row.Change.DELETE;
     deletes |= deleted;
     copy.add(row, fit);
-    copy.add(Integer.toString(turn++));
+    copy.add(turn++);
     copy.add(deleted ? "t" : "f");
   }
 

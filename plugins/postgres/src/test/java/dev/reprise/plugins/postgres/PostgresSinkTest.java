@@ -205,7 +205,7 @@ class PostgresSinkTest {
     server.sql("CREATE TABLE t (id int, name varchar(4) NOT NULL)");
     List<Person> people =
         List.of(
-            new Person(1, "Ann"),
+            new Person(-10, "Ann"),
             new Person(2, "a\0"),
             new Person(3, null),
             new Person(4, "Bob"),
@@ -218,7 +218,7 @@ class PostgresSinkTest {
     assertThat(server.sql("TABLE t; TABLE reprise_epochs")).isEmpty();
 
     publish(sink("t", "refused", "set-aside"), Format.json(), Person.class, people);
-    assertThat(server.sql("TABLE t")).containsExactly("1|Ann", "4|Bob");
+    assertThat(server.sql("TABLE t")).containsExactly("-10|Ann", "4|Bob");
     assertThat(server.sql("SELECT id, record FROM reprise_refused ORDER BY id"))
         .hasSize(5)
         .contains("e2.2|{\"id\":3,\"name\":null}");
