@@ -2,8 +2,8 @@ package dev.reprise.connect;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowFinder;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.effects.TableClient;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.table.StagedRows;
@@ -23,7 +23,7 @@ record LookupTable(RowFinder finder, StagedRows questions) implements TableClien
 
   @Override
   public List<String> find(byte[] question) throws IOException {
-    Row row;
+    TableRow row;
     synchronized (questions) {
       row = questions.read("", Message.of(question));
     }

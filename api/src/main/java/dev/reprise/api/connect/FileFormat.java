@@ -29,7 +29,7 @@ public interface FileFormat {
   interface Reader extends Closeable {
     RowSchema schema();
 
-    /** The next row's values, as in {@link Row#values}, or null after the last. */
+    /** The next row's values, as in {@link TableRow#values}, or null after the last. */
     @Nullable List<@Nullable Object> next() throws IOException;
   }
 

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds a table's rows for a lookup. Many threads use it at once, and may be interrupted. */
 public interface RowFinder extends Closeable {
   /**
-   * The rows that have these values, one for each of the question's columns, as in a {@link Row}.
+   * The rows that have these values, one for each of the question's columns, as in a {@link
+   * TableRow}.
    *
    * @return each as a line of JSON that has the answer's columns
    */

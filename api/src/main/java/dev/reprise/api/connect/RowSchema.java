@@ -3,8 +3,8 @@ package dev.reprise.api.connect;
 import java.util.List;
 
 /**
- * The columns of an output's {@link Row rows}, which are the fields of its records under their JSON
- * names.
+ * The columns of an output's {@link TableRow rows}, which are the fields of its records under their
+ * JSON names.
  *
  * @param key the columns by which a row replaces an earlier one. It is empty if rows are only added
  */

@@ -107,14 +107,14 @@ public interface Sink extends Closeable {
     }
 
     /** Gives the same records as {@link #readInto}, as rows of its {@link #schema}. */
-    default void readRows(Row.Receiver receiver) throws IOException {
+    default void readRows(TableRow.Receiver receiver) throws IOException {
       throw new IOException("the records of " + name() + " are not rows");
     }
 
     /**
      * The same, but it may save time by leaving out a row if the part has a later one of its key.
      */
-    default void readLastRows(Row.Receiver receiver) throws IOException {
+    default void readLastRows(TableRow.Receiver receiver) throws IOException {
       readRows(receiver);
     }
 

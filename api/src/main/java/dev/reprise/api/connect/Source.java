@@ -72,8 +72,8 @@ public interface Source extends Closeable {
     }
 
     /**
-     * A row, with a value for each column as in {@link Row#values}. The pipeline reads it as a JSON
-     * object, so its class may have any of the columns. The list may be used again afterwards.
+     * A row, with a value for each column as in {@link TableRow#values}. The pipeline reads it as a
+     * JSON object, so its class may have any of the columns. The list may be used again afterwards.
      */
     default void row(RowSchema schema, List<? extends @Nullable Object> values) {
       throw new UnsupportedOperationException("this receiver takes no rows");

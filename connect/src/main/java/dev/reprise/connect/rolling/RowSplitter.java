@@ -1,9 +1,9 @@
 package dev.reprise.connect.rolling;
 
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.api.connect.RowSchema.TypeName;
+import dev.reprise.api.connect.TableRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,11 +51,11 @@ final class RowSplitter {
     stored = new RowSchema(fields, List.of());
   }
 
-  List<@Nullable Object> partitionOf(Row row) {
+  List<@Nullable Object> partitionOf(TableRow row) {
     return Arrays.asList(values(row, partitionColumns, partitionColumns.length));
   }
 
-  List<@Nullable Object> storedOf(Row row) {
+  List<@Nullable Object> storedOf(TableRow row) {
     if (partitionColumns.length == 0 && !addsId) {
       return row.values();
     }
@@ -66,7 +66,7 @@ final class RowSplitter {
     return Arrays.asList(values);
   }
 
-  private static @Nullable Object[] values(Row row, int[] columns, int room) {
+  private static @Nullable Object[] values(TableRow row, int[] columns, int room) {
     @Nullable Object[] values = new Object[room];
     for (int i = 0; i < columns.length; i++) {
       values[i] = row.values().get(columns[i]);

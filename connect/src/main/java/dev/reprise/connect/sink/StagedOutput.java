@@ -1,8 +1,8 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.rolling.EncodedPart;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -139,7 +139,7 @@ public final class StagedOutput implements EncodedPart {
   }
 
   @Override
-  public void readRows(Row.Receiver receiver) throws IOException {
+  public void readRows(TableRow.Receiver receiver) throws IOException {
     if (rows == null) {
       EncodedPart.super.readRows(receiver);
     } else {
@@ -149,7 +149,7 @@ public final class StagedOutput implements EncodedPart {
   }
 
   @Override
-  public void readLastRows(Row.Receiver receiver) throws IOException {
+  public void readLastRows(TableRow.Receiver receiver) throws IOException {
     if (rows == null || rows.key().isEmpty() || part.interleaved() != null) {
       readRows(receiver);
       return;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.Message;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -77,21 +77,21 @@ public final class StagedRows {
     return schema;
   }
 
-  public Row read(String id, Message staged) {
+  public TableRow read(String id, Message staged) {
     byte[] value = staged.value();
     if (keyColumns.length == 0) {
-      return new Row(Row.Change.INSERT, id, null, read(all, requireNonNull(value)));
+      return new TableRow(TableRow.Change.INSERT, id, null, read(all, requireNonNull(value)));
     }
     byte[] key = requireNonNull(staged.key());
     if (value != null) {
-      return new Row(Row.Change.UPSERT, id, new String(key, UTF_8), read(all, value));
+      return new TableRow(TableRow.Change.UPSERT, id, new String(key, UTF_8), read(all, value));
     }
     @Nullable Object[] values = new Object[all.readers.size()];
     List<@Nullable Object> ofKey = read(keys, key);
     for (int i = 0; i < keyColumns.length; i++) {
       values[keyColumns[i]] = ofKey.get(i);
     }
-    return new Row(Row.Change.DELETE, id, new String(key, UTF_8), Arrays.asList(values));
+    return new TableRow(TableRow.Change.DELETE, id, new String(key, UTF_8), Arrays.asList(values));
   }
 
   private List<@Nullable Object> read(Columns columns, byte[] json) {

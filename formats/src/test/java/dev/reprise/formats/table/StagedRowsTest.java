@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.Message;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema.TypeName;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.record.MessageLines;
@@ -52,7 +52,7 @@ class StagedRowsTest {
           new Cash(5),
           "north");
 
-  private static Row staged(Format<? super Order> format) {
+  private static TableRow staged(Format<? super Order> format) {
     var line = new ByteWriter();
     Formats.writer(format, Order.class).write(ORDER, line);
     Message message = new MessageLines.Reader().read(new ByteReader(line.toArray())).message();
@@ -61,8 +61,8 @@ class StagedRowsTest {
 
   @Test
   void plainJsonIsARowToInsert() {
-    Row row = staged(Format.json());
-    assertThat(row.change()).isEqualTo(Row.Change.INSERT);
+    TableRow row = staged(Format.json());
+    assertThat(row.change()).isEqualTo(TableRow.Change.INSERT);
     assertThat(row.values())
         .containsExactly(
             ORDER.note,
@@ -89,11 +89,11 @@ class StagedRowsTest {
   @Test
   void aDeletionHasTheKeyOfItsUpsertAndNothingElse() {
     var keyed = Format.<Order>rows().key("the \"shop\"", "order_id");
-    Row upsert = staged(keyed);
-    Row deletion = staged(keyed.deletedIf(it -> it.size == Size.L));
-    assertThat(upsert.change()).isEqualTo(Row.Change.UPSERT);
+    TableRow upsert = staged(keyed);
+    TableRow deletion = staged(keyed.deletedIf(it -> it.size == Size.L));
+    assertThat(upsert.change()).isEqualTo(TableRow.Change.UPSERT);
     assertThat(upsert.values()).isEqualTo(staged(Format.json()).values());
-    assertThat(deletion.change()).isEqualTo(Row.Change.DELETE);
+    assertThat(deletion.change()).isEqualTo(TableRow.Change.DELETE);
     assertThat(deletion.key())
         .isEqualTo(upsert.key())
         .isEqualTo("{\"the \\\"shop\\\"\":\"north\",\"order_id\":7}");

@@ -3,10 +3,10 @@ package dev.reprise.junit.connectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.Message;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -36,8 +36,8 @@ final class KitEpoch {
 
   final long number;
   final Instant committed = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-  private final List<List<Row>> rows =
-      Stream.<List<Row>>generate(ArrayList::new).limit(TASKS).toList();
+  private final List<List<TableRow>> rows =
+      Stream.<List<TableRow>>generate(ArrayList::new).limit(TASKS).toList();
   private final RowSchema schema;
   private final Set<String> begun = ConcurrentHashMap.newKeySet();
   private final Map<String, NavigableMap<Long, String>> intents = new HashMap<>();
@@ -59,8 +59,10 @@ final class KitEpoch {
     boolean keyed = !schema.key().isEmpty();
     rows.get(task)
         .add(
-            new Row(
-                amount == null ? Row.Change.DELETE : keyed ? Row.Change.UPSERT : Row.Change.INSERT,
+            new TableRow(
+                amount == null
+                    ? TableRow.Change.DELETE
+                    : keyed ? TableRow.Change.UPSERT : TableRow.Change.INSERT,
                 "kit.%d.a1.e%d.r0.%d".formatted(task, number, rows.get(task).size()),
                 keyed ? "{\"item\":" + item + "}" : null,
                 Arrays.<@Nullable Object>asList(item, amount)));
@@ -105,8 +107,8 @@ final class KitEpoch {
     }
 
     @Override
-    public void readRows(Row.Receiver receiver) throws IOException {
-      for (Row row : rows.get(task)) {
+    public void readRows(TableRow.Receiver receiver) throws IOException {
+      for (TableRow row : rows.get(task)) {
         step.take();
         receiver.accept(row);
       }
@@ -123,7 +125,7 @@ final class KitEpoch {
             row.id(),
             new Message(
                 key == null ? null : key.getBytes(UTF_8),
-                row.change() == Row.Change.DELETE ? null : value.getBytes(UTF_8),
+                row.change() == TableRow.Change.DELETE ? null : value.getBytes(UTF_8),
                 List.of(),
                 Message.NO_TIMESTAMP));
       });

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.BatchSink.PublishedEpoch;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.junit.connectors.SinkKit.Item;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ class SinkKitTest {
     public void publishAll(@Nullable PublishedEpoch after, List<Output> outputs)
         throws IOException {
       PublishedEpoch before = last;
-      List<Row> rows = new ArrayList<>();
+      List<TableRow> rows = new ArrayList<>();
       for (Output output : outputs) {
         for (Part part : output.parts()) {
           part.readRows(
@@ -65,10 +65,10 @@ class SinkKitTest {
     }
   }
 
-  private void apply(Row row) {
+  private void apply(TableRow row) {
     long item = (Long) row.values().getFirst();
     table.removeIf(it -> row.key() != null && it.item() == item);
-    if (row.change() != Row.Change.DELETE) {
+    if (row.change() != TableRow.Change.DELETE) {
       table.add(new Item(item, (Long) row.values().getLast()));
     }
   }
@@ -94,7 +94,7 @@ class SinkKitTest {
     var has = new AtomicLong();
     Sink skipping =
         output -> {
-          List<Row> rows = new ArrayList<>();
+          List<TableRow> rows = new ArrayList<>();
           for (Sink.Part part : output.parts()) {
             part.readRows(rows::add);
           }

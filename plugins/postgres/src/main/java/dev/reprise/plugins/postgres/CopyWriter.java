@@ -2,8 +2,8 @@ package dev.reprise.plugins.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,12 +30,12 @@ final class CopyWriter implements AutoCloseable {
   private int size;
 
   interface Rows {
-    void readInto(Row.Receiver receiver) throws IOException;
+    void readInto(TableRow.Receiver receiver) throws IOException;
   }
 
   /** {@code target} is a table with its columns. It throws if the server refuses any row. */
   static void copy(
-      Connection connection, String target, Rows rows, BiConsumer<Row, CopyWriter> fields)
+      Connection connection, String target, Rows rows, BiConsumer<TableRow, CopyWriter> fields)
       throws SQLException, IOException {
     try (var writer = new CopyWriter(connection, target)) {
       rows.readInto(row -> {
@@ -53,7 +53,7 @@ final class CopyWriter implements AutoCloseable {
   }
 
   /** Adds a field for each of the columns. */
-  void add(Row row, ColumnFit fit) {
+  void add(TableRow row, ColumnFit fit) {
     List<RowSchema.Field> fields = fit.schema().columns();
     for (int i = 0; i < fields.size(); i++) {
       Object value = row.values().get(i);

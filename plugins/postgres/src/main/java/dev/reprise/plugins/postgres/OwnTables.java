@@ -3,9 +3,9 @@ package dev.reprise.plugins.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.BatchSink.PublishedEpoch;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
@@ -123,7 +123,8 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
         mark);
   }
 
-  void setAside(String publisher, Row row, RowSchema schema, String reason) throws SQLException {
+  void setAside(String publisher, TableRow row, RowSchema schema, String reason)
+      throws SQLException {
     Sql.update(
         connection,
         "INSERT INTO %s VALUES (?, ?, ?, ?, ?, ?)".formatted(table.beside(REFUSED)),

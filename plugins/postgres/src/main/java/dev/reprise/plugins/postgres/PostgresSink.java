@@ -2,9 +2,9 @@ package dev.reprise.plugins.postgres;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.BatchSink;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -129,7 +129,8 @@ final class PostgresSink implements BatchSink, Sink.Marks {
     });
   }
 
-  private void refuse(OwnTables own, String publisher, Row row, RowSchema schema, String reason)
+  private void refuse(
+      OwnTables own, String publisher, TableRow row, RowSchema schema, String reason)
       throws SQLException {
     if (!setsAside) {
       throw new SQLException(

@@ -1,7 +1,7 @@
 package dev.reprise.plugins.postgres;
 
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,13 +25,13 @@ final class RowBatches {
   private static final Set<String> CAUSED_BY_ROWS = Set.of("22", "23", "44", "54", "P0");
 
   interface Refusal {
-    void of(Row row, String reason) throws SQLException;
+    void of(TableRow row, String reason) throws SQLException;
   }
 
   private final Connection connection;
   private final RowLoader loader;
   private final Refusal refusal;
-  private final List<Row> held = new ArrayList<>();
+  private final List<TableRow> held = new ArrayList<>();
   private long heldBytes;
 
   RowBatches(Connection connection, RowLoader loader, Refusal refusal) throws SQLException {
@@ -123,10 +123,10 @@ final class RowBatches {
    * A row is refused only if it fails alone, after all before it, and not because a batch left out
    * a key's earlier values.
    */
-  private void loadByHalves(List<Row> rows) throws SQLException, IOException {
+  private void loadByHalves(List<TableRow> rows) throws SQLException, IOException {
     String reason =
         tryToLoad(receiver -> {
-          for (Row row : rows) {
+          for (TableRow row : rows) {
             receiver.accept(row);
           }
         });

@@ -2,7 +2,7 @@ package dev.reprise.plugins.postgres;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.io.IOException;
 import java.sql.Connection;
@@ -92,8 +92,8 @@ final class RowLoader {
     Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : upsert());
   }
 
-  private void stage(Row row, CopyWriter copy) {
-    boolean deleted = row.change() == Row.Change.DELETE;
+  private void stage(TableRow row, CopyWriter copy) {
+    boolean deleted = row.change() == TableRow.Change.DELETE;
     deletes |= deleted;
     copy.add(row, fit);
     copy.add(turn++);

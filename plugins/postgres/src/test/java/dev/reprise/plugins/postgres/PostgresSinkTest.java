@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.connect.Address;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.record.MessageLines;
@@ -118,7 +118,7 @@ class PostgresSinkTest {
           }
 
           @Override
-          public void readRows(Row.Receiver receiver) throws IOException {
+          public void readRows(TableRow.Receiver receiver) throws IOException {
             readInto((id, message) -> receiver.accept(staged.read(id, message)));
           }
         };

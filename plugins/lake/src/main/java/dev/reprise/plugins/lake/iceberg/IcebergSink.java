@@ -2,9 +2,9 @@ package dev.reprise.plugins.lake.iceberg;
 
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.RollingFiles;
-import dev.reprise.api.connect.Row;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -86,7 +86,7 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   }
 
   private interface MappedRows {
-    void accept(Row row, List<@Nullable Object> columns) throws IOException;
+    void accept(TableRow row, List<@Nullable Object> columns) throws IOException;
   }
 
   private void readMapped(Part part, BaseTable table, MappedRows into) throws IOException {

@@ -2,7 +2,7 @@ package dev.reprise.plugins.lake.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.api.connect.Row;
+import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,11 +45,11 @@ final class UpsertWriter {
   }
 
   /** {@code values} are the row's, as the table's columns. */
-  void write(Row row, List<@Nullable Object> values) throws IOException {
+  void write(TableRow row, List<@Nullable Object> values) throws IOException {
     List<@Nullable Object> asStored = keyOf(values);
     asStored.replaceAll(UpsertWriter::comparable);
     Change before =
-        last.put(asStored, new Change(row.id(), values, row.change() == Row.Change.DELETE));
+        last.put(asStored, new Change(row.id(), values, row.change() == TableRow.Change.DELETE));
     bytes += sizeOf(values) + (before == null ? 6 * OBJECT_BYTES : -sizeOf(before.values));
     if (bytes > mostBytes) {
       endSnapshot();

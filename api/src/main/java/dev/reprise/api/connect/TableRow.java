@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param values one for each column, of the class that its {@link RowSchema.TypeName} names. A
  *     deletion has only those of the key, and null for the others
  */
-public record Row(Change change, String id, @Nullable String key, List<@Nullable Object> values) {
+public record TableRow(
+    Change change, String id, @Nullable String key, List<@Nullable Object> values) {
   public enum Change {
     /** Adds a row to an output that has no key. */
     INSERT,
@@ -25,6 +26,6 @@ public record Row(Change change, String id, @Nullable String key, List<@Nullable
 
   @FunctionalInterface
   public interface Receiver {
-    void accept(Row row) throws IOException;
+    void accept(TableRow row) throws IOException;
   }
 }
