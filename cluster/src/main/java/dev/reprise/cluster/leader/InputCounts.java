@@ -34,6 +34,8 @@ final class InputCounts {
     }
     read = before + sources.stream().mapToLong(TaskWork::events).sum();
     long backlog = sources.stream().mapToLong(it -> Objects.requireNonNull(it.backlog())).sum();
+    // A backlog is counted a moment before the events, so an earlier total may be too high.
+    counts.replaceAll(it -> new Count(it.atMillis, Math.min(it.arrived, read + backlog)));
     counts.add(new Count(now, read + backlog));
     while (counts.size() > 2
         && counts.getFirst().arrived <= read

@@ -155,7 +155,7 @@ final class ScalePolicy {
     int most = Math.min(bounds.most(), work.plan().mostParallelism());
     int least = Math.min(bounds.least(), most);
     double pressure = Math.max(busiestNode(work), busiestOperator(work));
-    boolean behind = now > keptUpAt;
+    boolean behind = now - keptUpAt >= BEHIND_MILLIS; // Any pause makes a source say so briefly.
     boolean strained = pressure > TARGET && pressure * demand > STRAINED;
     easyAt = strained ? easyAt : now;
     if (width < least || width > most) {
