@@ -124,7 +124,7 @@ public interface Environment {
     void close();
   }
 
-  /** Has a pipeline's code compiled in the background. Null if it is running here already. */
+  /** Has a pipeline's code compiled in the background. Null if that is needless or too costly. */
   @Nullable Compiling compile(Submission submission, Plan plan);
 
   /** Equal for nodes that take turns on the same cores of one machine. */

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * compiled too.
  */
 public final class Rehearsal {
+  /** About how many it keeps busy, the compiler's included. */
+  public static final int CORES = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final long SAMPLE_BYTES =
       Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 64);

@@ -93,6 +93,13 @@ public final class Worker implements AutoCloseable {
     return tasks;
   }
 
+  /** Whether other work could take so many cores without delaying any task. */
+  public boolean canSpare(int cores) {
+    double busy =
+        running.stream().flatMap(it -> it.gauges().stream()).mapToDouble(OperatorGauge::busy).sum();
+    return running.isEmpty() || Carriers.CORES - busy >= cores;
+  }
+
   /** Whether tasks of this pipeline are running this jar here. */
   public boolean runs(Submission submission) {
     return running.stream()

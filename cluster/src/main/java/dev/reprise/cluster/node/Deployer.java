@@ -119,7 +119,7 @@ final class Deployer {
 
   /** As {@link Environment#compile}. */
   Environment.@Nullable Compiling compile(Submission submission, Plan plan) {
-    return worker.runs(submission) ? null : rehearsals.order(submission, plan);
+    return worker.runs(submission) || !worker.canSpare(Rehearsal.CORES) ? null : rehearsals.order(submission, plan);
   }
 
   void close() {
