@@ -72,6 +72,9 @@ final class Attempt {
   /** Above this load, each second for which live input waits takes long to work off. */
   private static final double PRESSED_LOAD = 0.3;
 
+  /** Any attempt looks pressed for its first seconds, while its code is compiled. */
+  private static final long LONG_PRESSED_MILLIS = 12_000;
+
   /** How long an epoch lasts if an input waits for its commit. */
   private static final long HURRIED_EPOCH_MILLIS = 250;
 
@@ -116,6 +119,10 @@ final class Attempt {
 
   private boolean hurried;
   private boolean pressed;
+
+  /** Rises with the time while it is pressed, and falls while it is not. */
+  private long pressedMillis;
+
   private boolean overloaded;
   private long stopBy = Long.MAX_VALUE;
 
@@ -234,9 +241,9 @@ final class Attempt {
     return OperatorGauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
   }
 
-  /** Whether live input keeps it so busy that any stall takes long to work off. */
-  boolean isPressed() {
-    return pressed;
+  /** Whether live input has long kept it so busy that any stall takes long to work off. */
+  boolean isLongPressed() {
+    return pressedMillis >= LONG_PRESSED_MILLIS;
   }
 
   List<Member> members() {
@@ -418,8 +425,10 @@ final class Attempt {
         phase == Phase.RUNNING ? load * (now - weighedAt) : 0,
         gauges(),
         context.env.monotonicMillis());
-    weighedAt = now;
     pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
+    long passed = now - weighedAt;
+    pressedMillis = Math.clamp(pressedMillis + (pressed ? passed : -passed), 0, 2 * LONG_PRESSED_MILLIS);
+    weighedAt = now;
     Member stopped = pressed ? liveness.stopped() : null;
     if (stopped != null && phase != Phase.OVER) {
       context.placement.setAside(stopped, now);

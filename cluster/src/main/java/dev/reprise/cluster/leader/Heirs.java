@@ -81,7 +81,7 @@ final class Heirs {
           history,
           version.plan(),
           version.submission(),
-          attempt.isPressed(),
+          attempt.isLongPressed(),
           task -> context.placement.fit(pipeline, seats.heir(task), now));
     }
   }

@@ -69,7 +69,7 @@ final class Preparation {
           history,
           next.plan,
           next.submission,
-          attempt.isPressed(),
+          attempt.isLongPressed(),
           task -> seating.nodes().get(seating.places().get(task.id())));
     }
   }

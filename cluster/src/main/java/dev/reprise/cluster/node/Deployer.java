@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.runtime.Rehearsal;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.net.Exchange;
