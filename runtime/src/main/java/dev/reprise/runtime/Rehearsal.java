@@ -12,7 +12,6 @@ import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -95,8 +94,8 @@ public final class Rehearsal {
    *
    * @param engineIsCold whether to go on even once the classes can't be kept
    */
-  public long run(Store captures, boolean engineIsCold) throws IOException, InterruptedException {
-    History history = new Manifest(captures, submission.name()).read();
+  public long run(Store captures, History history, boolean engineIsCold)
+      throws IOException, InterruptedException {
     for (String source : submission.inputs().keySet()) {
       long share = SAMPLE_BYTES / submission.inputs().size();
       samples.put(source, CapturedInput.of(captures, history, source, share));

@@ -427,7 +427,8 @@ final class Attempt {
         context.env.monotonicMillis());
     pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
     long passed = now - weighedAt;
-    pressedMillis = Math.clamp(pressedMillis + (pressed ? passed : -passed), 0, 2 * LONG_PRESSED_MILLIS);
+    pressedMillis =
+        Math.clamp(pressedMillis + (pressed ? passed : -passed), 0, 2 * LONG_PRESSED_MILLIS);
     weighedAt = now;
     Member stopped = pressed ? liveness.stopped() : null;
     if (stopped != null && phase != Phase.OVER) {

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.runtime.Rehearsal;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.net.Exchange;
@@ -10,6 +9,7 @@ import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.LocalTasks;
 import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.runtime.Rehearsal;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.Worker;
@@ -34,6 +34,8 @@ final class Deployer {
   /** Long enough for a new leader to take over. */
   private static final long KEPT_MILLIS = 8_000;
 
+  private static final long LEAST_REHEARSED_RATE = 200_000;
+
   private final Worker worker;
   private final JarCache jars;
   private final KeptCode code;
@@ -52,7 +54,9 @@ final class Deployer {
     this.worker = worker;
     this.jars = jars;
     this.code = new KeptCode(background, STOP_MILLIS, KEPT_MILLIS);
-    this.rehearsals = new Rehearsals(store, jars, folder.rehearsals(), background, code::discard);
+    this.rehearsals =
+        new Rehearsals(
+            store, jars, folder.rehearsals(), background, code::discard, LEAST_REHEARSED_RATE);
     this.footprints = footprints;
     this.transport = transport;
   }
@@ -120,7 +124,9 @@ final class Deployer {
 
   /** As {@link Environment#compile}. */
   Environment.@Nullable Compiling compile(Submission submission, Plan plan) {
-    return worker.runs(submission) || !worker.canSpare(Rehearsal.CORES) ? null : rehearsals.order(submission, plan);
+    return worker.runs(submission) || !worker.canSpare(Rehearsal.CORES)
+        ? null
+        : rehearsals.order(submission, plan);
   }
 
   void close() {

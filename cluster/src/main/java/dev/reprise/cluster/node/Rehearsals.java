@@ -8,6 +8,9 @@ import dev.reprise.protocol.Environment;
 import dev.reprise.runtime.Rehearsal;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
@@ -27,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class Rehearsals {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsals.class);
   private static final long TURN_MILLIS = 60_000;
+  private static final int RECENT_EPOCHS = 4;
 
   private record Key(String pipeline, StoredObject jar) {}
 
@@ -62,14 +66,25 @@ final class Rehearsals {
   private final Store store;
   private final JarCache jars;
   private final Path folder;
+  private final long leastRate;
   private final Executor background;
   private final Consumer<LoanedCode> discard;
   private final Map<Key, Ordered> ordered = new HashMap<>();
   private final Semaphore turn = new Semaphore(1, true);
   private volatile boolean engineIsCold = true;
 
+  /**
+   * A pipeline that handles under {@code leastRate} events a second is not rehearsed. If it looks
+   * busy, it is probably waiting for a core or a server, which compiling would not mend.
+   */
   Rehearsals(
-      Store store, JarCache jars, Path folder, Executor background, Consumer<LoanedCode> discard) {
+      Store store,
+      JarCache jars,
+      Path folder,
+      Executor background,
+      Consumer<LoanedCode> discard,
+      long leastRate) {
+    this.leastRate = leastRate;
     this.store = store;
     this.jars = jars;
     this.folder = folder;
@@ -120,15 +135,24 @@ final class Rehearsals {
     }
   }
 
+  private boolean isFast(Epoch epoch) {
+    long millis = epoch.commitMillis() - epoch.startMillis();
+    return 1_000 * epoch.sizes().events() >= leastRate * Math.max(1, millis);
+  }
+
   private void run(Ordered order, Submission submission, Plan plan)
       throws IOException, InterruptedException {
+    History history = new Manifest(store, submission.name()).read();
+    if (history.epochs().reversed().stream().limit(RECENT_EPOCHS).noneMatch(this::isFast)) {
+      return;
+    }
     var loan = new LoanedCode(jars, submission.code(), PipelineCode::confinedOnNode);
     boolean kept = false;
     try {
       Path scratch = folder.resolve(UUID.randomUUID().toString());
       long events =
           new Rehearsal(loan.code, submission, plan, scratch, () -> order.wanted)
-              .run(store, engineIsCold);
+              .run(store, history, engineIsCold);
       LOG.info("Rehearsed {} on {} events", submission.name(), events);
       if (events > 0 && loan.code.isAsNew()) {
         loan.code.endConfinement();

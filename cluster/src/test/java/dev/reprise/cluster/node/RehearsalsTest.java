@@ -52,7 +52,7 @@ class RehearsalsTest {
 
       var jars = new JarCache(cluster.store, dir.resolve("jars"));
       Path scratch = dir.resolve("scratch");
-      var rehearsals = new Rehearsals(cluster.store, jars, scratch, Runnable::run, _ -> {});
+      var rehearsals = new Rehearsals(cluster.store, jars, scratch, Runnable::run, _ -> {}, 0);
       try (var order = rehearsals.order(submission, manifest.read().version().plan())) {
         assertThat(order.isDone()).isTrue();
         assertThat(scratch).isEmptyDirectory();
