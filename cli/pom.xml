@@ -52,6 +52,11 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <groupId>org.yaml</groupId>
+      <artifactId>snakeyaml</artifactId>
+      <version>2.7</version>
+    </dependency>
+    <dependency>
       <!-- For Avro files that were compressed with it. Only nodes open those. -->
       <groupId>org.tukaani</groupId>
       <artifactId>xz</artifactId>

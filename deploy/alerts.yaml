@@ -10,6 +10,7 @@ groups:
       - alert: RepriseNotCommitting
         expr: >
           time() - reprise_last_commit_timestamp_seconds > 3 * reprise_epoch_interval_seconds + 60
+          and time() - reprise_started_timestamp_seconds > 3 * reprise_epoch_interval_seconds + 60
           and on (pipeline) reprise_pipeline_state{state=~"starting|running|restarting|ending"}
         labels: {severity: page}
         annotations:
@@ -20,16 +21,34 @@ groups:
         annotations:
           summary: "{{ $labels.pipeline }} can't run. Run reprise status {{ $labels.pipeline }}."
       - alert: RepriseCrashLoop
-        expr: increase(reprise_attempts_total[5m]) > 5
+        expr: increase(reprise_failed_attempts_total[5m]) > 5
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.pipeline }} keeps restarting. Run reprise fetch {{ $labels.pipeline }} --crash."
+          summary: "{{ $labels.pipeline }} keeps failing. Run reprise status {{ $labels.pipeline }}."
       - alert: RepriseOutputStuck
         expr: reprise_unpublished_epochs > 3 and reprise_output_age_seconds > reprise_epoch_interval_seconds
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.pipeline }} can't publish its output."
+      - alert: RepriseOutputStale
+        # A pipeline that is catching up, as after a planned stop, does not page.
+        expr: >
+          reprise_output_age_seconds > 3 * reprise_epoch_interval_seconds + 300
+          and deriv(reprise_output_age_seconds[5m]) >= 0
+          and time() - reprise_started_timestamp_seconds > 1800
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The output of {{ $labels.pipeline }} is minutes old, and is getting no fresher. Run reprise status {{ $labels.pipeline }}."
+      - alert: RepriseWatermarkStalled
+        expr: >
+          changes(reprise_operator_watermark_timestamp_seconds[10m]) == 0
+          and increase(reprise_operator_events_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.operator }} in {{ $labels.pipeline }} gets records, but its watermark stands still, so no window closes. The console shows what holds it."
       - alert: RepriseLagging
         expr: reprise_behind_for_seconds > 600
         labels: {severity: ticket}

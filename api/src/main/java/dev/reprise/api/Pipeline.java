@@ -35,4 +35,12 @@ public interface Pipeline {
 
   /** Values that replay, as do those of {@code new Random()} where {@link #clock} says. */
   RandomGenerator random();
+
+  /**
+   * Declares a counter. Each operator that adds to it has its own count, which a restart resets.
+   */
+  Counter counter(String name);
+
+  /** Declares a gauge. */
+  Gauge gauge(String name);
 }

@@ -11,6 +11,7 @@ import dev.reprise.cli.incident.StateCommand;
 import dev.reprise.cli.incident.TraceCommand;
 import dev.reprise.cli.incident.TryCommand;
 import dev.reprise.cli.operate.AnswerCommand;
+import dev.reprise.cli.operate.ApplyCommand;
 import dev.reprise.cli.operate.BackupCommand;
 import dev.reprise.cli.operate.CancelCommand;
 import dev.reprise.cli.operate.CheckCommand;
@@ -81,6 +82,7 @@ public final class Reprise {
           CheckCommand.class,
           SqlCommand.class,
           SubmitCommand.class,
+          ApplyCommand.class,
           StatusCommand.class,
           ConsoleCommand.class,
           WaitCommand.class,

@@ -108,7 +108,8 @@ class ConsoleIT {
       assertThat(browser.getCurrentUrl()).doesNotContain("token");
       browser.get(browser.findElement(By.linkText("eta")).getDomProperty("href"));
       assertThat(browser.getPageSource())
-          .contains("held by a.jsonl", "held by track", "back-pressured", "epoch listed");
+          .contains(
+              "held by a.jsonl", "held by track", "back-pressured", "epoch listed", "<polyline");
 
       browser.findElement(By.linkText("A key's history")).click();
       browser.findElement(By.name("key")).sendKeys(PARCEL + "\n");
@@ -120,11 +121,13 @@ class ConsoleIT {
       browser.findElement(By.name("match")).sendKeys(PARCEL + "\n");
       assertThat(browser.findElement(By.cssSelector("td code")).getText()).contains(PARCEL);
       assertThat(browser.getPageSource()).doesNotContain("<script>alert(1)</script>&é");
+      String bundle =
+          "eta-" + browser.findElement(By.linkText("Bundle")).getDomAttribute("title") + ".bundle";
       browser.findElement(By.linkText("Bundle")).click();
-      while (!Files.exists(dir.resolve("eta.bundle"))) {
+      while (!Files.exists(dir.resolve(bundle))) {
         Thread.sleep(50);
       }
-      assertThat(shell.ok("replay", "eta.bundle", "--print").out()).contains(PARCEL);
+      assertThat(shell.ok("replay", bundle, "--print").out()).contains(PARCEL);
     } finally {
       browser.quit();
     }
@@ -175,6 +178,14 @@ class ConsoleIT {
       assertThat(page(path, "teatime").body())
           .contains("value=\"typed\"", "value=\"teatime\"", "class=\"alarm\"");
     }
+  }
+
+  @Test
+  void aLongKeyCanBeAskedForAndATimeOutsideTheRunIsPointedOut() throws Exception {
+    assertThat(page("/key?name=eta&key=", "語".repeat(8_000)).body())
+        .contains("No event has this key");
+    assertThat(page("/key?name=eta&at=2001-01-01+06:55+utc&key=", PARCEL).body())
+        .contains("There is no epoch at 2001-01-01T06:55:00Z", "event time 1970");
   }
 
   @Test

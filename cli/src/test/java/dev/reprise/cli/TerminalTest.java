@@ -8,13 +8,17 @@ import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Json;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Setbacks;
+import dev.reprise.store.manifest.Submission;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.slf4j.LoggerFactory;
@@ -72,7 +76,16 @@ class TerminalTest {
             Setbacks.NONE,
             FORGERY,
             crash,
-            null);
+            null,
+            new Submission(
+                    "p",
+                    new StoredObject("jar", 0, 0),
+                    Map.of("key", FORGERY),
+                    Map.of("in", FORGERY),
+                    Map.of(),
+                    1,
+                    List.of())
+                .withFile(new CodeFile(FORGERY, "")));
     assertHarmless(new FormatOption().of(status));
     assertHarmless(logOf(() -> Terminal.note(WaitCommand.problem(status))));
   }

@@ -33,11 +33,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -132,10 +129,17 @@ public final class ClusterClient implements AutoCloseable {
           .refuseMisspelt(job.parameters().keySet());
     }
     FolderCheck.checkPlaces(job, store);
+    History earlier = new Manifest(store, job.name()).read();
+    if (earlier.state() != History.State.ABSENT
+        && earlier.obstacleToForgetting(System.currentTimeMillis()) == null) {
+      forget(earlier);
+    }
+    // A stalled leader of an earlier pipeline of this name may yet delete the jars that it knew.
+    String suffix = earlier.change() == 0 ? "" : "-" + UUID.randomUUID();
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
-    Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of(), true, Set.of());
+    Plan plan = plan(job, parallelism, () -> storeJar(job, suffix), Map.of(), true, Set.of());
     if (!ZoneHistory.zonesOf(plan).isEmpty()) {
-      new ZoneSurvey(storeJar(job, ""), job.parameters()).check(this, plan, Map.of());
+      new ZoneSurvey(storeJar(job, suffix), job.parameters()).check(this, plan, Map.of());
     }
     List<String> captured = captured(job, plan);
     // A name that is taken is the leader's to refuse.
@@ -143,7 +147,9 @@ public final class ClusterClient implements AutoCloseable {
       FolderCheck.claim(job, store, _ -> true);
     }
     Submission submission =
-        submission(job, storeJar(job, ""), captured, Map.of(), StoreIdentity.fresh(), job.name());
+        submission(
+                job, storeJar(job, suffix), captured, Map.of(), StoreIdentity.fresh(), job.name())
+            .withFile(job.file());
     return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
   }
 
@@ -340,6 +346,13 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Status(name));
   }
 
+  /** How the pipeline has fared lately, oldest first. */
+  public List<Reply.Trend.Point> trend(String name) throws IOException {
+    return router.ask(new Request.Trend(name)) instanceof Reply.Trend(var points)
+        ? points
+        : List.of();
+  }
+
   /** Stops the pipeline, and returns once its committed output is published or can't be. */
   public PipelineStatus cancel(String name) throws IOException {
     return ask(new Request.Cancel(name));
@@ -397,6 +410,23 @@ public final class ClusterClient implements AutoCloseable {
     Job.checkName(name);
     deleteLeftovers(name);
     return ask(purging(store, name, from, to));
+  }
+
+  /**
+   * Deletes the last state and the code of a pipeline that has ended and has no captures, and frees
+   * its name.
+   */
+  public void forget(String name) throws IOException {
+    forget(history(name));
+  }
+
+  private void forget(History history) throws IOException {
+    OutputPlaces.of(store, history).refuseIfSharedWithARunningRelative(store);
+    var request =
+        new Request.Forget(history.version().submission().name(), history.version().request());
+    if (router.ask(request) instanceof Reply.Refused(String why)) {
+      throw new IllegalArgumentException(why);
+    }
   }
 
   static Request.Purge purging(Store store, String name, Instant from, Instant to)
@@ -544,7 +574,8 @@ public final class ClusterClient implements AutoCloseable {
   StoredObject storeJar(Job job, String suffix) throws IOException {
     byte[] jar = Files.readAllBytes(job.jar());
     StoredObject code =
-        Checked.describe(Layout.code(job.name(), sha256(jar) + suffix), ByteBuffer.wrap(jar));
+        Checked.describe(
+            Layout.code(job.name(), CodeFiles.sha256(jar) + suffix), ByteBuffer.wrap(jar));
     nodes(); // Nothing is stored unless a cluster is up.
     if (store.list(code.name(), "").stream().noneMatch(it -> it.name().equals(code.name()))) {
       store.put(code.name(), ByteBuffer.wrap(jar));
@@ -571,14 +602,6 @@ public final class ClusterClient implements AutoCloseable {
     if (Files.size(jar) > MAX_JAR_BYTES) {
       throw new IllegalArgumentException(
           jar + " is larger than the limit of " + (MAX_JAR_BYTES >> 20) + " MiB");
-    }
-  }
-
-  private static String sha256(byte[] bytes) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
     }
   }
 

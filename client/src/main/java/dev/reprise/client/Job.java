@@ -1,7 +1,9 @@
 package dev.reprise.client;
 
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param parallelism the tasks of each operator, or 0 to suit the cluster
  * @param capture the operators to record, or {@link #EVERY_OPERATOR}. Null is the same
  * @param freshness how old output may be when it is published. It counts only if epochs end by work
+ * @param script what the jar was compiled from, if it was
  */
 public record Job(
     String name,
@@ -27,7 +30,8 @@ public record Job(
     Duration epoch,
     @Nullable List<String> capture,
     Retention retention,
-    Duration freshness) {
+    Duration freshness,
+    @Nullable CodeFile script) {
 
   public static final List<String> EVERY_OPERATOR = List.of("*");
 
@@ -54,6 +58,32 @@ public record Job(
     }
     inputs = Urls.forNodes("input", inputs);
     outputs = Urls.forNodes("output", outputs);
+  }
+
+  /** A job that has no script. */
+  public Job(
+      String name,
+      Path jar,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      int parallelism,
+      Duration epoch,
+      @Nullable List<String> capture,
+      Retention retention,
+      Duration freshness) {
+    this(
+        name,
+        jar,
+        parameters,
+        inputs,
+        outputs,
+        parallelism,
+        epoch,
+        capture,
+        retention,
+        freshness,
+        null);
   }
 
   /** A job with the default freshness. */
@@ -91,6 +121,10 @@ public record Job(
       Duration epoch,
       @Nullable List<String> capture) {
     this(name, jar, parameters, inputs, outputs, parallelism, epoch, capture, Retention.DEFAULT);
+  }
+
+  CodeFile file() throws IOException {
+    return script != null ? script : CodeFiles.ofJar(jar);
   }
 
   static void checkName(String name) {

@@ -170,4 +170,28 @@ record OutputPlaces(History history, Set<String> urls) {
     }
     return place;
   }
+
+  /**
+   * Without a fork's history, its relatives would take its marks for those of a store that was
+   * restored.
+   */
+  void refuseIfSharedWithARunningRelative(Store store) throws IOException {
+    Submission own = history.version().submission();
+    for (String name :
+        pipeline().equals(own.family()) ? List.<String>of() : Manifest.pipelines(store)) {
+      History other = read(store, name);
+      if (other.state() != History.State.ACTIVE || name.equals(pipeline())) {
+        continue;
+      }
+      Submission its = other.version().submission();
+      boolean descends = its.ancestry() != null && its.ancestry().ancestors().contains(pipeline());
+      if (Objects.equals(its.family(), own.family())
+          && !descends
+          && its.outputs().values().stream().anyMatch(this::mayInclude)) {
+        throw new IllegalArgumentException(
+            "%s has written where its relative %s does, so its name stays taken until that has ended"
+                .formatted(pipeline(), name));
+      }
+    }
+  }
 }

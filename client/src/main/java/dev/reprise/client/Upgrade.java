@@ -1,5 +1,7 @@
 package dev.reprise.client;
 
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.Retention;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param fromEpoch the first epoch to run again
  * @param republish whether output that was committed may be published again
  * @param redirected the outputs whose unpublished epochs go where the new version publishes
+ * @param unset the parameters to remove
+ * @param script what the jar was compiled from, if it was
  */
 public record Upgrade(
     @Nullable Path jar,
@@ -31,9 +35,12 @@ public record Upgrade(
     boolean republish,
     List<String> redirected,
     List<String> kept,
-    @Nullable Duration freshness) {
+    @Nullable Duration freshness,
+    List<String> unset,
+    @Nullable Retention retention,
+    @Nullable CodeFile script) {
 
-  /** One that keeps the freshness. */
+  /** One that keeps the freshness, the retention and every parameter. */
   public Upgrade(
       @Nullable Path jar,
       Map<String, String> parameters,
@@ -60,6 +67,9 @@ public record Upgrade(
         republish,
         redirected,
         kept,
+        null,
+        List.of(),
+        null,
         null);
   }
 
@@ -102,6 +112,9 @@ public record Upgrade(
         republish,
         names,
         kept,
-        freshness);
+        freshness,
+        unset,
+        retention,
+        script);
   }
 }

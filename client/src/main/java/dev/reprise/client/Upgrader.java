@@ -116,6 +116,7 @@ final class Upgrader {
     Urls.refuseCredentials(change.parameters());
     Map<String, String> parameters = new TreeMap<>(current.submission().parameters());
     parameters.putAll(repair == null ? Map.of() : repair.state().parameters());
+    change.unset().forEach(parameters::remove);
     parameters.putAll(change.parameters());
     Map<String, String> changed = new TreeMap<>(parameters);
     changed.entrySet().removeAll(current.submission().parameters().entrySet());
@@ -175,6 +176,8 @@ final class Upgrader {
                   redirected(job),
                   forks ? StoreIdentity.fresh() : current.submission().id(),
                   current.submission().family())
+              .withFile(
+                  change.jar() == null && repair == null ? current.submission().file() : job.file())
               .withAncestry(
                   forks
                       ? Ancestry.ofFork(store, history, change.republish())
@@ -345,8 +348,9 @@ final class Upgrader {
         change.parallelism() != 0 ? change.parallelism() : current.width(),
         Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
         change.capture().apply(captured),
-        was.retention(),
-        Objects.requireNonNullElse(change.freshness(), freshnessOf(was)));
+        Objects.requireNonNullElse(change.retention(), was.retention()),
+        Objects.requireNonNullElse(change.freshness(), freshnessOf(was)),
+        change.script());
   }
 
   private static Duration freshnessOf(Submission submission) {

@@ -34,15 +34,23 @@ import org.jspecify.annotations.Nullable;
 record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
   private static final int ROWS = 100;
 
+  /** Each page of a search finds the earlier pages' lines again. */
+  private static final int MOST_HITS = 10_000;
+
   /** A key's history goes on from a moment to both ends of what is retained. */
   private static final Duration ANY_DISTANCE = Duration.ofDays(36_500);
 
-  record Search(String match, String at, List<Hit> hits, String summary, String refusal) {}
+  record Search(
+      String match, String at, List<Hit> hits, String summary, String more, String refusal) {}
 
   /**
    * Its links are empty if the line's epoch has no capture, and {@code history} if it has no key.
    */
-  record Hit(Finder.Match found, String bundle, String history) {}
+  record Hit(Finder.Match found, String bundle, String history) {
+    String committed() {
+      return QuantityText.time(Instant.parse(found.time()).toEpochMilli());
+    }
+  }
 
   record Choice(String value, boolean chosen) {}
 
@@ -75,23 +83,47 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
     String match = SearchTerms.withoutBlankEnds(address.get("match"));
     List<Hit> hits = new ArrayList<>();
     String summary = "";
+    String more = "";
     String refusal = "";
     try {
       Span span = Span.around(at(), Span.AROUND);
       if (!match.isEmpty()) {
         List<Finder.Match> found = new ArrayList<>();
+        int shown = (int) Math.min(address.number("shown", 0), MOST_HITS);
+        long newest =
+            address.number("newest", Archive.open(store, pipeline()).history().lastEpoch());
         // A quote or a backslash in an id is escaped in the lines that have it.
-        var query = new Finder.Query(match, true, List.of(), null, false, null, span, ROWS);
+        var query = new Finder.Query(match, true, List.of(), null, false, null, span, shown + ROWS);
+        Finder.Summary result = Finder.findUpTo(newest, store, pipeline(), query, found::add);
         summary =
-            Finder.find(store, pipeline(), query, found::add)
+            result
                 + span.reach().map(it -> "\n" + it + " Clear the time to search all.").orElse("");
         Set<String> keyed = keyedOperators(Archive.open(store, pipeline()));
-        found.forEach(it -> hits.add(hit(it, keyed)));
+        found.stream().skip(shown).forEach(it -> hits.add(hit(it, keyed)));
+        if (result.limited() && found.size() < MOST_HITS) {
+          more =
+              PageAddress.link(
+                  "find",
+                  "name",
+                  pipeline(),
+                  "match",
+                  match,
+                  "at",
+                  span.atMillis() == null ? "" : Instant.ofEpochMilli(span.atMillis()),
+                  "newest",
+                  newest,
+                  "shown",
+                  found.size());
+        }
       }
     } catch (IllegalArgumentException | CannotVerify e) {
       refusal = String.valueOf(e.getMessage());
     }
-    send("find", "Search", refusal, new Search(match, address.get("at"), hits, summary, refusal));
+    send(
+        "find",
+        "Search",
+        refusal,
+        new Search(match, address.get("at"), hits, summary, more, refusal));
   }
 
   private Hit hit(Finder.Match found, Set<String> keyed) {
@@ -214,9 +246,21 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
   void bundle() throws IOException, CannotVerify {
     try (var file = Temporary.file(".bundle")) {
       BundleFetcher.fetch(store, pipeline(), selection(), file.path(), Progress.NONE);
-      var head = new Site.Head(200, "application/octet-stream", pipeline() + ".bundle");
+      var head = new Site.Head(200, "application/octet-stream", fileName());
       Files.copy(file.path(), reply.begin(head));
     }
+  }
+
+  private String fileName() {
+    String what =
+        !address.get("crash").isEmpty()
+            ? "crash"
+            : !address.get("output").isEmpty()
+                ? address.get("output")
+                : "%s-e%s-%.40s"
+                    .formatted(
+                        address.get("operator"), address.number("epoch", 0), address.get("key"));
+    return pipeline() + "-" + what + ".bundle";
   }
 
   private Selection selection() {

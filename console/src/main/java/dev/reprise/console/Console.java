@@ -2,12 +2,14 @@ package dev.reprise.console;
 
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The console's pages and the metrics, as a node serves them. It changes nothing. */
@@ -101,7 +103,12 @@ public final class Console implements Site, AutoCloseable {
       }
       case "/pipeline" -> {
         PipelineStatus status = to.cluster.status(address.get("name"));
-        var page = PipelinePage.of(to.store, status, address.number("to", Long.MAX_VALUE));
+        var page =
+            PipelinePage.of(
+                to.store,
+                status,
+                status.freshness() == null ? List.of() : to.cluster.trend(status.name()),
+                address.number("to", Long.MAX_VALUE));
         Pages.send(
             reply, 200, "pipeline", new Pages.Frame(status.name(), status.name(), true), page);
       }

@@ -14,9 +14,16 @@ import java.util.TreeMap;
  * A stretch of a pipeline's epochs, with the restarts and crashes among them.
  *
  * @param incidents those of the cells that have notes, newest first
- * @param earlier a link to the stretch before, or empty
+ * @param earlier a link to the stretch before, or empty; likewise {@code later}
+ * @param earlierTrouble a link to the last restart or gap before this stretch, or empty
  */
-record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String earlier) {
+record EpochTimeline(
+    List<Cell> cells,
+    List<Cell> incidents,
+    String span,
+    String earlier,
+    String later,
+    String earlierTrouble) {
   private static final int EPOCHS = 240;
 
   /** {@code look} is listed, partial, gap, pending, expired, or open for an uncommitted epoch. */
@@ -47,13 +54,37 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
         cells,
         cells.reversed().stream().filter(cell -> !cell.notes.isEmpty()).toList(),
         all.isEmpty()
-            ? "No epoch has committed."
+            ? absence(Math.min(upToEpoch, history.lastEpoch()))
             : QuantityText.time(all.get(first).startMillis())
                 + " to "
                 + QuantityText.time(all.getLast().commitMillis()),
-        first == 0
+        first == 0 ? "" : upTo(pipeline, all.get(first - 1).number()),
+        upToEpoch >= history.lastEpoch()
             ? ""
-            : PageAddress.link("pipeline", "name", pipeline, "to", all.get(first - 1).number()));
+            : upToEpoch + EPOCHS >= history.lastEpoch()
+                ? PageAddress.link("pipeline", "name", pipeline)
+                : upTo(pipeline, upToEpoch + EPOCHS),
+        lastTroubleIn(pipeline, all.subList(0, first)));
+  }
+
+  private static String upTo(String pipeline, long epoch) {
+    return PageAddress.link("pipeline", "name", pipeline, "to", epoch);
+  }
+
+  private static String absence(long committed) {
+    return committed == 0
+        ? "No epoch has committed."
+        : committed == 1 ? "Epoch 1 has expired." : "Epochs 1 to " + committed + " have expired.";
+  }
+
+  private static String lastTroubleIn(String pipeline, List<Epoch> epochs) {
+    for (int i = epochs.size() - 1; i >= 0; i--) {
+      Epoch epoch = epochs.get(i);
+      if (!epoch.gaps().isEmpty() || (i > 0 && epochs.get(i - 1).attempt() != epoch.attempt())) {
+        return upTo(pipeline, epoch.number());
+      }
+    }
+    return "";
   }
 
   private static Cell cell(String pipeline, History history, List<Epoch> all, int index) {

@@ -76,6 +76,12 @@ final class Metrics {
           "catch_up_seconds", "How long catching up will take.", of, behind.catchUpMillis() / 1e3);
     }
     counter("attempts", "Starts, restarts included.", of, status.attempt());
+    counter("failed_attempts", "Restarts that were not planned.", of, status.setbacks().failures());
+    gauge(
+        "started_timestamp_seconds",
+        "When it was submitted or last resumed.",
+        of,
+        status.setbacks().startedMillis() / 1e3);
     counter("epochs", "Committed epochs.", of, status.epoch());
     counter("source_records", "Input records in committed epochs.", of, status.sourceRecords());
     counter("late_records", "Late records in committed epochs.", of, status.lateRecords());
@@ -182,7 +188,26 @@ final class Metrics {
           "How far the watermark is behind the clock.",
           of,
           (nowMillis - it.watermark()) / 1e3);
+      gauge("operator_watermark_timestamp_seconds", "The watermark.", of, it.watermark() / 1e3);
     }
+    it.metrics()
+        .counters()
+        .forEach((name, count) ->
+            counter(
+                "user_counter",
+                "A pipeline's own counter, in this attempt.",
+                of.add("name", name),
+                count));
+    it.metrics()
+        .gauges()
+        .forEach((name, level) ->
+            Map.of("sum", level.sum(), "min", level.min(), "max", level.max())
+                .forEach((how, value) ->
+                    gauge(
+                        "user_gauge",
+                        "A pipeline's own gauge.",
+                        of.add("name", name).add("tasks", how),
+                        value)));
   }
 
   private void gauge(String name, String help, Labels labels, Number value) {

@@ -38,6 +38,11 @@ record Overview(String counts, List<Row> rows) {
         status.listed(),
         status.gaps(),
         Plurals.ofBytes(status.captureBytes()),
-        Troubles.of(status));
+        Troubles.of(status).stream().map(Overview::shortened).toList());
+  }
+
+  /** The pipeline's own page has the whole text. */
+  private static String shortened(String text) {
+    return text.replaceFirst("(?s)^(.{200}).{4,}", "$1...");
   }
 }

@@ -1,6 +1,7 @@
 package dev.reprise.console;
 
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.Store;
@@ -15,9 +16,12 @@ record PipelinePage(
     String summary,
     List<String> troubles,
     @Nullable CrashAdvice advice,
+    List<Chart> charts,
     Graph graph,
     EpochTimeline timeline) {
-  static PipelinePage of(Store store, PipelineStatus status, long upToEpoch) throws IOException {
+  static PipelinePage of(
+      Store store, PipelineStatus status, List<Reply.Trend.Point> trend, long upToEpoch)
+      throws IOException {
     History history = Archive.open(store, status.name()).history();
     return new PipelinePage(
         Troubles.state(status),
@@ -32,6 +36,7 @@ record PipelinePage(
                 Plurals.ofBytes(status.captureBytes())),
         Troubles.of(status),
         CrashAdvice.of(status),
+        Chart.of(trend),
         Graph.of(history.version().plan(), status.operators(), history.snapshots()),
         EpochTimeline.of(status.name(), history, upToEpoch));
   }

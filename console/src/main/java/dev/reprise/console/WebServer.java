@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -44,6 +45,10 @@ public final class WebServer implements AutoCloseable {
   private static final String COOKIE = "reprise";
   private static final int PAGES_AT_ONCE = 8;
   private static final int LONGEST_HEAD_BYTES = 64 << 10;
+
+  /** It has room for a key of 64 KB, each byte of which may be spelt with three. */
+  private static final int LONGEST_ADDRESS_BYTES = 200 << 10;
+
   private static final int REQUEST_SECONDS = 10;
 
   private final int port;
@@ -111,7 +116,7 @@ public final class WebServer implements AutoCloseable {
     }
     var limits =
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(LONGEST_HEAD_BYTES)
+            .setMaxInitialLineLength(LONGEST_ADDRESS_BYTES)
             .setMaxHeaderSize(LONGEST_HEAD_BYTES);
     socket.pipeline().addLast(new HttpServerCodec(limits), new FirstRequest(known));
   }
@@ -168,7 +173,12 @@ public final class WebServer implements AutoCloseable {
       exchange.say(400, "That is not an address.");
       return;
     }
-    if (exchange.request.decoderResult().isFailure()) {
+    if (exchange.request.decoderResult().cause() instanceof TooLongHttpLineException) {
+      exchange.say(
+          414,
+          "That is too long for the console. Give it to `reprise find` or `reprise trace`"
+              + " instead.");
+    } else if (exchange.request.decoderResult().isFailure()) {
       exchange.say(400, "That request can't be read.");
     } else if (!exchange.request.method().equals(HttpMethod.GET)) {
       exchange.answered.set("Allow", "GET");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -31,6 +32,8 @@ class PagesTest {
   private final Store store = new MemoryStore();
   private final Manifest manifest = new Manifest(store, "p");
   private History history = History.EMPTY;
+  private List<Reply.Trend.Point> trend = List.of();
+  private long upToEpoch = Long.MAX_VALUE;
 
   @BeforeEach
   void submit() throws IOException {
@@ -87,9 +90,10 @@ class PagesTest {
             Setbacks.NONE,
             problem,
             crash,
-            null);
+            null,
+            history.version().submission());
     var html = new ByteArrayOutputStream();
-    PipelinePage page = PipelinePage.of(store, status, Long.MAX_VALUE);
+    PipelinePage page = PipelinePage.of(store, status, trend, upToEpoch);
     Pages.send(_ -> html, 200, "pipeline", new Pages.Frame("p", "p", true), page);
     return html.toString(UTF_8);
   }
@@ -159,5 +163,48 @@ class PagesTest {
   @Test
   void lateRecordsAreCounted() throws IOException {
     assertThat(pipelinePage(null, null, 7)).contains("7 late records");
+  }
+
+  @Test
+  void expiredEpochsAreSaidToHaveExpired() throws IOException {
+    commit();
+    commit();
+    append(new Entry.Published(2), new Entry.Cancelled());
+    append(new Entry.Expired(1, 2, 0), new Entry.Collected(List.of(1L, 2L)));
+
+    assertThat(pipelinePage(null, null, 0)).contains("Epochs 1 to 2 have expired");
+  }
+
+  @Test
+  void aRestartThatHasLeftThePageIsLinkedToAndSoIsTheWayBack() throws IOException {
+    start("an old death");
+    for (int i = 0; i < 241; i++) {
+      commit();
+    }
+
+    assertThat(pipelinePage(null, null, 0))
+        .containsPattern("to[^\"]+1\">Earlier restarts and gaps")
+        .doesNotContain("Later");
+    upToEpoch = 1;
+    assertThat(pipelinePage(null, null, 0)).contains("an old death", "Later");
+  }
+
+  @Test
+  void theRateTheBacklogAndTheFreshnessAreDrawnToScale() throws IOException {
+    trend =
+        List.of(
+            new Reply.Trend.Point(0, 0, null, 0),
+            new Reply.Trend.Point(5_000, 2_000, 40L, 0),
+            new Reply.Trend.Point(20_000, 500, 10L, 0));
+
+    assertThat(pipelinePage(null, null, 0))
+        .containsSubsequence(
+            "500/s",
+            "2K/s",
+            "0,100 90,0 360,75",
+            "10 records",
+            "0,0 360,75",
+            "0 ms",
+            "0,100 90,100 360,100");
   }
 }

@@ -128,6 +128,11 @@ public final class CallTape {
     return seeds.get(nextSeed++);
   }
 
+  /** Whether the code that is running now has not run before for this call, and will not again. */
+  boolean isFirstRun() {
+    return !repeating && refusal == null;
+  }
+
   boolean isRunning() {
     return running;
   }

@@ -26,6 +26,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   public boolean surprised;
 
   public final LookupCalls calls = new LookupCalls();
+  public final UserMetrics metrics = new UserMetrics();
 
   private final LongSupplier events;
   private final Consumer<CompletableFuture<?>> await;

@@ -45,9 +45,14 @@ public final class Thrown {
                     place.getLineNumber());
   }
 
-  /** The JDK's classes are in modules, and Reprise's are on the class path. */
+  /**
+   * The JDK's classes are in modules, and Reprise's are on the class path, but for a poll that each
+   * pipeline has a copy of.
+   */
   private static boolean isPipelines(StackTraceElement frame) {
-    return frame.getModuleName() == null && !"app".equals(frame.getClassLoaderName());
+    return frame.getModuleName() == null
+        && !"app".equals(frame.getClassLoaderName())
+        && !frame.getClassName().equals("dev.reprise.effects.code.OwnPoll");
   }
 
   public static @Nullable String message(Throwable thrown) {

@@ -6,6 +6,7 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Setbacks;
+import dev.reprise.store.manifest.Submission;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem what is holding the pipeline up
  * @param crash the last failure of a task
  * @param freshness null once it has stopped or ended
+ * @param submission its code, addresses and settings; null if it is broken
  */
 public record PipelineStatus(
     String name,
@@ -64,7 +66,8 @@ public record PipelineStatus(
     Setbacks setbacks,
     @Nullable String problem,
     @Nullable Crash crash,
-    @Nullable OutputFreshness freshness) {
+    @Nullable OutputFreshness freshness,
+    @Nullable Submission submission) {
 
   public static PipelineStatus broken(String name, String leader, String why) {
     return new PipelineStatus(
@@ -94,6 +97,7 @@ public record PipelineStatus(
         null,
         Setbacks.NONE,
         why,
+        null,
         null,
         null);
   }

@@ -2,6 +2,7 @@ package dev.reprise.protocol;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. */
 public sealed interface Reply {
@@ -39,6 +40,16 @@ public sealed interface Reply {
   record Pulsed(Term term, boolean fresh) implements Reply {}
 
   record Drained() implements Reply {}
+
+  /** What a pipeline's leader has seen of it lately, oldest first. */
+  record Trend(List<Point> points) implements Reply {
+    /** {@code backlogRecords} is null unless all its sources can count them */
+    public record Point(
+        long atMillis,
+        double inputPerSecond,
+        @Nullable Long backlogRecords,
+        long outputAgeMillis) {}
+  }
 
   /** Send the same request to this node at once. It may be the same node, for a long wait. */
   record Redirect(Member to) implements Reply {}

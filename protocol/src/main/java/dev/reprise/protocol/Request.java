@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Request {
   default boolean onlyReads() {
-    return this instanceof Overview || this instanceof Status || this instanceof Await;
+    return this instanceof Overview
+        || this instanceof Status
+        || this instanceof Await
+        || this instanceof Trend;
   }
 
   /** Answered with {@link Reply.Cluster}. */
@@ -149,6 +152,9 @@ public sealed interface Request {
 
   record Status(String pipeline) implements OfPipeline {}
 
+  /** Answered with {@link Reply.Trend}. */
+  record Trend(String pipeline) implements OfPipeline {}
+
   /** Done as soon as the pipeline has finished or been cancelled, with all its output published. */
   record Await(String pipeline) implements OfPipeline {}
 
@@ -188,4 +194,12 @@ public sealed interface Request {
 
   /** Expires the epochs that overlap the range; done once their objects are deleted. */
   record Purge(String pipeline, long fromMillis, long toMillis) implements OfPipeline {}
+
+  /**
+   * Deletes all that is left of a pipeline that has ended and has no captures. It is answered with
+   * {@link Reply.Unknown} once the name is free, or has gone to another.
+   *
+   * @param version the id of the request that made its last version
+   */
+  record Forget(String pipeline, String version) implements OfPipeline {}
 }

@@ -21,6 +21,9 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
   /** How rough a time may be, unless the user says. */
   public static final Duration AROUND = Duration.ofMinutes(5);
 
+  /** A moment this near an epoch may lie in a restart, or in the epoch that is open. */
+  private static final long BETWEEN_EPOCHS_MILLIS = 60_000;
+
   public static final Span ALL = around(null, AROUND);
 
   public static Span around(@Nullable Instant at, Duration within) {
@@ -104,7 +107,7 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
                   nearest.number(),
                   archive.whyNone(nearest.number(), operator),
                   archive.nearest(nearest.number(), operator)));
-    } else if (expired || maybeExpired) {
+    } else if (expired || maybeExpired || distance(nearest, at) > BETWEEN_EPOCHS_MILLIS) {
       notes.add("There is no epoch at %s: %s. %s".formatted(moment, why, archive.nearest(moment)));
     }
     return near;

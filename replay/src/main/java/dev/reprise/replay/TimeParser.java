@@ -7,9 +7,11 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoField;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +27,24 @@ public final class TimeParser {
           "(?:(?<day>\\d{4}-\\d\\d-\\d\\d|today|yesterday)[T ])?(?<hour>\\d\\d?)(?=:\\d| ?[ap]m\\b)"
               + "(?<rest>:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?)?(?: ?(?<half>[ap])m\\b)? ?(?<zone>\\S+)?",
           Pattern.CASE_INSENSITIVE);
+
+  /** In hours from UTC. Those with several meanings, such as CST and IST, are left out. */
+  private static final Map<String, Integer> ABBREVIATIONS =
+      Map.ofEntries(
+          Map.entry("Z", 0),
+          Map.entry("UTC", 0),
+          Map.entry("GMT", 0),
+          Map.entry("CET", 1),
+          Map.entry("CEST", 2),
+          Map.entry("EET", 2),
+          Map.entry("EEST", 3),
+          Map.entry("JST", 9),
+          Map.entry("EST", -5),
+          Map.entry("EDT", -4),
+          Map.entry("MST", -7),
+          Map.entry("MDT", -6),
+          Map.entry("PST", -8),
+          Map.entry("PDT", -7));
 
   private TimeParser() {}
 
@@ -59,8 +79,7 @@ public final class TimeParser {
       ZonedDateTime now =
           clock
               .instant()
-              .atZone(
-                  parts.group("zone") == null ? clock.getZone() : ZoneId.of(parts.group("zone")));
+              .atZone(parts.group("zone") == null ? clock.getZone() : zone(parts.group("zone")));
       LocalTime time = timeOfDay(parts);
       LocalDate today = now.toLocalDate();
       LocalDate day =
@@ -74,6 +93,11 @@ public final class TimeParser {
     } catch (DateTimeException e) {
       throw notATime(typed);
     }
+  }
+
+  private static ZoneId zone(String name) {
+    Integer hours = ABBREVIATIONS.get(name.toUpperCase(Locale.ROOT));
+    return hours == null ? ZoneId.of(name) : ZoneOffset.ofHours(hours);
   }
 
   private static LocalTime timeOfDay(Matcher parts) {

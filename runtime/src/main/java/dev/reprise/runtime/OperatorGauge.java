@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.effects.UserMetrics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     step may have changed
  * @param limited whether it is a source whose {@code rate} keeps records of an unbounded input
  *     waiting. Unlike one that is {@code behind}, it has time to spare
+ * @param metrics what their code has given the pipeline's own counters and gauges
  */
 public record OperatorGauge(
     String operator,
@@ -41,7 +43,8 @@ public record OperatorGauge(
     @Nullable String held,
     boolean live,
     long remakes,
-    boolean limited) {
+    boolean limited,
+    UserMetrics.Values metrics) {
 
   /** One that no rate limits. */
   public OperatorGauge(
@@ -77,10 +80,11 @@ public record OperatorGauge(
         held,
         live,
         0,
-        false);
+        false,
+        UserMetrics.Values.NONE);
   }
 
-  OperatorGauge limited(boolean byRate) {
+  OperatorGauge with(boolean byRate, UserMetrics.Values own) {
     return new OperatorGauge(
         operator,
         tasks,
@@ -98,7 +102,8 @@ public record OperatorGauge(
         held,
         live,
         remakes,
-        byRate);
+        byRate,
+        own);
   }
 
   public boolean hasBacklog() {
@@ -133,6 +138,7 @@ public record OperatorGauge(
         held != null ? held : other.held,
         live || other.live,
         remakes + other.remakes,
-        limited || other.limited);
+        limited || other.limited,
+        metrics.plus(other.metrics));
   }
 }

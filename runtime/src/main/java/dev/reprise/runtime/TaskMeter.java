@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.effects.UserMetrics;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up how one task spends its time. The task's thread writes it, and any may read it. */
@@ -78,7 +79,8 @@ final class TaskMeter {
         held,
         live,
         remakes,
-        false);
+        false,
+        UserMetrics.Values.NONE);
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -549,7 +549,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             held(),
             this instanceof SourceRunner source && source.live(),
             System.nanoTime())
-        .limited(this instanceof SourceRunner source && source.limited());
+        .with(
+            this instanceof SourceRunner source && source.limited(),
+            taskEffects.outside.metrics.read());
   }
 
   final TaskWork work() {

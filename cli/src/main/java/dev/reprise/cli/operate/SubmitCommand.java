@@ -148,7 +148,8 @@ public final class SubmitCommand implements Callable<Integer> {
                 requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
             capture == null ? null : operators(capture),
             new Retention(retention.toMillis(), budget.bytes()),
-            requireNonNullElse(freshness, Job.DEFAULT_FRESHNESS));
+            requireNonNullElse(freshness, Job.DEFAULT_FRESHNESS),
+            code.script());
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       PipelineStatus submitted = waits ? client.submitPatiently(job) : client.submit(job);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,15 +64,17 @@ public final class UpgradeCommand extends ControlCommand {
   boolean apply;
 
   /** An earlier --out may have overruled the script, or the script may have been edited. */
-  private void refuseUnaskedMoves(ClusterClient client, PipelineFile script) throws IOException {
+  static void refuseUnaskedMoves(
+      ClusterClient client, String name, PipelineFile script, Set<String> asked, String howToAsk)
+      throws IOException {
     Map<String, String> unasked = new TreeMap<>(script.outputs());
-    unasked.keySet().removeAll(Pairs.of("--out", options.outputs).keySet());
+    unasked.keySet().removeAll(asked);
     client
         .outputsMovedBy(name, unasked)
         .forEach((output, url) -> {
           throw new IllegalArgumentException(
-              "%s is written to %s, but the script says %s. Choose with --out %1$s=URL"
-                  .formatted(output, url, unasked.get(output)));
+              "%s is written to %s, but the script says %s. Choose with %s"
+                  .formatted(output, url, unasked.get(output), howToAsk.replace("%s", output)));
         });
   }
 
@@ -82,7 +85,8 @@ public final class UpgradeCommand extends ControlCommand {
     }
     PipelineFile code = jar == null ? null : PipelineFile.of(jar);
     if (code != null && !code.outputs().isEmpty()) {
-      refuseUnaskedMoves(client, code);
+      refuseUnaskedMoves(
+          client, name, code, Pairs.of("--out", options.outputs).keySet(), "--out %s=URL");
     }
     return options.send(
         code,

@@ -29,6 +29,9 @@ final class UpgradeOptions {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A new or changed parameter.")
   List<String> parameters = new ArrayList<>();
 
+  @Option(names = "--unset", paramLabel = "KEY", description = "A parameter to remove.")
+  List<String> unset = new ArrayList<>();
+
   @Option(names = "--parallelism", paramLabel = "N", description = "Tasks for each operator.")
   int parallelism;
 
@@ -108,6 +111,9 @@ final class UpgradeOptions {
         republish,
         List.of(),
         kept,
-        freshness);
+        freshness,
+        unset,
+        null,
+        code == null ? null : code.script());
   }
 }

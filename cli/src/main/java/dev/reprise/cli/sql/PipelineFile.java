@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import dev.reprise.store.manifest.CodeFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param outputs likewise
  * @param parallelism zero unless a script sets it
  * @param epoch null unless a script sets it
+ * @param script null for a jar
  */
 public record PipelineFile(
     Path jar,
     Map<String, String> inputs,
     Map<String, String> outputs,
     int parallelism,
-    @Nullable Duration epoch) {
+    @Nullable Duration epoch,
+    @Nullable CodeFile script) {
   public static boolean isScript(Path file) {
     return file.toString().endsWith(".sql");
   }
@@ -29,7 +32,7 @@ public record PipelineFile(
   public static PipelineFile of(Path file) throws IOException {
     return isScript(file)
         ? ScriptJars.compile(file)
-        : new PipelineFile(file, Map.of(), Map.of(), 0, null);
+        : new PipelineFile(file, Map.of(), Map.of(), 0, null, null);
   }
 
   /** The jar for an option that may have been left out. */
@@ -40,7 +43,7 @@ public record PipelineFile(
   public PipelineFile withoutInputs(Set<String> names) {
     Map<String, String> others = new TreeMap<>(inputs);
     others.keySet().removeAll(names);
-    return new PipelineFile(jar, others, outputs, parallelism, epoch);
+    return new PipelineFile(jar, others, outputs, parallelism, epoch, script);
   }
 
   /** A script's URLs, with those from the command line in their place. */

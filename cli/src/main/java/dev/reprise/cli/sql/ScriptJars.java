@@ -2,6 +2,7 @@ package dev.reprise.cli.sql;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.client.CodeFiles;
 import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.plan.syntax.Place;
@@ -31,7 +32,8 @@ final class ScriptJars {
           compiled.inputs(),
           compiled.outputs(),
           compiled.settings().parallelism(),
-          epoch.isZero() ? null : epoch);
+          epoch.isZero() ? null : epoch,
+          CodeFiles.ofScript(script));
     } catch (SqlRefused e) {
       throw quoting(script + ": ", text, e);
     }

@@ -4,6 +4,7 @@ package dev.reprise.cli.terminal;
 public final class Exit {
   public static final int OK = 0;
   public static final int NOT_FOUND = 1;
+  public static final int DIFFERS = 1;
   public static final int USAGE = 2;
   public static final int CANNOT_VERIFY = 3;
   public static final int FAILED = 4;

@@ -9,13 +9,16 @@ import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Setbacks;
+import dev.reprise.store.manifest.Submission;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 
 /** A pipeline's status, for people. */
 final class StatusText {
@@ -35,6 +38,9 @@ final class StatusText {
     }
     if (status.behind() != null) {
       lines.add("behind    " + QuantityText.behind(status.behind()));
+    }
+    if (status.submission() != null) {
+      lines.addAll(definition(status.submission()));
     }
     if (status.attempt() > 0) {
       lines.add(
@@ -77,6 +83,18 @@ final class StatusText {
     }
     status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
     for (OperatorGauge gauge : status.operators()) {
+      gauge
+          .metrics()
+          .counters()
+          .forEach((name, count) ->
+              lines.add("counter   %s: %s=%s".formatted(gauge.operator(), name, count)));
+      gauge
+          .metrics()
+          .gauges()
+          .forEach((name, it) ->
+              lines.add(
+                  "gauge     %s: %s=%s in all, from %s to %s a task"
+                      .formatted(gauge.operator(), name, it.sum(), it.min(), it.max())));
       if (gauge.remakes() > 0) {
         lines.add(
             "remade    %s: %s in %s, as a step may change a record that is still needed"
@@ -145,6 +163,20 @@ final class StatusText {
       advice.steps().forEach(it -> lines.add("          " + it.purpose() + ": " + it.command()));
     }
     return String.join("\n  ", lines.stream().map(Harmless::entry).toList());
+  }
+
+  private static List<String> definition(Submission submission) {
+    List<String> lines = new ArrayList<>();
+    String file = submission.file() == null ? "" : submission.file().name() + ", ";
+    lines.add(
+        "code      %sstored as %.12s".formatted(file, Layout.hashOfCode(submission.code().name())));
+    new TreeMap<>(submission.inputs())
+        .forEach((name, url) -> lines.add("in        " + name + "=" + url));
+    new TreeMap<>(submission.outputs())
+        .forEach((name, url) -> lines.add("out       " + name + "=" + url));
+    new TreeMap<>(submission.parameters())
+        .forEach((key, value) -> lines.add("set       " + key + "=" + value));
+    return lines;
   }
 
   private static List<String> capacity(Capacity capacity) {

@@ -78,6 +78,7 @@ final class Attempt {
   /** How long an epoch lasts if an input waits for its commit. */
   private static final long HURRIED_EPOCH_MILLIS = 250;
 
+  private static final double SATURATED = 0.95;
   private static final long STUCK_MILLIS = 5_000;
   private static final String STOPPED = "it was stopped";
 
@@ -314,7 +315,15 @@ final class Attempt {
             && !late.isEmpty()
             && context.env.monotonicMillis()
                 > Math.min(barrierDue, openedAt + version.submission().longestEpochMillis()) + 2_000
-        ? "epoch " + barrier.epoch() + " is waiting for " + late
+        ? "epoch "
+            + barrier.epoch()
+            + " is waiting for "
+            + gauges().stream()
+                .filter(it -> it.busiest() >= SATURATED)
+                .findFirst()
+                .map(it -> it.operator() + ", which is overloaded, on ")
+                .orElse("")
+            + late
         : heldInput();
   }
 

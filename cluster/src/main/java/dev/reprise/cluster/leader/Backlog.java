@@ -159,7 +159,7 @@ final class Backlog {
     }
     boolean runs = !history.ended() && !history.stopped();
     boolean level = isLevel();
-    if (open != null && (level || !runs)) {
+    if (open != null && (level || history.ended())) {
       long end = Math.max(open.fromMillis(), level ? changedAt : now);
       draft.add(new Entry.Lagged(new Spell(open.fromMillis(), end, worstMillis)));
     } else if (open == null && (level || !runs)) {
@@ -174,7 +174,7 @@ final class Backlog {
   }
 
   @Nullable Behind status(History history) {
-    Spell open = history.setbacks().open();
+    Spell open = history.stopped() ? null : history.setbacks().open();
     if (open == null || readings.isEmpty()) {
       return open == null ? null : new Behind(open.fromMillis(), null, null);
     }

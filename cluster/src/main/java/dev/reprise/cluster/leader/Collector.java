@@ -101,7 +101,7 @@ final class Collector {
       }
     }
     List<String> garbage = new ArrayList<>(superseded.stream().filter(listing::skips).toList());
-    for (Store.Listed listed : listing.read(store)) {
+    for (Store.Listed listed : manifest.ownOf(history, listing.read(store))) {
       Layout.Data object = Layout.parseData(listed.name()).orElse(null);
       if (object != null && (superseded.contains(object.name()) || garbage(object, forfeited))) {
         garbage.add(object.name());

@@ -8,6 +8,7 @@ import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.OpenRequest;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Request;
 import dev.reprise.protocol.Rest;
 import dev.reprise.protocol.Seating;
 import dev.reprise.protocol.Term;
@@ -75,6 +76,8 @@ public final class Leader {
   private final RestartPolicy restarts;
   private final OverfullEpoch overfull;
   private final RestoreGuard guard;
+  private final Forgetting forgetting;
+  private final TrendLog trend = new TrendLog();
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -109,6 +112,7 @@ public final class Leader {
         new WaitingRequests(
             context, publisher, cursors, housekeeper, guard, movePolicy, () -> attempt);
     backlog = new Backlog(context);
+    forgetting = new Forgetting(context, manifest, this::step);
     age = new OutputAge(context, pipeline);
     sharing = new SharedChange(context, this::step);
     overfull = new OverfullEpoch(context, pipeline, this::step);
@@ -154,6 +158,7 @@ public final class Leader {
       attempt = null;
       history = null;
       clients.dismiss();
+      forgetting.dismiss();
       cursors.close();
       publisher.close();
     }
@@ -176,6 +181,9 @@ public final class Leader {
     step();
     if (history != null && history.ended()) {
       considerRest(history);
+    } else if (history != null && history.state() == History.State.ACTIVE) {
+      History now = history;
+      trend.tick(context.env.wallMillis(), () -> status(now));
     }
   }
 
@@ -183,6 +191,7 @@ public final class Leader {
     if (!writer.idle()
         || tasksRun()
         || clients.anyWait()
+        || forgetting.anyWait()
         || !pending.isEmpty()
         || now.published() < now.lastEpoch()
         || LastCursors.due(now)
@@ -204,7 +213,11 @@ public final class Leader {
   }
 
   public void ask(OpenRequest question) {
-    clients.add(question);
+    switch (question.request()) {
+      case Request.Trend _ -> question.answer(trend.reply());
+      case Request.Forget _ -> forgetting.add(question);
+      default -> clients.add(question);
+    }
     step();
   }
 
@@ -241,6 +254,7 @@ public final class Leader {
       return;
     }
     History now = history;
+    forgetting.answer(now);
     if (now == null) {
       if (writer.idle()) {
         load();
@@ -352,6 +366,8 @@ public final class Leader {
     } else if (history != null && read.change() < history.change()) {
       LOG.warn("The manifest of {} has gone back, as when a store is restored", pipeline);
       reportLoss(history, read);
+    } else if (history != null && history.ended() && history.endMillis() != read.endMillis()) {
+      handOver(); // It has been forgotten, and nothing that this leader knows is true of the next.
     } else if (!stopped) {
       if (history != null) {
         restarts.adopt(history, read, attempt);
@@ -396,6 +412,12 @@ public final class Leader {
 
   private void write(History base) {
     var draft = new ChangeDraft(base, context.env.wallMillis());
+    Entry towardsForgetting = forgetting.next(base);
+    if (towardsForgetting != null) {
+      draft.add(towardsForgetting);
+      append(base, draft, null);
+      return;
+    }
     clients.propose(draft);
     Seating seating = null;
     if (draft.history().state() != History.State.ABSENT) {
@@ -410,6 +432,9 @@ public final class Leader {
       // The first change is written even if empty, because it fences earlier leaders.
       boolean writing = !draft.entries().isEmpty() || !base.fence().equals(fence);
       proposePublished(draft, writing);
+      if (movePolicy.leaderLeaves() && !draft.entries().isEmpty()) {
+        restarts.proposeLeaving(draft);
+      }
       housekeeper.propose(draft, writing || !draft.entries().isEmpty(), wroteAt);
     }
     if (draft.entries().isEmpty() && base.fence().equals(fence)) {
@@ -494,6 +519,7 @@ public final class Leader {
       return null;
     }
     Seating seating = movePolicy.choose(next);
+    restarts.proposeIfPlanned(draft);
     List<String> addresses = seating.nodes().stream().map(Member::address).toList();
     draft.add(
         new Entry.AttemptStarted(
@@ -605,6 +631,7 @@ public final class Leader {
         now.crashes().isEmpty() ? null : now.crashes().getLast(),
         (now.ended() || now.stopped()) && !closing
             ? null
-            : age.status(now, publisher, backlog.status(now)));
+            : age.status(now, publisher, backlog.status(now)),
+        now.version().submission());
   }
 }

@@ -6,6 +6,7 @@ import dev.reprise.protocol.Member;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,21 @@ final class RestartPolicy {
     }
   }
 
+  /** Notes that the attempt before the next ended by choice, if it did. */
+  void proposeIfPlanned(ChangeDraft draft) {
+    if (outcome != null) {
+      proposeLeaving(draft);
+    }
+  }
+
+  /** Tells the next leader that this one left by choice, unless its attempt has failed. */
+  void proposeLeaving(ChangeDraft draft) {
+    History next = draft.history();
+    if (failure() == null && !next.ended() && !next.setbacks().planned()) {
+      draft.add(new Entry.RestartPlanned());
+    }
+  }
+
   boolean due() {
     return context.env.monotonicMillis() >= restartAt
         && (context.now() >= awaitedUntil
@@ -114,7 +130,13 @@ final class RestartPolicy {
     if (outcome != null) {
       return outcome.why();
     }
-    return history.attempt() == 0 ? "submitted" : "its leader changed";
+    if (history.nodes().isEmpty()) {
+      return "submitted";
+    }
+    List<String> lost = new ArrayList<>(history.setbacks().planned() ? List.of() : history.nodes());
+    context.roster().members().forEach(member -> lost.remove(member.address()));
+    return "its leader changed"
+        + (lost.isEmpty() ? "" : ", after the loss of " + String.join(", ", lost));
   }
 
   /** Why the last attempt failed, if it did and none has committed since. */

@@ -4,9 +4,7 @@ import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Submission;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -200,18 +198,7 @@ final class Sweeper {
             manifest.trim(boundary, history);
           }
           if (spent) {
-            Submission submission = history.version().submission();
-            for (Store.Listed jar : store.list(Layout.pipeline(submission.name()) + "code/", "")) {
-              store.delete(jar.name());
-            }
-            for (Store.Listed note : store.list(Layout.folders(submission.name()), "")) {
-              store.delete(note.name());
-            }
-            for (Store.Listed mark : store.list(Layout.footprints(submission.name()), "")) {
-              store.delete(mark.name());
-            }
-            store.delete(Layout.reserve(submission.name()));
-            store.delete(Layout.intentReserve(submission.name()));
+            Forgetting.deleteCodeAndNotes(store, manifest, history);
           }
           return epochs;
         },

@@ -158,7 +158,10 @@ final class WaitingRequests {
     String why =
         switch (question.request()) {
           case Request.Submit submit when !Upgrades.made(submit.id(), history) ->
-              "the name " + name + " is taken, and its captures are kept under it; choose another";
+              "the name "
+                  + name
+                  + " is taken, and its captures are kept under it; choose another"
+                  + (history.ended() ? ", or free it with `reprise purge " + name + " --all`" : "");
           case Request.Upgrade upgrade -> Upgrades.refusal(upgrade, history);
           case Request.Switch _ when history.ended() -> name + " has ended";
           case Request.Rescale _ when history.ended() || history.drained() -> name + " has ended";
@@ -255,7 +258,14 @@ final class WaitingRequests {
           when history.state() == History.State.ABSENT ->
           origin == null
               ? List.of(new Entry.Submitted(id, submission, plan))
-              : Upgrades.from(origin, id, submission, plan, before + 1, history, now);
+              : Upgrades.from(
+                  origin,
+                  id,
+                  submission,
+                  plan,
+                  Math.max(before + 1, history.nextAttempt()),
+                  history,
+                  now);
       case Request.Upgrade(var id, _, var submission, var plan, _, var origin)
           when !Upgrades.made(id, history) ->
           origin == null

@@ -42,7 +42,8 @@ class KeepingUpTest {
     world.behind = false;
     run(20, 0);
     assertThat(rig.status("p").behind()).isNull();
-    assertThat(rig.status("p").setbacks()).isEqualTo(Setbacks.NONE);
+    assertThat(rig.status("p").setbacks().spells()).isEmpty();
+    assertThat(rig.status("p").setbacks().restarts()).isEmpty();
   }
 
   @Test
@@ -88,19 +89,32 @@ class KeepingUpTest {
     run(10, 500);
     world.restart();
     run(2, 500);
-    world.kill(rig.leader("p"), false);
+    SimulatedNode leader = rig.leader("p");
+    world.kill(leader, false);
     run(8, 500);
 
     assertThat(rig.status("p").behind().sinceMillis()).isEqualTo(since);
     assertThat(rig.status("p").setbacks().restarts())
         .extracting(Setbacks.Restart::reason)
         .anyMatch(reason -> reason.contains(worker.member.address()))
-        .contains("its leader changed");
+        .contains("its leader changed, after the loss of " + leader.member);
 
     rig.status(new Request.Cancel("p"));
     rig.status(new Request.Purge("p", 0, rig.wall()));
     assertThat(rig.status("p").behind()).isNull();
     assertThat(rig.status("p").setbacks().restarts()).isEmpty();
+  }
+
+  @Test
+  void aSpellOutlastsAStop() {
+    world.behind = true;
+    run(20, 500);
+    long since = rig.status("p").behind().sinceMillis();
+    assertThat(rig.status(new Request.Switch("p", true, 0)).behind()).isNull();
+    run(30, 1_000);
+    rig.status(new Request.Switch("p", false, 1));
+    run(3, 0);
+    assertThat(rig.status("p").behind().sinceMillis()).isEqualTo(since);
   }
 
   @Test

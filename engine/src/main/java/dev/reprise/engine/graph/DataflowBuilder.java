@@ -1,13 +1,16 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.Counter;
 import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
+import dev.reprise.api.Gauge;
 import dev.reprise.api.Input;
 import dev.reprise.api.Lookup;
 import dev.reprise.api.Pipeline;
 import dev.reprise.effects.DeclaredLookup;
 import dev.reprise.effects.Redirected;
+import dev.reprise.effects.UserMetrics;
 import dev.reprise.engine.graph.Logic.EventTime;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.SetAside;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Pipeline} that a definition is given. */
 final class DataflowBuilder implements Pipeline {
+  private static final int MOST_METRICS = 100;
+
   /** Names go into object names, output ids and command lines. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,47}");
 
@@ -37,6 +42,7 @@ final class DataflowBuilder implements Pipeline {
   private final Map<String, String> parameters;
   private final @Nullable Plan ran;
   private final List<Stage> stages = new ArrayList<>();
+  private final Set<String> metrics = new HashSet<>();
   private final Set<String> lookups = new HashSet<>();
   private final List<Class<?>> lookupTypes = new ArrayList<>();
   private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
@@ -151,6 +157,25 @@ final class DataflowBuilder implements Pipeline {
 
   List<Class<?>> lookupTypes() {
     return List.copyOf(lookupTypes);
+  }
+
+  @Override
+  public Counter counter(String name) {
+    return UserMetrics.counter(metric(name));
+  }
+
+  @Override
+  public Gauge gauge(String name) {
+    return UserMetrics.gauge(metric(name));
+  }
+
+  private String metric(String name) {
+    checkName(name);
+    if (metrics.add(name) && metrics.size() > MOST_METRICS) {
+      throw new IllegalArgumentException(
+          "a pipeline may have at most " + MOST_METRICS + " counters and gauges");
+    }
+    return name;
   }
 
   @Override

@@ -191,20 +191,40 @@ public final class Finder {
   public static Summary find(
       Store store, String pipeline, Query query, Consumer<Match> found, Progress progress)
       throws CannotVerify {
+    return find(store, pipeline, query, found, progress, Long.MAX_VALUE);
+  }
+
+  private static Summary find(
+      Store store,
+      String pipeline,
+      Query query,
+      Consumer<Match> found,
+      Progress progress,
+      long lastEpoch)
+      throws CannotVerify {
     try {
-      return new Finder(Archive.open(store, pipeline), query, found, progress).search();
+      return new Finder(Archive.open(store, pipeline), query, found, progress)
+          .searchUpTo(lastEpoch);
     } catch (IOException | Malformed e) {
       throw new CannotVerify(e);
     }
   }
 
-  private Summary search() throws IOException, CannotVerify {
+  /** Leaves out later epochs, so that the same search finds the same matches first. */
+  public static Summary findUpTo(
+      long lastEpoch, Store store, String pipeline, Query query, Consumer<Match> found)
+      throws CannotVerify {
+    return find(store, pipeline, query, found, Progress.NONE, lastEpoch);
+  }
+
+  private Summary searchUpTo(long lastEpoch) throws IOException, CannotVerify {
     if (query.key != null) {
       new TypedKey(query.key).check(KeyLookup.plans(archive), query.operator);
     } else {
       TypedKey.having(KeyLookup.plans(archive), query.operator);
     }
-    List<Epoch> epochs = query.span.epochs(archive, notes);
+    List<Epoch> epochs =
+        query.span.epochs(archive, notes).stream().filter(it -> it.number() <= lastEpoch).toList();
     int searched;
     if (query.key == null && !query.inputs) {
       searched = searchOutput(epochs);

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Lagged.class),
   @JsonSubTypes.Type(Entry.Finished.class),
   @JsonSubTypes.Type(Entry.Cancelled.class),
+  @JsonSubTypes.Type(Entry.Forgotten.class),
+  @JsonSubTypes.Type(Entry.RestartPlanned.class),
   @JsonSubTypes.Type(Entry.Held.class),
   @JsonSubTypes.Type(Entry.Housed.class),
   @JsonSubTypes.Type(Entry.Restored.class),
@@ -146,6 +148,15 @@ public sealed interface Entry {
 
   /** No further epoch commits. Those that did are still settled and published. */
   record Cancelled() implements Entry {}
+
+  /**
+   * Nothing is left of the pipeline. Another may have its name, and goes on from its attempts'
+   * numbers.
+   */
+  record Forgotten() implements Entry {}
+
+  /** The newest attempt ends by choice, as in a drain, so the next does not count as a failure. */
+  record RestartPlanned() implements Entry {}
 
   /** Replaces any hold on the same range. */
   record Held(Hold hold) implements Entry {}

@@ -266,4 +266,21 @@ public record History(
         || (state == State.ACTIVE && crash.epoch() > lastEpoch)
         || holds.stream().anyMatch(hold -> hold.covers(crash, nowMillis));
   }
+
+  /** Why the name can't be freed for another pipeline, or null if it can. */
+  public @Nullable String obstacleToForgetting(long nowMillis) {
+    if (!ended()) {
+      return "it has not ended";
+    } else if (published < lastEpoch || cursorsOwed) {
+      return "it has yet to publish, or to tell its inputs where it ended";
+    } else if (holds.stream().anyMatch(hold -> hold.untilMillis() > nowMillis)) {
+      return "it has a hold";
+    }
+    boolean purged =
+        crashes.isEmpty()
+            && epochs.stream()
+                .allMatch(
+                    it -> it.status() == Epoch.Status.EXPIRED && it.deleteAtMillis() <= nowMillis);
+    return purged ? null : "its captures are kept under it";
+  }
 }

@@ -87,6 +87,7 @@ final class HistoryFold {
     for (Entry entry : next.entries()) {
       require(state != State.ABSENT || entry instanceof Entry.Submitted, "precedes the submission");
       lastRescale = isRescale(entry) ? next.number() : lastRescale;
+      setbacks = setbacks.noting(entry, state == State.ABSENT, next.timeMillis());
       apply(entry, next.timeMillis());
     }
     holds.removeIf(hold -> hold.untilMillis() <= next.timeMillis());
@@ -169,7 +170,7 @@ final class HistoryFold {
       }
       case Entry.AttemptStarted started -> {
         // A fork begins with a number that none of its relatives has.
-        boolean first = attempt == 0 && started.attempt() > 0;
+        boolean first = versions.getFirst().firstAttempt() > attempt && started.attempt() > attempt;
         require(
             state == State.ACTIVE && (first || started.attempt() == pedigree.attemptAfter(attempt)),
             "misnumbers an attempt");
@@ -177,9 +178,8 @@ final class HistoryFold {
         nodes = started.nodes();
         pedigree = pedigree.withToken(started.token());
         seats = started.seats();
-        if (!first) {
-          setbacks = setbacks.with(new Setbacks.Restart(attempt, now, started.reason()));
-        }
+        setbacks =
+            setbacks.started(first ? null : new Setbacks.Restart(attempt, now, started.reason()));
       }
       case Entry.AttemptEnded _ -> {
         replacedAttempt = attempt;
@@ -219,6 +219,8 @@ final class HistoryFold {
         end(State.FINISHED, now);
       }
       case Entry.Cancelled _ -> end(State.CANCELLED, now);
+      case Entry.Forgotten _ -> startAfresh();
+      case Entry.RestartPlanned _ -> {}
       case Entry.Housed(List<String> homes) -> pedigree = pedigree.housedAt(homes);
       case Entry.Restored(Pedigree.Restore restore) -> {
         require(restore.afterEpoch() == lastEpoch, "restores from another epoch than the last");
@@ -329,6 +331,7 @@ final class HistoryFold {
             rows -> rows.map(it -> gone.contains(it.number()) ? it.collected() : it));
     if (numbers.contains(lastEpoch)) {
       require(state != State.ACTIVE, "collects the state of a pipeline that is running");
+      departedRecords += History.linesOf(snapshots);
       snapshots = List.of();
     }
   }
@@ -353,6 +356,27 @@ final class HistoryFold {
     while (versions.size() > 1 && versions.get(1).firstAttempt() <= oldestAttempt) {
       versions.removeFirst();
     }
+  }
+
+  /**
+   * Only the numbers of changes and attempts go on, since stalled leaders and tasks may still use
+   * the old.
+   */
+  private void startAfresh() {
+    require(state != State.ACTIVE && epochs.isEmpty(), "forgets a pipeline that still has epochs");
+    state = State.ABSENT;
+    versions.clear();
+    holds.clear();
+    crashes.clear();
+    nodes = List.of();
+    snapshots = List.of();
+    seats = null;
+    scaling = null;
+    deliveries = null;
+    lastEpoch = published = lateRecords = departedRecords = endMillis = switches = 0;
+    replacedAttempt = attempt;
+    setbacks = Setbacks.NONE;
+    pedigree = Pedigree.NONE;
   }
 
   private void end(State as, long now) {

@@ -245,6 +245,20 @@ public final class Manifest {
     }
   }
 
+  /**
+   * Returns objects that have just been listed, to be deleted by that history. It throws if the
+   * pipeline has been forgotten, since they may then be those of another with its name.
+   */
+  public List<Store.Listed> ownOf(History history, List<Store.Listed> listed) throws IOException {
+    if (history.ended() && !listed.isEmpty()) {
+      History now = refresh(history);
+      if (!now.ended() || now.endMillis() != history.endMillis()) {
+        throw new IOException("the name " + pipeline + " has been freed for another pipeline");
+      }
+    }
+    return listed;
+  }
+
   /** A boundary that a listing missed is soon seen, as it is raised before any change goes. */
   boolean holds(History history) throws IOException {
     long last = history.change();

@@ -5,9 +5,20 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A pipeline's latest restarts and spells of being behind its input, oldest first. */
-public record Setbacks(List<Restart> restarts, List<Spell> spells) {
-  public static final Setbacks NONE = new Setbacks(List.of(), List.of());
+/**
+ * A pipeline's latest restarts and spells of being behind its input, oldest first.
+ *
+ * @param failures how many of all its restarts were not planned
+ * @param planned whether the next is
+ * @param startedMillis when it was submitted or last resumed; 0 if release 0.4.0 summarised that
+ */
+public record Setbacks(
+    List<Restart> restarts,
+    List<Spell> spells,
+    long failures,
+    boolean planned,
+    long startedMillis) {
+  public static final Setbacks NONE = new Setbacks(List.of(), List.of(), 0, false, 0);
 
   private static final int KEPT = 32;
 
@@ -33,22 +44,52 @@ public record Setbacks(List<Restart> restarts, List<Spell> spells) {
 
   /** Only the last few of each. */
   public Setbacks latest(int count) {
-    return new Setbacks(last(count, restarts), last(count, spells));
+    return listing(last(count, restarts), last(count, spells));
   }
 
-  Setbacks with(Restart restart) {
-    return new Setbacks(plus(restarts, restart), spells).latest(KEPT);
+  /** After the start of an attempt, which is no restart if it is the first. */
+  Setbacks started(@Nullable Restart restart) {
+    return restart == null
+        ? new Setbacks(restarts, spells, failures, false, startedMillis)
+        : new Setbacks(
+                plus(restarts, restart), spells, failures + (planned ? 0 : 1), false, startedMillis)
+            .latest(KEPT);
+  }
+
+  /** After an entry that may say why the newest attempt ends. */
+  Setbacks noting(Entry entry, boolean isFirst, long nowMillis) {
+    boolean intended =
+        switch (entry) {
+          case Entry.Submitted _,
+              Entry.Upgraded _,
+              Entry.Resumed _,
+              Entry.Restored _,
+              Entry.RestartPlanned _ ->
+              true;
+          case Entry.Crashed _ -> false;
+          default -> planned;
+        };
+    return new Setbacks(
+        restarts,
+        spells,
+        failures,
+        intended,
+        isFirst || entry instanceof Entry.Resumed ? nowMillis : startedMillis);
+  }
+
+  private Setbacks listing(List<Restart> someRestarts, List<Spell> someSpells) {
+    return new Setbacks(someRestarts, someSpells, failures, planned, startedMillis);
   }
 
   /** Takes the place of an open spell. */
   Setbacks with(Spell spell) {
     List<Spell> ended = spells.stream().filter(it -> it.toMillis != 0).toList();
-    return new Setbacks(restarts, plus(ended, spell)).latest(KEPT);
+    return listing(restarts, plus(ended, spell)).latest(KEPT);
   }
 
   /** A reason may quote a record, so it goes when that would. */
   Setbacks without(LongPredicate times) {
-    return new Setbacks(
+    return listing(
         restarts.stream().filter(it -> !times.test(it.timeMillis)).toList(),
         spells.stream().filter(it -> it.toMillis == 0 || !times.test(it.toMillis)).toList());
   }

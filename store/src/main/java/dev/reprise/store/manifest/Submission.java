@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param ancestry null unless it is a fork that a release after 0.4.0 made
  * @param family the name of the submitted pipeline that it is, or descends from by forks. There is
  *     none if release 0.3.0 or earlier submitted that one
+ * @param file what {@code code} was made from. Release 0.4.0 stored none
  */
 public record Submission(
     String name,
@@ -40,7 +41,8 @@ public record Submission(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ancestry ancestry,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String family,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshnessMillis) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshnessMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CodeFile file) {
 
   /** An epoch ends once it holds enough work, or in time for its output to be fresh. */
   public static final long BY_WORK = 0;
@@ -70,12 +72,31 @@ public record Submission(
         id,
         ancestry,
         family,
-        millis);
+        millis,
+        file);
   }
 
   /** Tells the pipeline from every other, in any store, even one that has or had its name. */
   public String uniqueName(Store store) throws IOException {
     return name + "-" + (id != null ? id : StoreIdentity.shortOf(store));
+  }
+
+  public Submission withFile(@Nullable CodeFile given) {
+    return new Submission(
+        name,
+        code,
+        parameters,
+        inputs,
+        outputs,
+        epochMillis,
+        capture,
+        retention,
+        redirected,
+        id,
+        ancestry,
+        family,
+        freshnessMillis,
+        given);
   }
 
   public Submission withAncestry(@Nullable Ancestry descent) {
@@ -92,7 +113,8 @@ public record Submission(
         id,
         descent,
         family,
-        freshnessMillis);
+        freshnessMillis,
+        file);
   }
 
   /** Why a pipeline can't have this name, or null if it can. */
@@ -129,7 +151,8 @@ public record Submission(
         id,
         null,
         family,
-        0);
+        0,
+        null);
   }
 
   /** A submission that redirects no output. */

@@ -1,0 +1,208 @@
+package dev.reprise.cli.operate;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.reprise.cli.sql.PipelineFile;
+import dev.reprise.cli.terminal.Harmless;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.CodeFiles;
+import dev.reprise.client.Declaration;
+import dev.reprise.client.Drift;
+import dev.reprise.client.Drift.Remedy;
+import dev.reprise.client.Job;
+import dev.reprise.client.Upgrade;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Brings pipelines into line with their declarations. Several threads may use it. */
+final class Applier {
+  enum Action {
+    UNCHANGED,
+    SUBMIT,
+    CHANGE,
+    REFUSED,
+    FAILED
+  }
+
+  /** What was done to one pipeline, or would be. */
+  record Applied(
+      String name,
+      Action action,
+      boolean done,
+      List<Drift.Difference> differences,
+      @Nullable String problem) {
+    @Override
+    public String toString() {
+      String verdict =
+          switch (action) {
+            case UNCHANGED -> "unchanged";
+            case SUBMIT -> done ? "submitted" : "would be submitted";
+            case CHANGE -> done ? "changed" : "would be changed";
+            case REFUSED -> "refused: " + problem;
+            case FAILED -> "failed: " + problem;
+          };
+      return Stream.concat(
+              Stream.of(name + ": " + verdict), differences.stream().map(Object::toString))
+          .map(Harmless::entry)
+          .collect(Collectors.joining("\n  "));
+    }
+  }
+
+  private final Store store;
+  private final ClusterClient client;
+
+  /** Many pipelines may share a jar or a script. */
+  private final Map<Path, CodeFile> digests = new ConcurrentHashMap<>();
+
+  private final Map<Path, PipelineFile> compiled = new HashMap<>();
+
+  Applier(Store store, ClusterClient client) {
+    this.store = store;
+    this.client = client;
+  }
+
+  /** Only reads. */
+  Applied compare(Declaration wanted) {
+    return reconcile(wanted, false);
+  }
+
+  /** One at a time, so that restarts don't all come at once. */
+  synchronized Applied apply(Declaration wanted) {
+    return reconcile(wanted, true);
+  }
+
+  private Applied reconcile(Declaration wanted, boolean acts) {
+    String name = wanted.name();
+    List<Drift.Difference> differences = List.of();
+    try {
+      CodeFile file = digests.computeIfAbsent(wanted.code(), Applier::digest);
+      History history = new Manifest(store, name).read();
+      if (history.state() == History.State.ABSENT) {
+        if (Boolean.TRUE.equals(wanted.stopped())) {
+          return new Applied(name, Action.UNCHANGED, acts, differences, null);
+        }
+        if (acts) {
+          submit(wanted);
+        }
+        return new Applied(name, Action.SUBMIT, acts, differences, null);
+      }
+      differences = Drift.between(history, wanted, file);
+      if (history.state() == History.State.CANCELLED
+          || (history.ended() && !differences.isEmpty())) {
+        throw new IllegalArgumentException(
+            "it has ended. Remove its file, or to start it afresh, first run `reprise purge %s --all`"
+                .formatted(name));
+      }
+      if (acts) {
+        change(wanted, history, differences.stream().map(Drift.Difference::remedy).toList());
+      }
+      return new Applied(
+          name, differences.isEmpty() ? Action.UNCHANGED : Action.CHANGE, acts, differences, null);
+    } catch (IllegalArgumentException e) {
+      return new Applied(name, Action.REFUSED, false, differences, e.getMessage());
+    } catch (IOException | UncheckedIOException e) {
+      return new Applied(name, Action.FAILED, false, differences, e.getMessage());
+    }
+  }
+
+  private static CodeFile digest(Path code) {
+    try {
+      return PipelineFile.isScript(code) ? CodeFiles.ofScript(code) : CodeFiles.ofJar(code);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private PipelineFile compile(Path file) throws IOException {
+    PipelineFile code = compiled.get(file);
+    if (code == null) {
+      code = PipelineFile.of(file);
+      compiled.put(file, code);
+      CheckCommand.warn(code.jar());
+    }
+    return code;
+  }
+
+  private void submit(Declaration wanted) throws IOException {
+    PipelineFile code = compile(wanted.code());
+    client.submit(
+        new Job(
+            wanted.name(),
+            code.jar(),
+            wanted.parameters(),
+            PipelineFile.overridden(code.inputs(), wanted.inputs()),
+            PipelineFile.overridden(code.outputs(), wanted.outputs()),
+            wanted.parallelism() != 0 ? wanted.parallelism() : code.parallelism(),
+            requireNonNullElse(wanted.epoch(), requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
+            wanted.capture(),
+            wanted.retentionAfter(Retention.DEFAULT),
+            requireNonNullElse(wanted.freshness(), Job.DEFAULT_FRESHNESS),
+            code.script()));
+    if (wanted.scaling() != null) {
+      client.autoScale(wanted.name(), wanted.scaling());
+    }
+  }
+
+  private void change(Declaration wanted, History history, List<Remedy> remedies)
+      throws IOException {
+    String name = wanted.name();
+    if (remedies.contains(Remedy.SWITCH) && !history.stopped()) {
+      client.stop(name);
+    }
+    if (remedies.contains(Remedy.NEW_CODE) || remedies.contains(Remedy.UPGRADE)) {
+      client.upgrade(
+          name,
+          upgrade(
+              wanted,
+              history.version().submission(),
+              remedies.contains(Remedy.NEW_CODE) ? compile(wanted.code()) : null));
+    }
+    if (remedies.contains(Remedy.RESCALE) && wanted.scaling() != null) {
+      client.autoScale(name, wanted.scaling());
+    } else if (remedies.contains(Remedy.RESCALE)) {
+      client.rescale(name, wanted.parallelism());
+    }
+    if (remedies.contains(Remedy.SWITCH) && history.stopped()) {
+      client.resume(name);
+    }
+  }
+
+  private Upgrade upgrade(Declaration wanted, Submission running, @Nullable PipelineFile code)
+      throws IOException {
+    if (code != null) {
+      UpgradeCommand.refuseUnaskedMoves(
+          client, wanted.name(), code, wanted.outputs().keySet(), "outputs: {%s: URL}");
+    }
+    return new Upgrade(
+        code == null ? null : code.jar(),
+        wanted.parameters(),
+        PipelineFile.overridden(code == null ? Map.of() : code.inputs(), wanted.inputs()),
+        PipelineFile.overridden(code == null ? Map.of() : code.outputs(), wanted.outputs()),
+        wanted.scaling() == null ? wanted.parallelism() : 0,
+        wanted.epoch(),
+        was -> wanted.capture() == null ? was : wanted.capture(),
+        wanted.dropped(),
+        0,
+        false,
+        List.of(),
+        List.of(),
+        wanted.freshness(),
+        wanted.unsetIn(running),
+        wanted.retentionAfter(running.retention()),
+        code == null ? null : code.script());
+  }
+}

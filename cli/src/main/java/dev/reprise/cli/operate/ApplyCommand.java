@@ -1,0 +1,73 @@
+package dev.reprise.cli.operate;
+
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.StoreOption;
+import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Declaration;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "apply",
+    description = {
+      "Submit or upgrade pipelines so that they match their files.",
+      "One that matches already is left alone, and so is one that no file names. One that is"
+          + " refused does not keep the others from being applied."
+    },
+    footer = {"", "Examples:", "  reprise apply --dry-run pipelines/", "  reprise apply eta.yaml"})
+public final class ApplyCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "A YAML file, or a folder of them.")
+  List<Path> files;
+
+  @Option(
+      names = "--dry-run",
+      description = "Only show what differs, and exit with 1 if anything does.")
+  boolean dryRun;
+
+  @Mixin StoreOption storeOption;
+  @Mixin FormatOption format;
+
+  @Override
+  public Integer call() throws IOException {
+    List<Declaration> declared = DeclarationFiles.read(files);
+    try (Store store = storeOption.open();
+        var client = ClusterClient.connect(store)) {
+      client.overview();
+      var applier = new Applier(store, client);
+      List<Applier.Applied> compared =
+          Parallel.map(Thread::startVirtualThread, declared, applier::compare);
+      int exit = Exit.OK;
+      for (int i = 0; i < declared.size(); i++) {
+        Applier.Applied result = compared.get(i);
+        if (!dryRun && exitCode(result) == Exit.DIFFERS) {
+          result = applier.apply(declared.get(i));
+        }
+        Terminal.print(format.of(result));
+        exit = Math.max(exit, exitCode(result));
+      }
+      return exit;
+    }
+  }
+
+  private static int exitCode(Applier.Applied result) {
+    return switch (result.action()) {
+      case UNCHANGED -> Exit.OK;
+      case SUBMIT, CHANGE -> result.done() ? Exit.OK : Exit.DIFFERS;
+      case REFUSED -> Exit.USAGE;
+      case FAILED -> Exit.FAILED;
+    };
+  }
+}

@@ -1,0 +1,161 @@
+package dev.reprise.client;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.reprise.connect.InputUrl;
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Scaling;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a pipeline differs from its {@link Declaration}. Finding out neither runs nor compiles any
+ * code.
+ */
+public final class Drift {
+  /** What it takes to remove a difference. */
+  public enum Remedy {
+    NEW_CODE,
+    UPGRADE,
+    RESCALE,
+    SWITCH
+  }
+
+  /** A value is null where the setting is absent. */
+  public record Difference(
+      String setting, @Nullable String is, @Nullable String wanted, Remedy remedy) {
+    @Override
+    public String toString() {
+      return "%s: %s -> %s"
+          .formatted(
+              setting, requireNonNullElse(is, "(none)"), requireNonNullElse(wanted, "(none)"));
+    }
+  }
+
+  private final List<Difference> found = new ArrayList<>();
+
+  private Drift() {}
+
+  /** {@code file} describes the declaration's code. */
+  public static List<Difference> between(History history, Declaration wanted, CodeFile file)
+      throws IOException {
+    var drift = new Drift();
+    drift.compareCode(history.version().submission(), wanted, file);
+    drift.compareSettings(history.version(), wanted);
+    drift.compareOperation(history, wanted);
+    return drift.found;
+  }
+
+  private void compareCode(Submission running, Declaration wanted, CodeFile file)
+      throws IOException {
+    CodeFile is =
+        requireNonNullElse(
+            running.file(), new CodeFile("a jar", Layout.hashOfCode(running.code().name())));
+    String digest =
+        running.file() != null
+            ? file.digest()
+            : CodeFiles.sha256(Files.readAllBytes(wanted.code()));
+    if (!is.digest().equals(digest)) {
+      found.add(new Difference("code", describe(is), describe(file), Remedy.NEW_CODE));
+    }
+  }
+
+  private static String describe(CodeFile file) {
+    return "%s (%.12s)".formatted(file.name(), file.digest());
+  }
+
+  private void compareSettings(Version version, Declaration wanted) {
+    Submission running = version.submission();
+    wanted
+        .inputs()
+        .forEach((name, url) -> {
+          if (!InputUrl.inherited(url, false).equals(running.inputs().get(name))) {
+            compare("input " + name, running.inputs().get(name), url);
+          }
+        });
+    wanted
+        .outputs()
+        .forEach((name, url) -> compare("output " + name, running.outputs().get(name), url));
+    wanted
+        .parameters()
+        .forEach((key, value) -> compare("parameter " + key, running.parameters().get(key), value));
+    wanted
+        .unsetIn(running)
+        .forEach(key -> compare("parameter " + key, running.parameters().get(key), null));
+    if (wanted.epoch() != null) {
+      compare("epoch", length(running.epochMillis()), length(wanted.epoch().toMillis()));
+    }
+    if (wanted.freshness() != null) {
+      compare(
+          "freshness", length(running.longestEpochMillis()), length(wanted.freshness().toMillis()));
+    }
+    if (wanted.capture() != null) {
+      List<String> all = version.plan().operators().stream().map(Plan.Operator::name).toList();
+      compare(
+          "capture",
+          new TreeSet<>(running.capture()).toString(),
+          new TreeSet<>(wanted.capture().equals(Job.EVERY_OPERATOR) ? all : wanted.capture())
+              .toString());
+    }
+    Retention retention = wanted.retentionAfter(running.retention());
+    compare("retention", length(running.retention().millis()), length(retention.millis()));
+    compare("capture-budget", budget(running.retention()), budget(retention));
+  }
+
+  private void compareOperation(History history, Declaration wanted) {
+    String is = parallelism(history.version().width(), history.scaling());
+    String parallelism = parallelism(wanted.parallelism(), wanted.scaling());
+    if ((wanted.parallelism() != 0 || wanted.scaling() != null) && !is.equals(parallelism)) {
+      found.add(new Difference("parallelism", is, parallelism, Remedy.RESCALE));
+    }
+    if (wanted.stopped() != null && wanted.stopped() != history.stopped()) {
+      found.add(
+          new Difference(
+              "state", state(history.stopped()), state(wanted.stopped()), Remedy.SWITCH));
+    }
+  }
+
+  private void compare(String setting, @Nullable String is, @Nullable String wanted) {
+    if (!Objects.equals(is, wanted)) {
+      found.add(new Difference(setting, is, wanted, Remedy.UPGRADE));
+    }
+  }
+
+  private static String state(boolean stopped) {
+    return stopped ? "stopped" : "running";
+  }
+
+  private static String parallelism(int tasks, @Nullable Scaling bounds) {
+    return bounds == null
+        ? Integer.toString(tasks)
+        : "auto:"
+            + bounds.least()
+            + "-"
+            + (bounds.most() == Scaling.UNBOUNDED ? "" : bounds.most());
+  }
+
+  private static String length(long millis) {
+    return millis == Submission.BY_WORK
+        ? "auto"
+        : Duration.ofMillis(millis).toString().substring("PT".length()).toLowerCase(Locale.ROOT);
+  }
+
+  private static @Nullable String budget(Retention retention) {
+    return retention.budgetBytes() == Retention.NO_BUDGET
+        ? null
+        : retention.budgetBytes() + " bytes";
+  }
+}
