@@ -7,8 +7,8 @@ import dev.reprise.cli.terminal.Harmless;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.Declaration;
-import dev.reprise.client.Drift;
-import dev.reprise.client.Drift.Remedy;
+import dev.reprise.client.DeclarationDiff;
+import dev.reprise.client.DeclarationDiff.Remedy;
 import dev.reprise.client.Job;
 import dev.reprise.client.Upgrade;
 import dev.reprise.store.Store;
@@ -43,7 +43,7 @@ final class Applier {
       String name,
       Action action,
       boolean done,
-      List<Drift.Difference> differences,
+      List<DeclarationDiff.Difference> differences,
       @Nullable String problem) {
     @Override
     public String toString() {
@@ -87,7 +87,7 @@ final class Applier {
 
   private Applied reconcile(Declaration wanted, boolean acts) {
     String name = wanted.name();
-    List<Drift.Difference> differences = List.of();
+    List<DeclarationDiff.Difference> differences = List.of();
     try {
       CodeFile file = digests.computeIfAbsent(wanted.code(), Applier::digest);
       History history = new Manifest(store, name).read();
@@ -100,7 +100,7 @@ final class Applier {
         }
         return new Applied(name, Action.SUBMIT, acts, differences, null);
       }
-      differences = Drift.between(history, wanted, file);
+      differences = DeclarationDiff.between(history, wanted, file);
       if (history.state() == History.State.CANCELLED
           || (history.ended() && !differences.isEmpty())) {
         throw new IllegalArgumentException(
@@ -108,7 +108,7 @@ final class Applier {
                 .formatted(name));
       }
       if (acts) {
-        change(wanted, history, differences.stream().map(Drift.Difference::remedy).toList());
+        change(wanted, history, differences.stream().map(DeclarationDiff.Difference::remedy).toList());
       }
       return new Applied(
           name, differences.isEmpty() ? Action.UNCHANGED : Action.CHANGE, acts, differences, null);

@@ -432,7 +432,8 @@ public final class Leader {
       // The first change is written even if empty, because it fences earlier leaders.
       boolean writing = !draft.entries().isEmpty() || !base.fence().equals(fence);
       proposePublished(draft, writing);
-      if (movePolicy.leaderLeaves() && !draft.entries().isEmpty()) {
+      boolean lastChance = !tasksRun() && writer.failure() == null;
+      if (movePolicy.leaderLeaves() && (lastChance || !draft.entries().isEmpty())) {
         restarts.proposeLeaving(draft);
       }
       housekeeper.propose(draft, writing || !draft.entries().isEmpty(), wroteAt);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * How a pipeline differs from its {@link Declaration}. Finding out neither runs nor compiles any
  * code.
  */
-public final class Drift {
+public final class DeclarationDiff {
   /** What it takes to remove a difference. */
   public enum Remedy {
     NEW_CODE,
@@ -47,16 +47,16 @@ public final class Drift {
 
   private final List<Difference> found = new ArrayList<>();
 
-  private Drift() {}
+  private DeclarationDiff() {}
 
   /** {@code file} describes the declaration's code. */
   public static List<Difference> between(History history, Declaration wanted, CodeFile file)
       throws IOException {
-    var drift = new Drift();
-    drift.compareCode(history.version().submission(), wanted, file);
-    drift.compareSettings(history.version(), wanted);
-    drift.compareOperation(history, wanted);
-    return drift.found;
+    var diff = new DeclarationDiff();
+    diff.compareCode(history.version().submission(), wanted, file);
+    diff.compareSettings(history.version(), wanted);
+    diff.compareOperation(history, wanted);
+    return diff.found;
   }
 
   private void compareCode(Submission running, Declaration wanted, CodeFile file)
