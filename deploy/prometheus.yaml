@@ -5,7 +5,7 @@ scrape_configs:
     scheme: https
     # A node signs its own certificate.
     tls_config: {insecure_skip_verify: true}
-    # reprise console --metrics-token > reprise.token
+    # reprise token create prometheus --role status > reprise.token
     authorization: {credentials_file: reprise.token}
     static_configs:
       - targets: ["reprise-metrics:7401"]

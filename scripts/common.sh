@@ -1,4 +1,5 @@
 # Sourced by the commands of this repository. Sets $root, $build and $java, and builds what is out of date.
+# It and the launcher must also run on macOS, with its bash 3.2 and its tools.
 
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
 
@@ -19,7 +20,8 @@ fail() {
 find_jdk() {
   local home version later=
   for home in "${JAVA_HOME:-}" "$(dirname "$(dirname "$(readlink -f "$(command -v java)")")")" \
-    /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* ~/.sdkman/candidates/java/* ~/.jdks/*; do
+    /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* ~/.sdkman/candidates/java/* ~/.jdks/* \
+    {,~}/Library/Java/JavaVirtualMachines/*/Contents/Home /opt/homebrew/opt/openjdk*/libexec/*/Contents/Home; do
     [[ -x $home/bin/javac && -f $home/release ]] || continue
     version=$(<"$home/release")
     [[ $version =~ JAVA_VERSION=\"([0-9]+) ]] || continue
@@ -39,10 +41,12 @@ java=$JAVA_HOME/bin/java
 
 # Changes when the JDK does, or when a source file is added, removed or edited.
 fingerprint() {
+  local describe=(stat -c '%n %s %y')
+  [[ $OSTYPE != darwin* && $OSTYPE != *bsd* ]] || describe=(/usr/bin/stat -f '%N %z %Fm')
   cd "$root"
   find . "$JAVA_HOME/release" \( -name target -o -name '.?*' -o -path '*/src/test' \) -prune -o \
     -type f \( -name pom.xml -o -name release -o -path '*/src/main/*' -o -path './scripts/*' -o -path './lib/*' \) \
-    -printf '%p %s %T@\n' | cksum
+    -exec "${describe[@]}" {} + | cksum
 }
 
 # is_built NAME FILE...
@@ -54,13 +58,18 @@ is_built() {
   [[ $(<"$stamp") == "$(fingerprint)" ]]
 }
 
+# macOS has no flock command, but it has Perl.
+lock_descriptor_9() {
+  if [[ $OSTYPE == linux* ]]; then flock 9; else perl -e 'flock STDOUT, 2 or die $!' >&9; fi
+}
+
 # ensure_built NAME FILE...: calls build_NAME unless its files exist and are up to date.
 # Callers that come together take turns, and only the first builds.
 ensure_built() {
   is_built "$@" && return
   mkdir -p "$build"
   (
-    flock 9
+    lock_descriptor_9
     is_built "$@" && exit
     local sources
     sources=$(fingerprint)
@@ -91,7 +100,7 @@ package() {
 
 # The modules of the supplied plug-ins, with commas between.
 plugin_modules() {
-  sed -n 's|.*<module>\(plugins.*\)</module>|\1|p' "$root/pom.xml" | paste -sd ,
+  sed -n 's|.*<module>\(plugins.*\)</module>|\1|p' "$root/pom.xml" | paste -sd , -
 }
 
 build_reprise() {
@@ -125,8 +134,8 @@ cache_classes() (
   rm -rf "$scratch" "$cache"
   # The JDK's scheduler runs its tasks, and can deadlock on loading classes if they outnumber its threads.
   mkdir "$scratch" && cd "$scratch" &&
-    timeout -s KILL 120 "$java" "${@:2}" -Djdk.virtualThreadScheduler.parallelism=64 \
-      -XX:AOTCacheOutput=cache -cp "$jar" "dev.reprise.cli.$main" \
+    "$java" "${@:2}" -Djdk.virtualThreadScheduler.parallelism=64 \
+      -XX:SelfDestructTimer=2 -XX:AOTCacheOutput=cache -cp "$jar" "dev.reprise.cli.$main" \
       "$root/examples/parcel-eta/target/parcel-eta.jar" >>"$build/maven.log" 2>&1 &&
     mv cache "$cache" && rm -rf "$scratch" ||
     echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log."

@@ -6,7 +6,7 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.console.Tunnel;
 import dev.reprise.console.WebServer;
-import dev.reprise.protocol.net.Secret;
+import dev.reprise.protocol.access.Keyring;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -43,16 +43,12 @@ final class ConsoleCommand implements Callable<Integer> {
       description = "Only print the bearer token for the nodes' --metrics ports.")
   boolean metricsToken;
 
-  static String metricsToken(Store store) throws IOException {
-    return Secret.read(store).token("metrics");
-  }
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       if (metricsToken) {
-        Terminal.print(metricsToken(store));
+        Terminal.print(new Keyring(store).metricsToken());
       } else {
         serve(client);
       }

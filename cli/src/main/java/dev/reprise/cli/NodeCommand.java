@@ -7,7 +7,7 @@ import dev.reprise.cluster.node.Node;
 import dev.reprise.console.Console;
 import dev.reprise.console.WebServer;
 import dev.reprise.effects.RecordedDefaults;
-import dev.reprise.store.Store;
+import dev.reprise.protocol.access.Keyring;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -110,20 +110,24 @@ final class NodeCommand implements Callable<Integer> {
             new BackgroundAudit(
                 auditEvery, new SampleProcess(store.url(), dir), new OwnLoad()::busy);
         Node node = Node.start(options, new QueryProcess(dir, console), audit);
-        var _ = metrics == null ? null : serve(console, address("--metrics", metrics))) {
+        var _ =
+            metrics == null
+                ? null
+                : serve(console, node.keyring(), address("--metrics", metrics))) {
       revival.watch(node);
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");
       return revival.outlives(node);
     }
   }
 
-  private WebServer serve(Console console, InetSocketAddress address) throws IOException {
-    try (Store opened = store.open()) {
-      var server =
-          new WebServer(address, ConsoleCommand.metricsToken(opened), console.metricsOnly());
-      LoggerFactory.getLogger(Console.class).info("Serving metrics on port {}", server.port());
-      return server;
-    }
+  private static WebServer serve(Console console, Keyring keyring, InetSocketAddress address)
+      throws IOException {
+    var server =
+        new WebServer(
+            address,
+            bearer -> keyring.scraper(bearer).thenApply(caller -> caller.map(console::metricsFor)));
+    LoggerFactory.getLogger(Console.class).info("Serving metrics on port {}", server.port());
+    return server;
   }
 
   private static InetSocketAddress address(String option, String text) {

@@ -6,11 +6,13 @@ import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cluster.node.Node;
 import dev.reprise.cluster.node.NodeFolder;
 import dev.reprise.console.Console;
-import dev.reprise.console.Site;
 import dev.reprise.console.Tunnel;
 import dev.reprise.effects.Confined;
 import dev.reprise.history.remote.Remote;
 import dev.reprise.host.Threads;
+import dev.reprise.protocol.access.Caller;
+import dev.reprise.protocol.access.Need;
+import dev.reprise.protocol.access.Right;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
@@ -45,20 +47,42 @@ final class QueryProcess implements Node.Service {
   private static final ThreadFactory WATCHERS = Threads.shared("reprise-query");
 
   private final Path folders;
-  private final Node.Service here;
+  private final Console console;
   private final Semaphore turn = new Semaphore(1);
 
-  QueryProcess(Path dir, Site console) {
+  QueryProcess(Path dir, Console console) {
     this.folders = new NodeFolder(dir).trial();
-    this.here = Tunnel.from(console, Remote::serve);
+    this.console = console;
+  }
+
+  @Override
+  public Need need(byte[] request) throws IOException {
+    if (Tunnel.carries(request)) {
+      return Console.need(URI.create(new String(request, UTF_8)));
+    }
+    Remote.Purpose purpose = Remote.purposeOf(request);
+    return Need.over(
+        purpose.pipeline(),
+        isTrial(request) ? Right.DEPLOY : Right.READ_CAPTURES,
+        purpose.action());
+  }
+
+  @Override
+  public Node.Service actingFor(Caller caller) {
+    return (store, request, reply) -> serveTo(caller, store, request, reply);
   }
 
   @Override
   public void serve(Store store, byte[] request, OutputStream reply) throws Exception {
+    serveTo(Caller.ADMINISTRATOR, store, request, reply);
+  }
+
+  private void serveTo(Caller caller, Store store, byte[] request, OutputStream reply)
+      throws Exception {
     if (Tunnel.carries(request)
         ? !Console.runsCode(URI.create(new String(request, UTF_8)))
         : !Remote.runsCode(request)) {
-      here.serve(store, request, reply);
+      Tunnel.from(console.seenBy(caller), Remote::serve).serve(store, request, reply);
     } else if (!isTrial(request)) {
       run(store, request, reply);
     } else if (turn.tryAcquire()) {

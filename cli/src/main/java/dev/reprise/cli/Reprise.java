@@ -10,6 +10,7 @@ import dev.reprise.cli.incident.ShowCommand;
 import dev.reprise.cli.incident.StateCommand;
 import dev.reprise.cli.incident.TraceCommand;
 import dev.reprise.cli.incident.TryCommand;
+import dev.reprise.cli.operate.AccessLogCommand;
 import dev.reprise.cli.operate.AnswerCommand;
 import dev.reprise.cli.operate.ApplyCommand;
 import dev.reprise.cli.operate.BackupCommand;
@@ -25,9 +26,11 @@ import dev.reprise.cli.operate.PurgeCommand;
 import dev.reprise.cli.operate.RescaleCommand;
 import dev.reprise.cli.operate.RestoreCommand;
 import dev.reprise.cli.operate.ResumeCommand;
+import dev.reprise.cli.operate.RotateSecretCommand;
 import dev.reprise.cli.operate.StatusCommand;
 import dev.reprise.cli.operate.StopCommand;
 import dev.reprise.cli.operate.SubmitCommand;
+import dev.reprise.cli.operate.TokenCommand;
 import dev.reprise.cli.operate.UpgradeCommand;
 import dev.reprise.cli.operate.WaitCommand;
 import dev.reprise.cli.sql.SqlCommand;
@@ -79,6 +82,9 @@ public final class Reprise {
           NodesCommand.class,
           DrainCommand.class,
           LevelCommand.class,
+          TokenCommand.class,
+          RotateSecretCommand.class,
+          AccessLogCommand.class,
           CheckCommand.class,
           SqlCommand.class,
           SubmitCommand.class,

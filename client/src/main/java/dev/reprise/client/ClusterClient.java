@@ -10,6 +10,8 @@ import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.protocol.Term;
+import dev.reprise.protocol.access.Keyring;
+import dev.reprise.protocol.net.Credentials;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Anchors;
@@ -62,9 +64,9 @@ public final class ClusterClient implements AutoCloseable {
   private final NodeCalls calls;
   private final Router router;
 
-  private ClusterClient(Store store, Secret secret) {
+  private ClusterClient(Store store, Credentials credentials) {
     this.store = store;
-    this.calls = new NodeCalls(secret);
+    this.calls = new NodeCalls(credentials);
     this.router = new Router(store, calls);
   }
 
@@ -72,12 +74,13 @@ public final class ClusterClient implements AutoCloseable {
   public static ClusterClient connect(Store store) throws IOException {
     try {
       Store tied = Anchors.tieIfUsed(store);
-      return new ClusterClient(tied, Secret.read(tied));
+      return new ClusterClient(
+          tied, store instanceof ClusterStore remote ? remote.token() : new Keyring(tied));
     } catch (NoSuchFileException e) {
       throw NoCluster.neverStarted(store);
     } catch (AccessDeniedException e) {
       throw new IOException(
-          "commands for the cluster need read access to %s in %s"
+          "commands for the cluster need read access to %s in %s, or a token and --store reprise://HOST:PORT"
               .formatted(Secret.OBJECT, store.url()),
           e);
     }
@@ -99,7 +102,7 @@ public final class ClusterClient implements AutoCloseable {
 
   /** The controller, the live nodes, and each pipeline's leader. */
   public Reply.Cluster overview() throws IOException {
-    return (Reply.Cluster) router.ask(new Request.Overview());
+    return clusterIn(router.ask(new Request.Overview()));
   }
 
   /** The live nodes, oldest first. */
@@ -314,11 +317,32 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Has the cluster write the formats of a later release, for good. */
   public Reply.Cluster raiseLevel(int level) throws IOException {
-    Reply reply = router.ask(new Request.RaiseLevel(level));
+    return clusterIn(router.ask(new Request.RaiseLevel(level)));
+  }
+
+  private static Reply.Cluster clusterIn(Reply reply) {
     if (reply instanceof Reply.Refused(String why)) {
       throw new IllegalArgumentException(why);
     }
     return (Reply.Cluster) reply;
+  }
+
+  /** Calls each live node, and so shows it the secret. Returns those that did not answer. */
+  public List<Member> greetEveryNode() throws IOException {
+    return Parallel.map(
+            Thread::startVirtualThread,
+            nodes(),
+            node -> {
+              try {
+                calls.call(node, new Request.Pulse());
+                return List.<Member>of();
+              } catch (NodeCalls.Unanswered _) {
+                return List.of(node);
+              }
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Every pipeline, by name. */

@@ -29,6 +29,7 @@ public final class DeclarationDiff {
   /** What it takes to remove a difference. */
   public enum Remedy {
     NEW_CODE,
+    NEW_PARAMETERS,
     UPGRADE,
     RESCALE,
     SWITCH
@@ -89,12 +90,8 @@ public final class DeclarationDiff {
     wanted
         .outputs()
         .forEach((name, url) -> compare("output " + name, running.outputs().get(name), url));
-    wanted
-        .parameters()
-        .forEach((key, value) -> compare("parameter " + key, running.parameters().get(key), value));
-    wanted
-        .unsetIn(running)
-        .forEach(key -> compare("parameter " + key, running.parameters().get(key), null));
+    wanted.parameters().forEach((key, value) -> compareParameter(key, running, value));
+    wanted.unsetIn(running).forEach(key -> compareParameter(key, running, null));
     if (wanted.epoch() != null) {
       compare("epoch", length(running.epochMillis()), length(wanted.epoch().toMillis()));
     }
@@ -125,6 +122,13 @@ public final class DeclarationDiff {
       found.add(
           new Difference(
               "state", state(history.stopped()), state(wanted.stopped()), Remedy.SWITCH));
+    }
+  }
+
+  private void compareParameter(String key, Submission running, @Nullable String wanted) {
+    String is = running.parameters().get(key);
+    if (!Objects.equals(is, wanted)) {
+      found.add(new Difference("parameter " + key, is, wanted, Remedy.NEW_PARAMETERS));
     }
   }
 

@@ -4,9 +4,8 @@ import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
-import dev.reprise.protocol.net.Credential;
+import dev.reprise.protocol.net.Credentials;
 import dev.reprise.protocol.net.Messages;
-import dev.reprise.protocol.net.Secret;
 import dev.reprise.protocol.net.Transport;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,8 +38,8 @@ final class NodeCalls implements Transport.Listener, AutoCloseable {
   private final Map<Long, Waiting> waiting = new ConcurrentHashMap<>();
   private final Transport transport;
 
-  NodeCalls(Secret secret) {
-    transport = new Transport(new Credential(0, Credential.NO_TOKEN, secret), 1, this);
+  NodeCalls(Credentials credentials) {
+    transport = new Transport(credentials, 1, this);
   }
 
   Reply call(Member node, Request request) throws Unanswered, InterruptedIOException {

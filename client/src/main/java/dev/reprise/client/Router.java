@@ -9,6 +9,7 @@ import dev.reprise.protocol.Term;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -106,7 +107,9 @@ final class Router {
       try {
         return ask(request);
       } catch (IOException e) {
-        if (Thread.currentThread().isInterrupted() || !(everAnswered || mayBeRestarting(e))) {
+        if (Thread.currentThread().isInterrupted()
+            || (e instanceof AccessDeniedException && store instanceof ClusterStore)
+            || !(everAnswered || mayBeRestarting(e))) {
           throw e;
         }
         if (!warned) {

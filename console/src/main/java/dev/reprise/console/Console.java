@@ -1,8 +1,12 @@
 package dev.reprise.console;
 
 import dev.reprise.client.ClusterClient;
+import dev.reprise.console.Site.Head;
+import dev.reprise.console.Site.Reply;
 import dev.reprise.protocol.PipelineStatus;
-import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.access.Caller;
+import dev.reprise.protocol.access.Need;
+import dev.reprise.protocol.access.Right;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -13,20 +17,44 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The console's pages and the metrics, as a node serves them. It changes nothing. */
-public final class Console implements Site, AutoCloseable {
+public final class Console implements AutoCloseable {
   private final String storeUrl;
   private @Nullable Connected connected;
 
-  private record Connected(Store store, ClusterClient cluster) {}
+  private record Connected(Store store, ClusterClient cluster) {
+    List<PipelineStatus> pipelinesOf(Caller caller) throws IOException {
+      return cluster.status().stream().filter(it -> caller.sees(it.name())).toList();
+    }
+  }
 
   /** Connects at the first request, so a node that nobody asks pays nothing. */
   public Console(String storeUrl) {
     this.storeUrl = storeUrl;
   }
 
-  @Override
-  public void get(URI target, Reply reply) throws IOException {
-    answer(reply, () -> route(PageAddress.of(target), reply));
+  /** The pages, for a caller who has been found to meet the {@link #need} of each. */
+  public Site seenBy(Caller caller) {
+    return (target, reply) -> answer(reply, () -> route(PageAddress.of(target), caller, reply));
+  }
+
+  public static Need need(URI target) {
+    try {
+      PageAddress address = PageAddress.of(target);
+      String name = address.get("name");
+      return switch (address.path()) {
+        case "/pipeline" -> Need.over(name, Right.SEE_STATUS, "see status");
+        case "/find" -> Need.over(name, Right.READ_CAPTURES, "search");
+        case "/key" -> Need.over(name, Right.READ_CAPTURES, "read a key's history");
+        case "/bundle" ->
+            Need.over(
+                name, Right.READ_CAPTURES, ("fetch a bundle " + address.get("output")).strip());
+        case "/", "/metrics", "/console.css", "/favicon.ico" ->
+            new Need(Right.SEE_STATUS, null, "see the cluster");
+        default -> new Need(Right.ADMINISTER, null, "open an unknown page");
+      };
+    } catch (IllegalArgumentException _) {
+      return new Need(Right.ADMINISTER, null, "open an address that can't be read");
+    }
   }
 
   /** Whether the answer takes running a pipeline's code, which a node's own JVM must not. */
@@ -84,21 +112,22 @@ public final class Console implements Site, AutoCloseable {
   }
 
   /** The part that holds no records. */
-  public Site metricsOnly() {
+  public Site metricsFor(Caller caller) {
     return (target, reply) -> {
       if (target.getPath().equals("/metrics")) {
-        get(target, reply);
+        seenBy(caller).get(target, reply);
       } else {
         reply.begin(new Head(404, "text/plain", null));
       }
     };
   }
 
-  private void route(PageAddress address, Reply reply) throws IOException, CannotVerify {
+  private void route(PageAddress address, Caller caller, Reply reply)
+      throws IOException, CannotVerify {
     Connected to = connect();
     switch (address.path()) {
       case "/" -> {
-        var page = Overview.of(to.cluster.status(), to.cluster.nodes().size());
+        var page = Overview.of(to.pipelinesOf(caller), to.cluster.nodes().size());
         Pages.send(reply, 200, "overview", new Pages.Frame("Pipelines", "", true), page);
       }
       case "/pipeline" -> {
@@ -114,7 +143,7 @@ public final class Console implements Site, AutoCloseable {
       }
       case "/find", "/key", "/bundle" -> readCaptures(to.store, address, reply);
       case "/metrics" ->
-          new Metrics(to.cluster.status(), to.cluster.overview(), System.currentTimeMillis())
+          new Metrics(to.pipelinesOf(caller), to.cluster.overview(), System.currentTimeMillis())
               .send(reply);
       case "/console.css" -> {
         try (InputStream style = Pages.resource("console.css")) {
@@ -125,7 +154,7 @@ public final class Console implements Site, AutoCloseable {
     }
   }
 
-  private static void refuse(Reply reply, int status, String title, @Nullable String why)
+  static void refuse(Reply reply, int status, String title, @Nullable String why)
       throws IOException {
     Pages.send(reply, status, "error", new Pages.Frame(title, "", false), String.valueOf(why));
   }

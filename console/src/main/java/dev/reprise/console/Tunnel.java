@@ -9,6 +9,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.AccessDeniedException;
 
 /** Carries a browser's requests to a node, over the cluster's own authenticated connections. */
 public final class Tunnel {
@@ -17,9 +18,16 @@ public final class Tunnel {
   /** The site that the cluster's nodes serve. */
   public static Site to(ClusterClient cluster) {
     return (target, reply) -> {
+      boolean begun = false;
       try (var answer = new DataInputStream(cluster.query(target.toString().getBytes(UTF_8)))) {
         Site.Head head = Json.parse(answer.readUTF().getBytes(UTF_8), Site.Head.class);
+        begun = true;
         answer.transferTo(reply.begin(head));
+      } catch (AccessDeniedException e) {
+        if (begun) {
+          throw e;
+        }
+        Console.refuse(reply, 403, "That is not allowed", e.getMessage());
       }
     };
   }

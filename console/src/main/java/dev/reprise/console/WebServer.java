@@ -29,7 +29,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.MessageDigest;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -42,6 +44,11 @@ import org.slf4j.LoggerFactory;
 
 /** Serves a site over HTTP to those who hold a token, as a bearer or in a cookie. */
 public final class WebServer implements AutoCloseable {
+  /** Finds, without blocking, what the holder of a bearer token may see. */
+  public interface Bearers {
+    CompletableFuture<Optional<Site>> siteFor(String token);
+  }
+
   private static final String COOKIE = "reprise";
   private static final int PAGES_AT_ONCE = 8;
   private static final int LONGEST_HEAD_BYTES = 64 << 10;
@@ -52,7 +59,8 @@ public final class WebServer implements AutoCloseable {
   private static final int REQUEST_SECONDS = 10;
 
   private final int port;
-  private final Site site;
+  private final Bearers bearers;
+  private final @Nullable Site site;
   private final String token;
 
   /**
@@ -74,6 +82,17 @@ public final class WebServer implements AutoCloseable {
 
   /** Starts serving, with TLS beyond loopback. */
   public WebServer(InetSocketAddress listen, String token, Site site) throws IOException {
+    this(listen, token, site, _ -> CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /** The same for programs, which have no cookie, and each of which may see a site of its own. */
+  public WebServer(InetSocketAddress listen, Bearers bearers) throws IOException {
+    this(listen, "", null, bearers);
+  }
+
+  private WebServer(InetSocketAddress listen, String token, @Nullable Site site, Bearers bearers)
+      throws IOException {
+    this.bearers = bearers;
     this.site = site;
     this.token = token;
     SSLContext tls = listen.getAddress().isLoopbackAddress() ? null : Tls.selfSigned();
@@ -185,17 +204,32 @@ public final class WebServer implements AutoCloseable {
       exchange.say(405, "The console only reads.");
     } else if (address.path().equals("/healthz")) {
       exchange.say(200, "ok");
-    } else if (same(address.get("token"), token)) {
+    } else if (site != null && same(address.get("token"), token)) {
       signIn(exchange);
-    } else if (holdsToken(exchange)) {
-      onToken.run();
-      var page = new FutureTask<>(() -> serve(exchange, target), null);
-      exchange.onClose(() -> page.cancel(true));
-      threads.execute(page);
+    } else if (site != null && holdsToken(exchange)) {
+      begin(site, exchange, target, onToken);
     } else {
-      exchange.answered.set("WWW-Authenticate", "Bearer");
-      exchange.say(401, "This needs a token; see `reprise console --help`.");
+      String bearer =
+          exchange.request.headers().get("Authorization", "").replaceFirst("^Bearer ", "");
+      var _ =
+          bearers
+              .siteFor(bearer)
+              .thenAccept(found ->
+                  found.ifPresentOrElse(
+                      its -> begin(its, exchange, target, onToken), () -> askForToken(exchange)));
     }
+  }
+
+  private static void askForToken(WebExchange exchange) {
+    exchange.answered.set("WWW-Authenticate", "Bearer");
+    exchange.say(401, "This needs a token; see `reprise console --help`.");
+  }
+
+  private void begin(Site allowed, WebExchange exchange, URI target, Runnable onToken) {
+    onToken.run();
+    var page = new FutureTask<>(() -> serve(allowed, exchange, target), null);
+    exchange.onClose(() -> page.cancel(true));
+    threads.execute(page);
   }
 
   private URI withoutScope(URI target) {
@@ -203,7 +237,7 @@ public final class WebServer implements AutoCloseable {
     return asked.startsWith(scope + "/") ? URI.create(asked.substring(scope.length())) : target;
   }
 
-  private void serve(WebExchange exchange, URI target) {
+  private static void serve(Site site, WebExchange exchange, URI target) {
     try {
       site.get(target, exchange::begin);
       exchange.finish();

@@ -1,5 +1,7 @@
 package dev.reprise.protocol;
 
+import java.util.function.Predicate;
+
 /** A client's request that has not been answered yet. */
 public final class OpenRequest {
   /** Some answer is given by then, so that a client can tell a long wait from a dead node. */
@@ -8,10 +10,13 @@ public final class OpenRequest {
   private final Context context;
   private final Member client;
   private final ControlMessage.Ask ask;
+  private final Predicate<String> visible;
   private final long askedAt;
   private final long askedAtWall;
 
-  public OpenRequest(Context context, Member client, ControlMessage.Ask ask) {
+  public OpenRequest(
+      Context context, Member client, ControlMessage.Ask ask, Predicate<String> visible) {
+    this.visible = visible;
     this.context = context;
     this.client = client;
     this.ask = ask;
@@ -36,6 +41,9 @@ public final class OpenRequest {
   }
 
   public void answer(Reply reply) {
-    context.env.send(client, new ControlMessage.Answer(ask.id(), reply));
+    context.env.send(
+        client,
+        new ControlMessage.Answer(
+            ask.id(), reply instanceof Reply.Cluster all ? all.withOnly(visible) : reply));
   }
 }

@@ -2,6 +2,8 @@ package dev.reprise.protocol;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. */
@@ -28,7 +30,22 @@ public sealed interface Reply {
       List<String> resting,
       int level,
       Map<String, Integer> newestLevels)
-      implements Reply {}
+      implements Reply {
+    public Cluster withOnly(Predicate<String> pipelines) {
+      Map<String, Member> some = new TreeMap<>(leaders);
+      some.keySet().removeIf(pipelines.negate());
+      return new Cluster(
+          controller,
+          nodes,
+          some,
+          loads,
+          draining,
+          sick,
+          resting.stream().filter(pipelines).toList(),
+          level,
+          newestLevels);
+    }
+  }
 
   record Done(PipelineStatus status) implements Reply {}
 

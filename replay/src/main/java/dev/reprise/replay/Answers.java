@@ -18,10 +18,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -59,7 +62,7 @@ public final class Answers {
     Dataflow define(Frame.Opening opening) {
       Map<String, String> parameters = new HashMap<>(answers.defaults);
       parameters.putAll(opening.header().parameters());
-      parameters.putAll(answers.parameters);
+      answers.applyTo(parameters);
       Dataflow dataflow = Code.define(code, opening, parameters);
       dataflow.parameterUse().refuseMisspelt(answers.parameters.keySet());
       dataflow.rename(Renames.between(opening.plan(), dataflow.plan(1, Map.of())));
@@ -69,6 +72,7 @@ public final class Answers {
   }
 
   private final Map<String, String> parameters = new TreeMap<>();
+  private final Set<String> unset = new HashSet<>();
   private final Map<String, String> defaults = new HashMap<>();
   private final Map<List<Object>, Answer> known = new HashMap<>();
 
@@ -87,6 +91,18 @@ public final class Answers {
   public Answers set(Map<String, String> values) {
     parameters.putAll(values);
     return this;
+  }
+
+  /** Leaves these parameters of production's out of a trial. */
+  public Answers unset(Collection<String> keys) {
+    unset.addAll(keys);
+    return this;
+  }
+
+  /** Edits production's parameters into those that the code is to get. */
+  public void applyTo(Map<String, String> production) {
+    production.keySet().removeAll(unset);
+    production.putAll(parameters);
   }
 
   public Map<String, String> parameters() {

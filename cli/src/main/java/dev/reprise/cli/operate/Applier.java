@@ -3,7 +3,9 @@ package dev.reprise.cli.operate;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.cli.sql.PipelineFile;
+import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Harmless;
+import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.Declaration;
@@ -11,6 +13,10 @@ import dev.reprise.client.DeclarationDiff;
 import dev.reprise.client.DeclarationDiff.Remedy;
 import dev.reprise.client.Job;
 import dev.reprise.client.Upgrade;
+import dev.reprise.history.EpochRange;
+import dev.reprise.history.Trial;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.History;
@@ -35,6 +41,7 @@ final class Applier {
     SUBMIT,
     CHANGE,
     REFUSED,
+    UNVERIFIED,
     FAILED
   }
 
@@ -44,7 +51,17 @@ final class Applier {
       Action action,
       boolean done,
       List<DeclarationDiff.Difference> differences,
-      @Nullable String problem) {
+      @Nullable String problem,
+      @Nullable Trial trial) {
+    Applied(
+        String name,
+        Action action,
+        boolean done,
+        List<DeclarationDiff.Difference> differences,
+        @Nullable String problem) {
+      this(name, action, done, differences, problem, null);
+    }
+
     @Override
     public String toString() {
       String verdict =
@@ -52,13 +69,17 @@ final class Applier {
             case UNCHANGED -> "unchanged";
             case SUBMIT -> done ? "submitted" : "would be submitted";
             case CHANGE -> done ? "changed" : "would be changed";
+            case UNVERIFIED ->
+                "would be changed, and could not be tried"
+                    + (problem == null ? "" : ": " + problem);
             case REFUSED -> "refused: " + problem;
             case FAILED -> "failed: " + problem;
           };
       return Stream.concat(
-              Stream.of(name + ": " + verdict), differences.stream().map(Object::toString))
-          .map(Harmless::entry)
-          .collect(Collectors.joining("\n  "));
+                  Stream.of(name + ": " + verdict), differences.stream().map(Object::toString))
+              .map(Harmless::entry)
+              .collect(Collectors.joining("\n  "))
+          + (trial == null ? "" : "\n" + trial.toString().indent(2).stripTrailing());
     }
   }
 
@@ -78,6 +99,41 @@ final class Applier {
   /** Only reads. */
   Applied compare(Declaration wanted) {
     return reconcile(wanted, false);
+  }
+
+  /** Adds what the change that {@link #compare} found would have done to the output. */
+  Applied tried(Declaration wanted, Applied compared) throws IOException {
+    List<Remedy> remedies =
+        compared.differences.stream().map(DeclarationDiff.Difference::remedy).toList();
+    if (compared.action != Action.CHANGE
+        || !(remedies.contains(Remedy.NEW_CODE) || remedies.contains(Remedy.NEW_PARAMETERS))) {
+      return compared;
+    }
+    String name = wanted.name();
+    try {
+      Submission running = new Manifest(store, name).read().version().submission();
+      var subject =
+          new Trial.Subject(
+              compile(wanted.code()).jar(),
+              new Answers().set(wanted.parameters()).unset(wanted.unsetIn(running)));
+      Trial trial =
+          Trial.run(
+              store,
+              name,
+              subject,
+              new EpochRange(null, null, null, null, null),
+              null,
+              new ProgressNotes());
+      return new Applied(
+          name,
+          trial.verdict().exitCode() == Exit.CANNOT_VERIFY ? Action.UNVERIFIED : Action.CHANGE,
+          false,
+          compared.differences,
+          null,
+          trial);
+    } catch (CannotVerify | IllegalArgumentException e) {
+      return new Applied(name, Action.UNVERIFIED, false, compared.differences, e.getMessage());
+    }
   }
 
   /** One at a time, so that restarts don't all come at once. */
@@ -108,7 +164,8 @@ final class Applier {
                 .formatted(name));
       }
       if (acts) {
-        change(wanted, history, differences.stream().map(DeclarationDiff.Difference::remedy).toList());
+        change(
+            wanted, history, differences.stream().map(DeclarationDiff.Difference::remedy).toList());
       }
       return new Applied(
           name, differences.isEmpty() ? Action.UNCHANGED : Action.CHANGE, acts, differences, null);
@@ -163,7 +220,9 @@ final class Applier {
     if (remedies.contains(Remedy.SWITCH) && !history.stopped()) {
       client.stop(name);
     }
-    if (remedies.contains(Remedy.NEW_CODE) || remedies.contains(Remedy.UPGRADE)) {
+    if (remedies.contains(Remedy.NEW_CODE)
+        || remedies.contains(Remedy.NEW_PARAMETERS)
+        || remedies.contains(Remedy.UPGRADE)) {
       client.upgrade(
           name,
           upgrade(

@@ -37,6 +37,13 @@ public final class ApplyCommand implements Callable<Integer> {
       description = "Only show what differs, and exit with 1 if anything does.")
   boolean dryRun;
 
+  @Option(
+      names = "--try",
+      description =
+          "The same, and also run changed code and parameters over each pipeline's history, as"
+              + " `reprise try` does.")
+  boolean tries;
+
   @Mixin StoreOption storeOption;
   @Mixin FormatOption format;
 
@@ -52,7 +59,9 @@ public final class ApplyCommand implements Callable<Integer> {
       int exit = Exit.OK;
       for (int i = 0; i < declared.size(); i++) {
         Applier.Applied result = compared.get(i);
-        if (!dryRun && exitCode(result) == Exit.DIFFERS) {
+        if (tries) {
+          result = applier.tried(declared.get(i), result);
+        } else if (!dryRun && exitCode(result) == Exit.DIFFERS) {
           result = applier.apply(declared.get(i));
         }
         Terminal.print(format.of(result));
@@ -66,6 +75,7 @@ public final class ApplyCommand implements Callable<Integer> {
     return switch (result.action()) {
       case UNCHANGED -> Exit.OK;
       case SUBMIT, CHANGE -> result.done() ? Exit.OK : Exit.DIFFERS;
+      case UNVERIFIED -> Exit.CANNOT_VERIFY;
       case REFUSED -> Exit.USAGE;
       case FAILED -> Exit.FAILED;
     };

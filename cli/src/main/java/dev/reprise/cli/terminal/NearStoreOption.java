@@ -1,6 +1,7 @@
 package dev.reprise.cli.terminal;
 
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.ClusterStore;
 import dev.reprise.history.remote.Remote;
 import dev.reprise.protocol.Term;
 import dev.reprise.store.Store;
@@ -22,7 +23,7 @@ public final class NearStoreOption {
   }
 
   private InputStream query(Store store, byte[] request) throws IOException {
-    if (here || !store.url().startsWith("s3:")) {
+    if (here || !(store.url().startsWith("s3:") || store instanceof ClusterStore)) {
       throw new IOException("the store is read from here");
     }
     long pulse = Term.current(store).map(Term::pulseMillis).orElse(0L);

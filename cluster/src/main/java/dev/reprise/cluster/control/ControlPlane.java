@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,10 +79,7 @@ public final class ControlPlane {
       return;
     }
     switch (message) {
-      case ControlMessage.Ask ask -> {
-        parked.add(new OpenRequest(context, from, ask));
-        dispatch();
-      }
+      case ControlMessage.Ask ask -> ask(from, ask, _ -> true);
       case Heartbeat beat -> {
         if (controller != null) {
           controller.receive(from, beat);
@@ -111,6 +109,14 @@ public final class ControlPlane {
       case ControlMessage.DoErrand order -> errands.receive(from, order);
       case ControlMessage.ErrandNews news -> context.errands.receive(from, news);
       case ControlMessage.Answer answer -> joining.receive(from, answer.reply());
+    }
+  }
+
+  /** Takes a request that has been allowed. Its answer names only the {@code visible} pipelines. */
+  public void ask(Member client, ControlMessage.Ask ask, Predicate<String> visible) {
+    if (!stopped) {
+      parked.add(new OpenRequest(context, client, ask, visible));
+      dispatch();
     }
   }
 
@@ -158,7 +164,9 @@ public final class ControlPlane {
       drain.begin();
       heartbeat();
     }
-    if (drain.over(this::capturesWait)) {
+    boolean idle = drain.over(this::capturesWait);
+    boolean appointing = controller != null && !context.shuttingDown() && controller.isAppointing();
+    if (idle && !appointing) {
       over.run();
     } else {
       context.env.schedule(Context.TICK_MILLIS / 5, () -> drain(over));

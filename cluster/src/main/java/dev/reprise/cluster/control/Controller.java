@@ -109,6 +109,7 @@ final class Controller {
   private boolean rosterStale = true;
   private long rosterAt;
   private long sequence;
+  private long appointingUntil;
   private long discoveredAt = -1;
   private boolean discovering;
 
@@ -145,6 +146,13 @@ final class Controller {
   /** Whether it has heard from the cluster and begun to appoint leaders. */
   boolean ready() {
     return rosters.anyIssued();
+  }
+
+  /**
+   * Whether a leader may have yet to take office. The next controller would replace it needlessly.
+   */
+  boolean isAppointing() {
+    return context.now() < appointingUntil || !vacant.isEmpty();
   }
 
   Reply overview() {
@@ -436,6 +444,7 @@ final class Controller {
         balancer.book(pipeline, width, leader.member, members, context.now());
       }
       appoint(pipeline, leader, new Fence(term, ++sequence));
+      appointingUntil = context.now() + 2 * Context.BEAT_MILLIS;
       toTell.add(leader);
     }
   }

@@ -17,6 +17,8 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.IgnoredFields;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
+import dev.reprise.protocol.access.Need;
+import dev.reprise.protocol.access.Right;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
@@ -38,6 +40,9 @@ import java.util.function.Function;
  */
 final class Endpoints {
   private static final int PATIENCE_SECONDS = 15;
+
+  /** A survey runs the caller's code on the node, with the node's secrets. */
+  static final Need NEED = new Need(Right.DEPLOY, null, "have a node open inputs and outputs");
 
   private final JarCache jars;
 
@@ -88,6 +93,11 @@ final class Endpoints {
         writer.close();
       }
     }
+  }
+
+  /** Each kind has a mark of its own, and the node's service takes only JSON and paths. */
+  static boolean isSurvey(byte[] query) {
+    return query.length > 0 && query[0] != '{' && query[0] != '/';
   }
 
   /** Answers a query if it is a survey, and returns whether it was. */

@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.client.ReadNote;
+import dev.reprise.client.StoreCall;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -11,12 +12,16 @@ import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Farewell;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Sampling;
-import dev.reprise.protocol.net.Credential;
+import dev.reprise.protocol.access.Caller;
+import dev.reprise.protocol.access.Keyring;
+import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.net.Messages;
 import dev.reprise.protocol.net.Query;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.protocol.net.Transport;
+import dev.reprise.protocol.net.Visitor;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.ProcessorShare;
@@ -36,6 +41,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +77,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final CheckupRunner checkupRunner;
   private final Endpoints endpoints;
   private final Secret secret;
+  private final Gatekeeper gatekeeper;
   private final KeptFootprints footprints;
   private final Node.Service service;
   private final Semaphore queries = new Semaphore(QUERIES_AT_ONCE);
@@ -88,6 +95,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       Store store,
       NodeFolder folder,
       Secret secret,
+      Keyring keyring,
       Worker worker,
       JarCache jars,
       KeptFootprints footprints,
@@ -103,15 +111,12 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.processors = ProcessorShare.allowedCores();
     this.endpoints = new Endpoints(jars);
     this.secret = secret;
+    this.gatekeeper = new Gatekeeper(store, keyring, threads);
     this.footprints = footprints;
     this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
-    this.transport =
-        new Transport(
-            new Credential(0, Credential.NO_TOKEN, secret),
-            Math.ceilDiv(cores, CORES_A_NETWORK_THREAD),
-            this);
+    this.transport = new Transport(keyring, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
     this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
     this.deployer = new Deployer(store, folder, worker, jars, footprints, transport, threads);
   }
@@ -184,11 +189,46 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
-  public void queried(Query query) {
-    threads.execute(() -> query.answer(this::serve));
+  public void asked(Visitor client, byte[] bytes) {
+    threads.execute(() -> {
+      try {
+        if (Messages.decode(bytes) instanceof ControlMessage.Ask ask) {
+          admit(client, ask);
+        }
+      } catch (IOException e) {
+        LOG.warn("Dropped a request from {} that can't be read: {}", client.host(), e.getMessage());
+      }
+    });
   }
 
-  private void serve(byte[] request, OutputStream reply) throws Exception {
+  private void admit(Visitor client, ControlMessage.Ask ask) {
+    try {
+      Caller caller = gatekeeper.admit(client, List.of(Need.of(ask.request())));
+      tell(plane -> plane.ask(client.member(), ask, caller::sees));
+    } catch (IOException e) {
+      String why = String.valueOf(e.getMessage());
+      transmit(
+          client.member(),
+          new ControlMessage.Answer(
+              ask.id(),
+              e instanceof AccessDeniedException ? new Reply.Refused(why) : new Reply.Retry(why)));
+    }
+  }
+
+  @Override
+  public void queried(Query query) {
+    threads.execute(() -> query.answer((request, reply) -> serve(query.asker(), request, reply)));
+  }
+
+  private void serve(Visitor client, byte[] request, OutputStream reply) throws Exception {
+    StoreCall call = StoreCall.in(request);
+    if (call != null) {
+      call.answer(store, gatekeeper.admit(client, call.needs()), request, reply);
+      return;
+    }
+    Caller caller =
+        gatekeeper.admit(
+            client, List.of(Endpoints.isSurvey(request) ? Endpoints.NEED : service.need(request)));
     if (endpoints.answer(request, reply)) {
       return;
     }
@@ -196,7 +236,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       throw new IOException("the node is busy with " + QUERIES_AT_ONCE + " other queries");
     }
     try {
-      service.serve(store, request, reply);
+      service.actingFor(caller).serve(store, request, reply);
     } finally {
       queries.release();
     }

@@ -8,6 +8,9 @@ import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Padding;
 import dev.reprise.protocol.Sampling;
 import dev.reprise.protocol.Term;
+import dev.reprise.protocol.access.Caller;
+import dev.reprise.protocol.access.Keyring;
+import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Anchors;
@@ -73,6 +76,16 @@ public final class Node implements AutoCloseable {
 
     /** Blocks on a thread of its own. The message of anything that it throws reaches the client. */
     void serve(Store store, byte[] request, OutputStream reply) throws Exception;
+
+    /** What a client must be allowed for that request. */
+    default Need need(byte[] request) throws IOException {
+      return Need.ofAdministrator("query a node");
+    }
+
+    /** The same service, whose lists leave out what the caller may not see. */
+    default Service actingFor(Caller caller) {
+      return this;
+    }
   }
 
   /** Ends the control thread of a node that must not run. The message is for the user. */
@@ -97,6 +110,7 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Member member;
   private @Nullable LiveEnvironment environment;
+  private @Nullable Keyring keyring;
 
   private Node(Options options, Service service, Sampling sampling) throws IOException {
     try {
@@ -135,6 +149,7 @@ public final class Node implements AutoCloseable {
     OriginalStore.refuseIfRunning(opened);
     Store store = Padding.spendOn(opened, () -> probe(opened));
     Secret secret = Secret.readOrCreate(store);
+    keyring = new Keyring(store);
     JarCache jars = new JarCache(store, folder.code());
     var logDisk =
         new LogDisk(
@@ -147,7 +162,7 @@ public final class Node implements AutoCloseable {
     environment =
         own(
             new LiveEnvironment(
-                store, folder, secret, worker, jars, footprints, service, sampling, this::crash));
+                store, folder, secret, keyring, worker, jars, footprints, service, sampling, this::crash));
     Member self = environment.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"
@@ -176,6 +191,10 @@ public final class Node implements AutoCloseable {
     Stores.probe(store);
     StoreHome.of(store);
     return store;
+  }
+
+  public Keyring keyring() {
+    return Objects.requireNonNull(keyring);
   }
 
   public Member member() {

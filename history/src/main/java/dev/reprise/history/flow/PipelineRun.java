@@ -200,7 +200,7 @@ public final class PipelineRun implements Closeable {
     }
     AttemptClasses code = codeFor(capture);
     Map<String, String> parameters = new TreeMap<>(capture.version().submission().parameters());
-    parameters.putAll(candidate.answers.parameters());
+    candidate.answers.applyTo(parameters);
     LogHeader log = TaskRun.anyHeader(capture);
     Dataflow dataflow = define(code.of(log), parameters, log);
     dataflow.parameterUse().refuseMisspelt(candidate.answers.parameters().keySet());

@@ -203,6 +203,20 @@ public record Remote(Store store, String pipeline, Node node) {
     }
   }
 
+  /** The pipeline that a request reads, and what it does, with no key or search term. */
+  public record Purpose(String pipeline, String action) {}
+
+  public static Purpose purposeOf(byte[] request) throws IOException {
+    return switch (Json.parse(request, Request.class)) {
+      case Find it -> new Purpose(it.pipeline, "search");
+      case ReadHistory it -> new Purpose(it.pipeline, "read a key's history");
+      case Try it -> new Purpose(it.order.pipeline(), "try code on a node");
+      case FetchChain it -> new Purpose(it.pipeline, "fetch a chain");
+      case FetchOutput it -> new Purpose(it.pipeline, "fetch the output " + it.output.id());
+      case FetchKey it -> new Purpose(it.pipeline, "fetch a key of " + it.key.operator());
+    };
+  }
+
   /** Whether a request may run a pipeline's code, which a node's own JVM must not. */
   public static boolean runsCode(byte[] request) throws IOException {
     Request asked = Json.parse(request, Request.class);

@@ -2,6 +2,7 @@ package dev.reprise.protocol.net;
 
 import dev.reprise.runtime.exchange.Peer;
 import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
 import java.util.Objects;
 
 /**
@@ -22,6 +23,9 @@ public final class Query {
 
   /** A batch that says, as text, why the reply stops short. */
   static final int FAILED = 2;
+
+  /** The same, if the reason is that the client is not allowed. */
+  static final int DENIED = 3;
 
   private final Visitor asker;
   private final Peer reader;
@@ -50,7 +54,9 @@ public final class Query {
         answer.write(request, reply);
         reply.finish();
       } catch (Exception | Error e) {
-        reply.fail(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+        reply.fail(
+            e instanceof AccessDeniedException ? DENIED : FAILED,
+            Objects.requireNonNullElse(e.getMessage(), e.toString()));
       }
       credit.awaitEnd();
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -62,7 +63,9 @@ final class ReplyInput extends InputStream {
       }
       writer.grant(Query.MORE, 0, 0, 0);
     }
-    if (piece.meaning == Query.FAILED) {
+    if (piece.meaning == Query.DENIED) {
+      throw new AccessDeniedException(null, null, UTF_8.decode(piece.bytes.duplicate()).toString());
+    } else if (piece.meaning == Query.FAILED) {
       throw new IOException(UTF_8.decode(piece.bytes.duplicate()).toString());
     }
     return piece.bytes.hasRemaining();

@@ -100,8 +100,8 @@ final class ReplyOutput extends OutputStream {
     send(Query.END, batch.toArray());
   }
 
-  void fail(String why) {
-    send(Query.FAILED, why.getBytes(UTF_8));
+  void fail(int meaning, String why) {
+    send(meaning, why.getBytes(UTF_8));
   }
 
   private void send(int meaning, byte[] bytes) {

@@ -69,6 +69,15 @@ public final class Secret {
     return stored.putInt(Checked.crc32c(stored.slice(0, stored.position()))).array();
   }
 
+  /** A key in hexadecimal, such as {@link #randomKey} or {@link #token} gives. */
+  public static Secret of(String key) {
+    return new Secret(HexFormat.of().parseHex(key));
+  }
+
+  public static String randomKey() {
+    return HexFormat.of().formatHex(randomBytes(KEY_BYTES));
+  }
+
   static byte[] randomBytes(int count) {
     byte[] bytes = new byte[count];
     RANDOM.nextBytes(bytes);

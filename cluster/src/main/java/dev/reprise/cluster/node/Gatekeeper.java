@@ -1,0 +1,94 @@
+package dev.reprise.cluster.node;
+
+import dev.reprise.protocol.access.AccessLog;
+import dev.reprise.protocol.access.Caller;
+import dev.reprise.protocol.access.Keyring;
+import dev.reprise.protocol.access.Need;
+import dev.reprise.protocol.net.Visitor;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that a client asks of a node passes here, to be allowed or refused, and to be logged. */
+final class Gatekeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
+
+  private record Logged(long atMillis, CompletableFuture<Void> written) {}
+
+  private final Store store;
+  private final Keyring keyring;
+  private final Executor threads;
+
+  /** Oldest first. */
+  private final SequencedMap<AccessLog.Line, Logged> recent = new LinkedHashMap<>();
+
+  Gatekeeper(Store store, Keyring keyring, Executor threads) {
+    this.store = store;
+    this.keyring = keyring;
+    this.threads = threads;
+  }
+
+  /**
+   * Returns who the client is, or throws {@link AccessDeniedException}. For a token it blocks,
+   * since nothing is done until the log has it. The secret's holder never waits, and so can purge a
+   * full store.
+   */
+  Caller admit(Visitor client, List<Need> needs) throws IOException {
+    Caller caller = keyring.holderOf(client.token());
+    for (Need need : needs) {
+      boolean allowed = caller.may(need);
+      if (!allowed || need.fetchesOrChanges()) {
+        var written =
+            log(
+                AccessLog.Line.of(
+                    caller.name(), client.host(), client.member().id(), need, allowed));
+        if (!caller.holdsSecret()) {
+          await(written);
+        }
+      }
+      if (!allowed) {
+        throw new AccessDeniedException(null, null, caller.refusal(need));
+      }
+    }
+    return caller;
+  }
+
+  private synchronized CompletableFuture<Void> log(AccessLog.Line line) {
+    while (!recent.isEmpty()
+        && line.timeMillis() - recent.firstEntry().getValue().atMillis >= AccessLog.REPEAT_MILLIS) {
+      recent.pollFirstEntry();
+    }
+    Logged logged = recent.get(line.withoutTime());
+    if (logged == null || logged.written.isCompletedExceptionally()) {
+      logged =
+          new Logged(line.timeMillis(), CompletableFuture.runAsync(() -> write(line), threads));
+      recent.putLast(line.withoutTime(), logged);
+    }
+    return logged.written;
+  }
+
+  private void write(AccessLog.Line line) {
+    try {
+      AccessLog.append(store, line);
+    } catch (IOException e) {
+      LOG.warn("The access log lacks '{}': {}", line, e.toString());
+      throw new CompletionException(e);
+    }
+  }
+
+  private static void await(CompletableFuture<Void> written) throws IOException {
+    try {
+      written.join();
+    } catch (CompletionException e) {
+      throw new IOException("the access log can't be written: " + e.getCause(), e);
+    }
+  }
+}

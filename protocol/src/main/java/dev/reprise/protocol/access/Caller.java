@@ -1,0 +1,37 @@
+package dev.reprise.protocol.access;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Who is asking. {@link #may} is the one rule by which commands, pages and metrics are allowed. */
+public record Caller(String name, List<RoleGrant> grants, boolean holdsSecret) {
+  public static final Caller ADMINISTRATOR = new Caller("(secret)", List.of(), true);
+
+  public boolean may(Need need) {
+    String pipeline = need.pipeline();
+    return holdsSecret
+        || grants.stream()
+            .anyMatch(it ->
+                it.role().has(need.right())
+                    && (pipeline == null || pipeline.startsWith(it.prefix())));
+  }
+
+  public boolean sees(String pipeline) {
+    return may(Need.over(pipeline, Right.SEE_STATUS, ""));
+  }
+
+  /** Why it may not. */
+  public String refusal(Need need) {
+    String pipeline = need.pipeline();
+    String over =
+        pipeline == null ? "" : " over " + (pipeline.isEmpty() ? "every pipeline" : pipeline);
+    String needed =
+        Stream.of(AccessRole.values())
+            .filter(it -> it.has(need.right()))
+            .findFirst()
+            .map(it -> "the role " + it.word() + over)
+            .orElse("the cluster's secret");
+    return "the token of %s, with the roles %s, may not %s: that needs %s"
+        .formatted(name, grants, need.action(), needed);
+  }
+}

@@ -1,0 +1,220 @@
+package dev.reprise.protocol.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.host.Threads;
+import dev.reprise.protocol.net.Credential;
+import dev.reprise.protocol.net.Credentials;
+import dev.reprise.protocol.net.Secret;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.VersionedJson;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's present secret and its tokens. Each change to them creates the next {@code
+ * private/keys/NUMBER}, so of two at once neither is lost. The secret is the store's first one
+ * until it is changed, and from then on is derived from that and a random salt.
+ *
+ * <p>Nothing polls. It reads the store when it is shown a token, or another generation of the
+ * secret.
+ */
+public final class Keyring implements Credentials {
+  /** A token is judged by a read that began at most this long before. */
+  private static final Duration TOKENS_CACHED = Duration.ofSeconds(1);
+
+  private static final String FOLDER = Store.PRIVATE + "keys/";
+
+  record Stored(long number, int generation, String salt, List<AccessToken> tokens) {
+    static final Stored FIRST = new Stored(0, 0, "", List.of());
+
+    Stored with(Stream<AccessToken> others) {
+      return new Stored(number + 1, generation, salt, others.toList());
+    }
+
+    boolean has(String name) {
+      return tokens.stream().anyMatch(it -> it.name().equals(name));
+    }
+
+    AccessToken token(long id) {
+      return tokens.stream()
+          .filter(it -> it.id() == id)
+          .findAny()
+          .orElseThrow(() ->
+              new CompletionException(
+                  new AccessDeniedException(
+                      null, null, "the token has been revoked, or is of another cluster")));
+    }
+  }
+
+  private record Reading(Stored keys, long begunNanos) {}
+
+  private final Store store;
+  private final Secret first;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+  /** One read at a time, however many callers come. Its thread ends when it is idle. */
+  private final Executor reader =
+      new ThreadPoolExecutor(
+          0, 1, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Threads.shared("reprise-keys"));
+
+  private volatile Reading last;
+
+  /** Throws {@link NoSuchFileException} if no node has ever used the store. */
+  public Keyring(Store store) throws IOException {
+    this.store = store;
+    first = Secret.read(store);
+    last = read(store);
+  }
+
+  @Override
+  public Credential own() {
+    Stored keys = last.keys;
+    return new Credential(
+        keys.generation,
+        Credential.NO_TOKEN,
+        keys.generation == 0 ? first : Secret.of(first.token("the secret " + keys.salt)));
+  }
+
+  @Override
+  public CompletableFuture<Credential> matching(long token) {
+    return token == Credential.NO_TOKEN
+        ? readWithin(Duration.ZERO).thenApply(_ -> own())
+        : readWithin(TOKENS_CACHED)
+            .thenApply(keys -> new Credential(0, token, Secret.of(keys.token(token).key())));
+  }
+
+  @Override
+  public void onNewSecret(Runnable action) {
+    listeners.add(action);
+  }
+
+  /** Blocks, and throws if the token has been revoked or the store can't say. */
+  public Caller holderOf(long token) throws IOException {
+    try {
+      return token == Credential.NO_TOKEN
+          ? Caller.ADMINISTRATOR
+          : readWithin(TOKENS_CACHED).join().token(token).holder();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    }
+  }
+
+  /** The bearer token that shows every pipeline's metrics. It changes with the secret. */
+  public String metricsToken() {
+    return own().secret().token("metrics");
+  }
+
+  /**
+   * Whose bearer token this is. Metrics are needed most when the store is away, so then the last
+   * read will do.
+   */
+  public CompletableFuture<Optional<Caller>> scraper(String bearer) {
+    if (same(metricsToken(), bearer)) {
+      return CompletableFuture.completedFuture(Optional.of(Caller.ADMINISTRATOR));
+    }
+    return readWithin(TOKENS_CACHED)
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(_ -> last.keys)
+        .thenApply(keys ->
+            keys.tokens.stream()
+                .filter(it -> same(it.text(), bearer))
+                .findAny()
+                .map(AccessToken::holder));
+  }
+
+  public List<AccessToken> tokens() {
+    return last.keys.tokens;
+  }
+
+  /** Every node takes the token once this has returned. */
+  public AccessToken create(String name, List<RoleGrant> grants)
+      throws IOException, InterruptedException {
+    if (!name.matches("[\\w.@+-]{1,100}")) {
+      throw new IllegalArgumentException(
+          "a token's name has up to 100 letters, digits and the signs ._@+-");
+    }
+    var token = AccessToken.draw(name, grants);
+    change(keys -> {
+      if (keys.has(name)) {
+        throw new IllegalArgumentException(name + " has a token already; revoke it first");
+      }
+      return keys.with(Stream.concat(keys.tokens.stream(), Stream.of(token)));
+    });
+    Thread.sleep(TOKENS_CACHED);
+    return token;
+  }
+
+  /** No node begins a request for the token once this has returned. */
+  public void revoke(String name) throws IOException, InterruptedException {
+    change(keys -> {
+      if (!keys.has(name)) {
+        throw new IllegalArgumentException(
+            "no token is called '" + name + "'; `reprise token list` names them");
+      }
+      return keys.with(keys.tokens.stream().filter(it -> !it.name().equals(name)));
+    });
+    Thread.sleep(TOKENS_CACHED);
+  }
+
+  /** A node learns of the new secret from the first process that shows it. */
+  public void changeSecret() throws IOException {
+    change(
+        keys -> new Stored(keys.number + 1, keys.generation + 1, Secret.randomKey(), keys.tokens));
+  }
+
+  private void change(UnaryOperator<Stored> edit) throws IOException {
+    Stored next;
+    do {
+      next = edit.apply(read(store).keys);
+    } while (!store.create(FOLDER + Layout.number(next.number), VersionedJson.seal(next)));
+  }
+
+  private CompletableFuture<Stored> readWithin(Duration age) {
+    long earliest = System.nanoTime() - age.toNanos();
+    return CompletableFuture.supplyAsync(
+        () -> last.begunNanos - earliest >= 0 ? last.keys : refresh(), reader);
+  }
+
+  private Stored refresh() {
+    int generation = last.keys.generation;
+    try {
+      last = read(store);
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+    if (generation != last.keys.generation) {
+      listeners.forEach(Runnable::run);
+    }
+    return last.keys;
+  }
+
+  private static Reading read(Store store) throws IOException {
+    long begun = System.nanoTime();
+    List<Store.Listed> all = store.list(FOLDER, "");
+    if (all.isEmpty()) {
+      return new Reading(Stored.FIRST, begun);
+    }
+    String name = all.getLast().name();
+    return new Reading(VersionedJson.open(name, store.read(name), Stored.class), begun);
+  }
+
+  private static boolean same(String known, String given) {
+    return MessageDigest.isEqual(known.getBytes(UTF_8), given.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,2 @@
+/** Who may do what: tokens, their roles, and the log of what was done. */
+package dev.reprise.protocol.access;
