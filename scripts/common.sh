@@ -44,7 +44,7 @@ fingerprint() {
   local describe=(stat -c '%n %s %y')
   [[ $OSTYPE != darwin* && $OSTYPE != *bsd* ]] || describe=(/usr/bin/stat -f '%N %z %Fm')
   cd "$root"
-  find . "$JAVA_HOME/release" \( -name target -o -name '.?*' -o -path '*/src/test' \) -prune -o \
+  TZ=UTC find . "$JAVA_HOME/release" \( -name target -o -name '.?*' -o -path '*/src/test' \) -prune -o \
     -type f \( -name pom.xml -o -name release -o -path '*/src/main/*' -o -path './scripts/*' -o -path './lib/*' \) \
     -exec "${describe[@]}" {} + | cksum
 }
