@@ -162,7 +162,16 @@ public final class Node implements AutoCloseable {
     environment =
         own(
             new LiveEnvironment(
-                store, folder, secret, keyring, worker, jars, footprints, service, sampling, this::crash));
+                store,
+                folder,
+                secret,
+                keyring,
+                worker,
+                jars,
+                footprints,
+                service,
+                sampling,
+                this::crash));
     Member self = environment.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"

@@ -29,7 +29,9 @@ class PlannedWorkTest {
       rig.time.run(10_000);
 
       assertThat(ledger.history().attempt()).isGreaterThan(8);
-      assertThat(rig.status("p").setbacks().failures()).as("%s", ledger.history().setbacks()).isZero();
+      assertThat(rig.status("p").setbacks().failures())
+          .as("%s", ledger.history().setbacks())
+          .isZero();
       assertThat(rig.status("p").setbacks().startedMillis()).isBetween(resumed, resumed + 1_000);
 
       SimulatedNode leader = rig.leader("p");
