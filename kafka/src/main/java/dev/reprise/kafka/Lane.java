@@ -295,6 +295,7 @@ final class Lane implements AutoCloseable {
       var readBack = new ReadBack(readingClient, places);
       checkCommitted(intent, written.keySet(), readBack);
       written.forEach((partition, span) -> held[partition.partition()] += span.records());
+      producer.raiseEpoch();
       // Between transactions, since a trial may be throttled for longer than one may last.
       var largest = largest(written);
       readBack.tryOut(batchLimit, largest.getKey(), largest.getValue());

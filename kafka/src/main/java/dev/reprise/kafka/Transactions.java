@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
@@ -53,8 +54,11 @@ final class Transactions {
   private final Node coordinator;
   private final Node groupCoordinator;
   final String id;
-  final long producerId;
-  final short producerEpoch;
+  private final Duration timeout;
+
+  // Only this class sets them. They change between transactions.
+  long producerId = RecordBatch.NO_PRODUCER_ID;
+  short producerEpoch = RecordBatch.NO_PRODUCER_EPOCH;
 
   /**
    * Where a transaction's records are in a partition.
@@ -83,11 +87,34 @@ final class Transactions {
     this.brokerClient = brokerClient;
     this.id = id;
     this.topic = topic;
+    this.timeout = timeout;
     this.compression = compression;
     coordinator = brokerClient.coordinator(TRANSACTION, id, anyBroker);
     groupCoordinator = brokerClient.coordinator(GROUP, id, anyBroker);
+    takeNextEpoch();
+  }
+
+  /**
+   * Follows a commit that every partition is known to have. A late copy of its marker would commit
+   * a part of the next transaction, which no intent names, unless that has a higher producer epoch.
+   */
+  void raiseEpoch() throws IOException {
+    long idBefore = producerId;
+    int expected = producerEpoch + 1;
+    takeNextEpoch();
+    sequences.clear();
+    // Kafka gives a new id once the epochs run out, but also to a producer that it has forgotten.
+    if (expected < Short.MAX_VALUE && (producerId != idBefore || producerEpoch != expected)) {
+      throw new IOException("another producer may have had " + id + " since its last commit");
+    }
+  }
+
+  /** Once the producer has an epoch, this fails if another has fenced it. */
+  private void takeNextEpoch() throws IOException {
     var fence =
         new InitProducerIdRequestData()
+            .setProducerId(producerId)
+            .setProducerEpoch(producerEpoch)
             .setTransactionalId(id)
             .setTransactionTimeoutMs((int) timeout.toMillis());
     var given =

@@ -24,11 +24,13 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -184,13 +186,16 @@ final class NumberedOutput {
             .get();
     predatesIntents = false;
     recordsGiven = records;
+    var writer = new AtomicReference<TransactionDescription>();
+    Step noteWriter =
+        () -> writer.set(kafka.admin().describeTransactions(List.of(id)).description(id).get());
     try (ParallelSink sink = open()) {
-      sink.publishShares(epoch(epoch, Step.NONE, Step.NONE));
+      sink.publishShares(epoch(epoch, Step.NONE, noteWriter));
     }
     recordsGiven = RECORDS;
     predatesIntents = true;
     forgetIntents(epoch);
-    var own = kafka.admin().describeTransactions(List.of(id)).description(id).get();
+    TransactionDescription own = writer.get();
     long millis = committed.toEpochMilli();
     String marker =
         "%d 3 %d %d 0 0 %d %d"

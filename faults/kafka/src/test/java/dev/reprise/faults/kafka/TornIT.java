@@ -111,6 +111,21 @@ class TornIT {
     out.assertHolds(2);
   }
 
+  /** A coordinator sends a marker again if it gets no answer, and the first may yet arrive. */
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aLateCopyOfACommitMarkerCommitsNothingOfTheNextTransaction() throws Exception {
+    var out = keyed("echoed");
+    var earlier = new AtomicReference<Meddler>();
+    Step echo = () -> earlier.get().end(out.partition(0), COMMIT);
+    try (Sink sink = out.open()) {
+      sink.publish(out.epoch(1, Step.NONE, () -> earlier.set(out.meddler())));
+      var _ = catchIOException(() -> sink.publish(out.epoch(2, echo, Step.NONE)));
+    }
+    out.publish(2);
+    out.assertHolds(2);
+  }
+
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void otherWritersAreNeitherCountedNorWaitedFor() throws Exception {
