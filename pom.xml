@@ -348,6 +348,7 @@
       <modules>
         <module>bench/peers</module>
         <module>bench/postgres</module>
+        <module>bench/lake</module>
         <module>bench/codecs</module>
         <module>bench/types</module>
         <module>bench/stores</module>

@@ -90,7 +90,7 @@ CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), WATERMARK FOR a AS b);
 
 CREATE TABLE t (a INT) WITH ('connector' = 'hbase');
 SELECT * FROM t;
---> line 2, column 30: the option 'connector' can't be 'hbase'; it supports filesystem, kafka, upsert-kafka, jdbc, postgres-cdc, url, datagen, print, blackhole
+--> line 2, column 30: the option 'connector' can't be 'hbase'; it supports filesystem, kafka, upsert-kafka, jdbc, postgres-cdc, iceberg, url, datagen, print, blackhole
 
 CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'orc');
 SELECT * FROM t;
