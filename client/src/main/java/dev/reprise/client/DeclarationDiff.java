@@ -2,7 +2,7 @@ package dev.reprise.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.reprise.connect.InputUrl;
+import dev.reprise.connect.Connectors;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
@@ -83,7 +83,9 @@ public final class DeclarationDiff {
     wanted
         .inputs()
         .forEach((name, url) -> {
-          if (!InputUrl.inherited(url, false).equals(running.inputs().get(name))) {
+          if (!Connectors.inputRules(url)
+              .inherited(url, false)
+              .equals(running.inputs().get(name))) {
             compare("input " + name, running.inputs().get(name), url);
           }
         });

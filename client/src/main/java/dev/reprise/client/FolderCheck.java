@@ -4,6 +4,7 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.folder.OutputFolder;
+import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -31,7 +32,9 @@ final class FolderCheck {
 
   /** Checks where the folders are, without listing any. */
   static void checkPlaces(Job job, Store store) {
-    for (var output : folders(job.outputs()).entrySet()) {
+    Map<String, String> outputs = new TreeMap<>(job.outputs());
+    outputs.replaceAll((_, url) -> RollingOptions.folderIn(url));
+    for (var output : folders(outputs).entrySet()) {
       String name = output.getKey();
       OutputUrl to = OutputUrl.parse(output.getValue());
       if (to.atOnce()) {

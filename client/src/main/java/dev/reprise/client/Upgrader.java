@@ -3,7 +3,7 @@ package dev.reprise.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
-import dev.reprise.connect.InputUrl;
+import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.protocol.PipelineStatus;
@@ -334,7 +334,7 @@ final class Upgrader {
     outputs.addAll(removed);
     Map<String, String> inputs = new TreeMap<>(start.submission().inputs());
     inputs.putAll(was.inputs());
-    inputs.replaceAll((_, url) -> InputUrl.inherited(url, forks));
+    inputs.replaceAll((_, url) -> Connectors.inputRules(url).inherited(url, forks));
     List<String> captured =
         was.capture().size() == current.plan().operators().size()
             ? Job.EVERY_OPERATOR
@@ -410,10 +410,16 @@ final class Upgrader {
       if (was == null || !UpgradeCheck.isSameInput(was, is)) {
         was = Objects.requireNonNull(start.version().submission().inputs().get(of));
       }
-      new KafkaInputChange(of, was, is)
-          .check(
-              input.getValue(),
-              url -> EndpointSurvey.ofInput(name, code, of, url, false).ask(client));
+      Connectors.inputRules(is)
+          .checkChange(
+              of,
+              was,
+              is,
+              input.getValue().stream().map(SourceIntake::forSource).toList(),
+              url ->
+                  EndpointSurvey.ofInput(name, code, of, url, false).ask(client).stream()
+                      .map(SourceIntake::forSource)
+                      .toList());
     }
     return known;
   }

@@ -6,6 +6,7 @@ import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.FileFormat;
+import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
@@ -42,6 +43,24 @@ public final class Connectors {
   public static boolean isFolder(String url) {
     Url parts = Url.parse(url);
     return parts == null || FOLDER_SCHEMES.contains(parts.scheme());
+  }
+
+  /** The rules of a folder or an installed connector. */
+  public static InputRules inputRules(String url) {
+    if (isFolder(url)) {
+      return new FolderInputRules();
+    }
+    try {
+      Connector found =
+          Plugins.installed()
+              .find(
+                  Connector.class,
+                  Connectors.class.getClassLoader(),
+                  it -> url.startsWith(it.scheme() + ":"));
+      return found == null ? InputRules.USUAL : found.inputRules();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   /** Opens a source to plan it. */

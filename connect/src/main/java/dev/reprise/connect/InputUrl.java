@@ -27,21 +27,6 @@ public record InputUrl(String url, long rate, @Nullable Duration idle, InputOrde
         order);
   }
 
-  /**
-   * An input's URL as an upgrade or a fork inherits it. A fork must not give its offsets to its
-   * parent's consumer group, so it has its own.
-   */
-  public static String inherited(String url, boolean byAFork) {
-    if (Connectors.isFolder(url)) {
-      return FolderUrl.withoutLapsed(url);
-    }
-    var options = new Options(url);
-    if (byAFork && url.startsWith("kafka://")) {
-      var _ = options.takeWithSlashes("group", ".*", "a name");
-    }
-    return options.rest();
-  }
-
   private static @Nullable Duration duration(String text) {
     if (text.equals("never")) {
       return null;

@@ -9,12 +9,10 @@ import org.junit.jupiter.api.Test;
 
 class InputUrlTest {
   @Test
-  void neitherALapsedWaiverNorAParentsGroupIsInherited() {
-    assertThat(InputUrl.inherited("in?lost=a&follow=true", false)).isEqualTo("in?follow=true");
-    assertThat(InputUrl.inherited("in?lost=a", true)).isEqualTo("in?lost=a");
-    String kafka = "kafka://k:1/t?group=billing&rate=5";
-    assertThat(InputUrl.inherited(kafka, false)).isEqualTo(kafka);
-    assertThat(InputUrl.inherited(kafka, true)).isEqualTo("kafka://k:1/t?rate=5");
+  void aLapsedWaiverIsNotInherited() {
+    assertThat(new FolderInputRules().inherited("in?lost=a&follow=true", false))
+        .isEqualTo("in?follow=true");
+    assertThat(new FolderInputRules().inherited("in?lost=a", true)).isEqualTo("in?lost=a");
   }
 
   @Test

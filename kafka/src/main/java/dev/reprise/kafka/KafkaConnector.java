@@ -3,6 +3,7 @@ package dev.reprise.kafka;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.CursorWriter;
+import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import java.io.IOException;
@@ -22,6 +23,11 @@ public final class KafkaConnector implements Connector {
   @Override
   public Source source(Address address) throws IOException {
     return new KafkaSource(address);
+  }
+
+  @Override
+  public InputRules inputRules() {
+    return new KafkaInputRules();
   }
 
   @Override

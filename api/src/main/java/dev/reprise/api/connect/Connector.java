@@ -19,6 +19,11 @@ public interface Connector {
     throw new IllegalArgumentException(scheme() + ":// can't be an input");
   }
 
+  /** Only an installed connector is asked. One in a pipeline's jar has the default rules. */
+  default InputRules inputRules() {
+    return InputRules.USUAL;
+  }
+
   /**
    * Says where an input's last commit left it, once the pipeline has finished, stopped or been
    * cancelled. {@link Source#committed} may miss that commit; this is called again until it

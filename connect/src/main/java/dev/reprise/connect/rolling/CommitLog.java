@@ -66,6 +66,12 @@ final class CommitLog {
 
   /** {@code after} must have come from {@link #last}, or be 0 if that was null. */
   void append(long after, Commit commit) throws IOException {
+    Set<String> present = draftsUpTo(commit.epoch);
+    if (!commit.files.stream().allMatch(it -> present.contains(it.object.name()))) {
+      throw new IOException(
+          "%s lacks a file that a node wrote for it. Another leader has taken over, or the nodes don't share that folder"
+              .formatted(folder.url()));
+    }
     if (!folder.create(commits + sortable(after), Json.bytes(commit))) {
       throw new IOException("another leader has published what follows epoch " + after);
     }
@@ -77,11 +83,7 @@ final class CommitLog {
    * does not come back. The other drafts of these epochs can never be committed.
    */
   private void show(Commit commit) throws IOException {
-    Set<String> settled =
-        folder.list(drafts, "").stream()
-            .map(Store.Listed::name)
-            .filter(it -> it.compareTo(drafts + sortable(commit.epoch + 1)) < 0)
-            .collect(Collectors.toSet());
+    Set<String> settled = draftsUpTo(commit.epoch);
     forEach(
         commit.files.stream().filter(it -> settled.contains(it.object.name())).toList(),
         this::show);
@@ -96,6 +98,13 @@ final class CommitLog {
         throw e;
       }
     }
+  }
+
+  private Set<String> draftsUpTo(long epoch) throws IOException {
+    return folder.list(drafts, "").stream()
+        .map(Store.Listed::name)
+        .filter(it -> it.compareTo(drafts + sortable(epoch + 1)) < 0)
+        .collect(Collectors.toSet());
   }
 
   private static <T> void forEach(List<T> items, Parallel.Action<T> action) throws IOException {

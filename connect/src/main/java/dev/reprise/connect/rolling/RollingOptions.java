@@ -3,6 +3,7 @@ package dev.reprise.connect.rolling;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.Address;
+import dev.reprise.store.Url;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public record RollingOptions(
   private static final String SCHEME = "rolling";
   private static final String ON_S3 = SCHEME + "+s3";
   private static final Pattern ASKED = Pattern.compile("[?&](format|partition-by|roll|file-size)=");
+  private static final Pattern OWN =
+      Pattern.compile(
+          "(?<=[?&])(format|partition-by|roll|file-size|compression|id-column|lost-until)=[^&]*&?");
   private static final Duration LONGEST_ROLL = Duration.ofMinutes(10);
 
   /** An output folder's URL, with the scheme of a rolling folder if its options ask for one. */
@@ -40,6 +44,17 @@ public record RollingOptions(
     return folder.startsWith("s3:")
         ? SCHEME + "+" + folder
         : SCHEME + "://" + folder.replaceFirst("^file:(//)?", "");
+  }
+
+  /** The URL of a rolling folder's store. Any other URL is returned as it is. */
+  public static String folderIn(String url) {
+    Url parts = Url.parse(url);
+    if (parts == null || !isScheme(parts.scheme())) {
+      return url;
+    }
+    return parts.scheme().equals(SCHEME)
+        ? parts.place()
+        : OWN.matcher(url.substring(SCHEME.length() + 1)).replaceAll("").replaceFirst("[?&]$", "");
   }
 
   public static boolean isScheme(String scheme) {

@@ -197,10 +197,16 @@ public final class SourceIntake {
   private Lane open(int number, String name, Cursor from) throws IOException {
     List<Plan.Partition> plan = self.operator().partitions();
     var found = number < plan.size() ? plan.get(number) : new Plan.Partition(name, Long.MAX_VALUE);
-    var partition = new Source.Partition(name, cursor(found.start(), found.note()), found.length());
-    var lane = new Lane(number, name, source.open(partition, from), new QuietTime(idleNanos));
+    var lane =
+        new Lane(number, name, source.open(forSource(found), from), new QuietTime(idleNanos));
     lanes.put(number, lane);
     return lane;
+  }
+
+  /** A planned partition as its source gave it. */
+  public static Source.Partition forSource(Plan.Partition planned) {
+    return new Source.Partition(
+        planned.name(), cursor(planned.start(), planned.note()), planned.length());
   }
 
   /** A cursor's note as the manifest holds it. */

@@ -1,8 +1,6 @@
 package dev.reprise.runtime.planning;
 
 import dev.reprise.connect.Connectors;
-import dev.reprise.connect.FolderUrl;
-import dev.reprise.connect.Servers;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
@@ -211,18 +209,7 @@ public final class UpgradeCheck {
   }
 
   public static boolean isSameInput(String was, String is) {
-    return input(was).equals(input(is));
-  }
-
-  private static Object input(String url) {
-    if (!Connectors.isFolder(url)) {
-      // Any broker leads to a topic, whose id is in each position.
-      return List.of(
-          Servers.place(url).replaceFirst("^kafka://[^/]*", "kafka://"),
-          url.matches(".*[?&]follow=false(&.*)?"));
-    }
-    // A bounded folder's files were chosen when it was submitted.
-    FolderUrl folder = FolderUrl.parse(url);
-    return List.of(folder, folder.follow() ? "" : FolderUrl.pattern(url));
+    return was.equals(is)
+        || Connectors.inputRules(was).identity(was).equals(Connectors.inputRules(is).identity(is));
   }
 }

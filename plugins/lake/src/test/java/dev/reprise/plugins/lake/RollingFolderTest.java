@@ -1,10 +1,19 @@
 package dev.reprise.plugins.lake;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.Connectors;
 import dev.reprise.junit.connectors.SinkKit;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,5 +37,27 @@ class RollingFolderTest {
                     .map(row -> new SinkKit.Item(Long.parseLong(row[0]), Long.parseLong(row[1])))
                     .toList(),
         options.length());
+  }
+
+  @Test
+  void filesThatTheLeaderCannotSeeAreNotCommitted(@TempDir Path dir) throws Exception {
+    var connectors = new Connectors("p", getClass().getClassLoader());
+    var epochs =
+        List.of(new Sink.Output("p", 1, Instant.EPOCH, List.of(new OneLine("part", 0, 1))));
+    try (var node = (PreparingSink) connectors.sink("out", "rolling://" + dir + "/one");
+        var leader = (PreparingSink) connectors.sink("out", "rolling://" + dir + "/other")) {
+      List<byte[]> prepared = List.of(node.prepare(epochs));
+
+      assertThatThrownBy(() -> leader.commit(null, epochs, prepared))
+          .hasMessageContaining("don't share");
+      assertThat(leader.lastPublished("p")).isNull();
+    }
+  }
+
+  private record OneLine(String name, int task, long records) implements Sink.Part {
+    @Override
+    public void readInto(Sink.Receiver receiver) throws IOException {
+      receiver.accept("id", Message.of(new byte[] {'1'}));
+    }
   }
 }

@@ -91,7 +91,7 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
 
   private void readMapped(Part part, BaseTable table, MappedRows into) throws IOException {
     var mapping = new ColumnMapping(withId(part.schema()).columns(), table.schema().asStruct(), "");
-    part.readRows(row -> {
+    part.readLastRows(row -> {
       List<@Nullable Object> values = row.values();
       if (!idColumn.isEmpty()) {
         values = new ArrayList<>(values);
@@ -196,6 +196,14 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
         new FencedOperations(table.operations(), property, after == null ? null : text(after));
     Transaction all = new BaseTable(fenced, table.name(), table.reporter()).newTransaction();
     for (List<ContentFile<?>> files : sideBySide(table, prepared)) {
+      for (ContentFile<?> file : files) {
+        if (WarehouseIO.isLocal(file.location())
+            && !table.io().newInputFile(file.location()).exists()) {
+          throw new IOException(
+              "the leader can't see %s; every node must share the warehouse"
+                  .formatted(file.location()));
+        }
+      }
       SnapshotUpdate<?> snapshot = adding(files, all);
       snapshot.set("reprise.epoch", Long.toString(last.epoch()));
       snapshot.commit();

@@ -10,7 +10,7 @@ import org.apache.iceberg.io.OutputFile;
  * systems.
  */
 public final class WarehouseIO extends S3FileIO {
-  private static boolean isLocal(String location) {
+  static boolean isLocal(String location) {
     return location.startsWith("/") || location.startsWith("file:");
   }
 

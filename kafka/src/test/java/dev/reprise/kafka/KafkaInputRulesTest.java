@@ -1,24 +1,24 @@
-package dev.reprise.client;
+package dev.reprise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.reprise.runtime.planning.UpgradeCheck;
-import dev.reprise.store.manifest.Plan;
+import dev.reprise.api.connect.Source;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class KafkaInputChangeTest {
+class KafkaInputRulesTest {
+  private static final KafkaInputRules RULES = new KafkaInputRules();
   private static final String WAS = "kafka://one:1/scans?start=latest";
 
-  private static List<Plan.Partition> topic(String note) {
-    return List.of(new Plan.Partition("scans-0", 9, 0, note));
+  private static List<Source.Partition> topic(String note) {
+    return List.of(new Source.Partition("scans-0", new Source.Cursor(0, note), 9));
   }
 
   private static void check(String url, String topicId) throws IOException {
-    assertThat(UpgradeCheck.isSameInput(WAS, url)).as("it keeps its positions").isTrue();
-    new KafkaInputChange("in", WAS, url).check(topic("id 3"), _ -> topic(topicId));
+    assertThat(RULES.identity(url)).as("it keeps its positions").isEqualTo(RULES.identity(WAS));
+    RULES.checkChange("in", WAS, url, topic("id 3"), _ -> topic(topicId));
   }
 
   @Test
@@ -36,6 +36,13 @@ class KafkaInputChangeTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> check("kafka://two:1/scans", "another"))
         .withMessageContaining("--drop in");
-    assertThat(UpgradeCheck.isSameInput(WAS, "kafka://one:1/other")).isFalse();
+    assertThat(RULES.identity("kafka://one:1/other")).isNotEqualTo(RULES.identity(WAS));
+  }
+
+  @Test
+  void aForkDoesNotInheritTheGroup() {
+    String url = "kafka://k:1/t?group=billing&rate=5";
+    assertThat(RULES.inherited(url, false)).isEqualTo(url);
+    assertThat(RULES.inherited(url, true)).isEqualTo("kafka://k:1/t?rate=5");
   }
 }

@@ -1,0 +1,34 @@
+package dev.reprise.api.connect;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What becomes of an input when its pipeline is upgraded or forked. URLs are as the manifest has
+ * them, with their secrets unresolved. No method may block, except in a {@link Survey}.
+ */
+public interface InputRules {
+  InputRules USUAL = new InputRules() {};
+
+  /** Has a node plan the input at a URL. */
+  @FunctionalInterface
+  interface Survey {
+    List<Source.Partition> plan(String url) throws IOException;
+  }
+
+  /** An input keeps its partitions and cursors only if this is the same for its new URL. */
+  default String identity(String url) {
+    return url.replaceFirst("/*(\\?.*)?$", "")
+        + (url.matches(".*[?&]follow=false(&.*)?") ? "?follow=false" : "");
+  }
+
+  /** The URL that an upgrade or a fork has if it is not given one. */
+  default String inherited(String url, boolean byAFork) {
+    return url;
+  }
+
+  /** Refuses a new URL of the same identity, by throwing an {@link IllegalArgumentException}. */
+  default void checkChange(
+      String input, String was, String is, List<Source.Partition> planned, Survey survey)
+      throws IOException {}
+}
