@@ -1,5 +1,6 @@
 package dev.reprise.state;
 
+import dev.reprise.state.memory.CellTable;
 import java.util.Arrays;
 
 /**
@@ -20,6 +21,9 @@ public final class PartBuffer {
   private int changedFrom = Integer.MAX_VALUE;
   private int changedTo;
 
+  /** Where in its task's table it was read from, as {@link CellTable#mark} gives that, or 0. */
+  long origin;
+
   public long id() {
     return id;
   }
@@ -36,6 +40,7 @@ public final class PartBuffer {
   /** Becomes an unchanged part of so many bytes, and returns the array to copy them to. */
   public byte[] open(long newId, int newLength) {
     id = newId;
+    origin = 0;
     length = newLength;
     changedFrom = Integer.MAX_VALUE;
     changedTo = 0;

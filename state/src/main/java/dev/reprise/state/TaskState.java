@@ -193,6 +193,7 @@ final class TaskState implements KeyedState {
     int length = part == CellTable.NONE ? -1 : table.valueLength(part);
     if (length >= 0) {
       table.readValue(part, into.open(id, length));
+      into.origin = table.mark(part);
     }
     return length >= 0;
   }
@@ -231,11 +232,19 @@ final class TaskState implements KeyedState {
 
   @Override
   public void writePart(PartBuffer buffer) {
+    int origin = table.marked(buffer.origin);
+    if (origin != CellTable.NONE && patch(origin, buffer)) {
+      return;
+    }
     int part = entryForPart(buffer.id(), buffer.length());
-    if (!table.patch(
-        part, buffer.array(), buffer.length(), buffer.changedFrom(), buffer.changedTo())) {
+    if (!patch(part, buffer)) {
       table.notePart(hash, buffer.id(), table.write(part, buffer.array(), 0, buffer.length()));
     }
+  }
+
+  private boolean patch(int part, PartBuffer buffer) {
+    return table.patch(
+        part, buffer.array(), buffer.length(), buffer.changedFrom(), buffer.changedTo());
   }
 
   @Override

@@ -169,6 +169,19 @@ public final class CellTable {
         : NONE;
   }
 
+  /** Names an entry for one event, over calls that may move it. */
+  public long mark(int reference) {
+    return log.releases() << 32 | Integer.toUnsignedLong(reference);
+  }
+
+  /** A marked entry, or {@link #NONE} if it may have moved. */
+  public int marked(long mark) {
+    return mark == mark((int) mark)
+            && !MemoryEntry.has(MemoryEntry.layout(log.address((int) mark)), MemoryEntry.DEAD)
+        ? (int) mark
+        : NONE;
+  }
+
   public void notePart(long ownerHash, long id, int reference) {
     partPlaces.note(ownerHash, id, reference, account.bytes());
   }
