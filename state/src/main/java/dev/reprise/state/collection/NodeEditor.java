@@ -23,12 +23,24 @@ final class NodeEditor {
 
   /** Leaves a node with no entries. If it is packed, its times count from {@code baseTime}. */
   void begin(PartBuffer node, boolean packed, int height, long baseTime) {
+    writeNodeHead(packed, height, baseTime);
+    apply(node, 0, node.length());
+  }
+
+  /** Makes a node a leaf of one entry. */
+  void beginWith(
+      PartBuffer node, boolean packed, ByteWriter key, long time, byte[] value, int offset, int length) {
+    writeNodeHead(packed, 0, time);
+    writeEntry(packed, 0, key.array(), 0, key.size(), packed ? 0 : time, value, offset, length);
+    apply(node, 0, node.length());
+  }
+
+  private void writeNodeHead(boolean packed, int height, long baseTime) {
     edit.clear();
     edit.writeByte(packed ? TreeNode.PACKED + height : height);
     if (packed) {
       edit.writeZigzag(baseTime);
     }
-    apply(node, 0, node.length());
   }
 
   /** Adds an entry where a search for its key has left the cursor. */
@@ -59,6 +71,13 @@ final class NodeEditor {
 
   /** Gives the entry at the cursor another time and value. */
   void replace(TreeNode at, long time, byte[] value, int offset, int length) {
+    edit.clear();
+    edit.writeZigzag(time - at.baseTime());
+    if (edit.size() + length == at.end - at.timeStart) { // No length changes.
+      edit.writeFew(value, offset, length);
+      apply(at.node, at.timeStart, at.end);
+      return;
+    }
     writeEntry(
         at, at.shared, at.node.array(), at.suffixStart, at.suffixEnd, time, value, offset, length);
     apply(at.node, at.start, at.end);
@@ -152,17 +171,21 @@ final class NodeEditor {
       byte[] value,
       int offset,
       int length) {
-    int suffixLength = suffixEnd - suffixStart;
-    long sinceBase = time - in.baseTime();
-    int rest = width(Varints.zigzag(sinceBase)) + length;
     edit.clear();
-    if (in.packed) {
+    writeEntry(in.packed, shared, key, suffixStart, suffixEnd, time - in.baseTime(), value, offset, length);
+  }
+
+  private void writeEntry(
+      boolean packed, int shared, byte[] key, int suffixStart, int suffixEnd, long sinceBase, byte[] value, int offset, int length) {
+    int suffixLength = suffixEnd - suffixStart;
+    int rest = width(Varints.zigzag(sinceBase)) + length;
+    if (packed) {
       writeHead(shared, suffixLength, rest);
     } else {
       edit.writeVarint(suffixLength);
     }
     edit.writeFew(key, suffixStart, suffixLength);
-    if (!in.packed) {
+    if (!packed) {
       edit.writeVarint(rest);
     }
     edit.writeZigzag(sinceBase);

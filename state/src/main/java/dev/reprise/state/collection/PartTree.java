@@ -69,6 +69,9 @@ public final class PartTree {
   private boolean found;
   private TreeNode[] path = {new TreeNode(root)};
 
+  /** The cursor that has found an entry, and has neither taken nor copied its value. */
+  private @Nullable TreeCursor<?> borrower;
+
   public PartTree(Parts parts) {
     this.parts = parts;
   }
@@ -109,6 +112,7 @@ public final class PartTree {
 
   /** Becomes the tree that {@link #write} wrote, or with null an empty one. */
   public void load(@Nullable ByteReader in) {
+    borrower = null;
     loadedAt = ++changes;
     if (in == null) {
       root.open(0, 1)[0] = 0;
@@ -153,6 +157,10 @@ public final class PartTree {
     return size;
   }
 
+  boolean isOneLeaf() {
+    return rootHeight() == 0;
+  }
+
   boolean isPacked() {
     return (root.array()[0] & TreeNode.PACKED) != 0;
   }
@@ -184,6 +192,16 @@ public final class PartTree {
   private long earliestTime(PartBuffer node) {
     var first = new TreeNode(node);
     return byTime && first.next() ? first.time() : TreeNode.earliestTime(node);
+  }
+
+  /** Lets one cursor leave a value where it lies. Each change begins by lending to null. */
+  void lendTo(@Nullable TreeCursor<?> cursor) {
+    if (borrower != cursor) {
+      if (borrower != null) {
+        borrower.copyValue();
+      }
+      borrower = cursor;
+    }
   }
 
   /** A key in the form that searches take. */
@@ -354,14 +372,17 @@ public final class PartTree {
   }
 
   void put(ByteWriter key, long time, byte[] value, int offset, int length) {
+    lendTo(null);
     if (key.size() > Keys.MAX_BYTES || length > mostValueBytes) {
       throw new IllegalArgumentException(
           "an entry in state has a key of %,d bytes and a value of %,d; the most are %,d and %,d"
               .formatted(key.size(), length, Keys.MAX_BYTES, mostValueBytes));
     }
     if (size == 0) {
-      editor.begin(root, parts.packsNewTrees(), 0, time);
-      changes++;
+      editor.beginWith(root, parts.packsNewTrees(), key, time, value, offset, length);
+      size = 1;
+      settleRoot();
+      return;
     }
     boolean exists = seek(key);
     TreeNode at = path[0];
@@ -467,6 +488,7 @@ public final class PartTree {
     if (!seek(key)) {
       return false;
     }
+    lendTo(null);
     editor.remove(path[0]);
     for (int height = 1, top = rootHeight(); height <= top; height++) {
       if (storeUnlessEmpty(path[height - 1].node, path[height])) {
@@ -493,6 +515,12 @@ public final class PartTree {
   /** Removes the entries whose time is at or before {@code upTo}, reading only nodes that may. */
   public void expire(long upTo) {
     if (size > 0 && earliestTime() <= upTo) {
+      lendTo(null);
+      if (size == 1 && isOneLeaf()) { // As on most keys of a join.
+        size = 0;
+        settleRoot();
+        return;
+      }
       expire(root, upTo);
       settleRoot();
       lowerRoot();
@@ -522,6 +550,7 @@ public final class PartTree {
   /** Gives this time to every entry that has an earlier one. */
   public void renew(long time) {
     if (earliestTime() < time) {
+      lendTo(null);
       renew(root, time);
       settleRoot();
     }
@@ -543,6 +572,7 @@ public final class PartTree {
   /** Removes everything, without reading a leaf. */
   public void clear() {
     if (size > 0) {
+      lendTo(null);
       removeUnder(root);
       size = 0;
       settleRoot();

@@ -16,12 +16,16 @@ final class TreeCursor<T> implements Iterator<T> {
   private final byte[] from;
   private final byte @Nullable [] to;
 
-  // A copy of the entry that was last found, since the tree may change before it is taken.
-  private final ByteWriter key = new ByteWriter();
-  private final ByteWriter value = new ByteWriter();
+  /** A copy of the key that was last found, since the tree may change before the next is sought. */
+  private ByteWriter key = new ByteWriter();
 
-  /** The key of the entry that was last taken. */
-  private final ByteWriter taken = new ByteWriter();
+  /** The key of the entry that was last taken. It is the same object until another is found. */
+  private ByteWriter taken = key;
+
+  private @Nullable ByteWriter spareKey;
+
+  /** The value that was last found. It lies in its leaf, unless the tree has since changed. */
+  private final ByteReader value = new ByteReader(PartTree.NOTHING);
 
   private boolean removable;
   private boolean started;
@@ -71,8 +75,16 @@ final class TreeCursor<T> implements Iterator<T> {
     }
     waiting = false;
     removable = true;
-    copy(reader(key), taken);
-    return decoder.apply(reader(key), reader(value));
+    taken = key;
+    return decoder.apply(reader(key), value);
+  }
+
+  /** Keeps the value that is waiting to be taken, if any, from a change to its leaf. */
+  void copyValue() {
+    if (waiting) {
+      byte[] copy = Arrays.copyOfRange(value.array(), value.position(), value.limit());
+      value.reset(copy, 0, copy.length);
+    }
   }
 
   @Override
@@ -97,7 +109,13 @@ final class TreeCursor<T> implements Iterator<T> {
         && (backwards ? leaf.previous() : leaf.next())) {
       return leaf;
     }
+    if (leaf != null && changesSeen == tree.changes() && tree.isOneLeaf()) {
+      return null;
+    }
     changesSeen = tree.changes();
+    if (!backwards && !started && from.length == 0) {
+      return tree.first();
+    }
     if (backwards) {
       return tree.lower(started ? key : to == null ? null : PartTree.key(to), started);
     }
@@ -114,18 +132,21 @@ final class TreeCursor<T> implements Iterator<T> {
     if (backwards ? compare(found, from) < 0 : to != null && compare(found, to) >= 0) {
       return false;
     }
-    copy(found, key);
-    copy(at.value(), value);
+    if (started) {
+      ByteWriter other = spareKey == null ? new ByteWriter() : spareKey;
+      spareKey = key;
+      key = other;
+    }
+    key.clear();
+    key.writeFew(found.array(), found.position(), found.remaining());
+    ByteReader inLeaf = at.value();
+    value.reset(inLeaf.array(), inLeaf.position(), inLeaf.limit());
+    tree.lendTo(this);
     started = true;
     return true;
   }
 
   private static int compare(ByteReader key, byte[] bound) {
     return Arrays.compareUnsigned(key.array(), key.position(), key.limit(), bound, 0, bound.length);
-  }
-
-  private static void copy(ByteReader bytes, ByteWriter out) {
-    out.clear();
-    out.writeFew(bytes.array(), bytes.position(), bytes.remaining());
   }
 }
