@@ -52,6 +52,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final SlotParts parts;
   private final Outbox outbox;
   private final Emitter<R> out;
+  private final StateField<?>[] fields;
   private final PartTree[] trees;
   private final TimerSet<?>[] timerSets;
   private final List<Object> views = new ArrayList<>();
@@ -98,6 +99,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     this.parts = slot.parts();
     this.outbox = chain.outbox;
     this.out = out;
+    this.fields = process.fields().toArray(StateField<?>[]::new);
     this.timerChain = new TimerChain(slot);
     List<PartTree> trees = new ArrayList<>();
     List<PartTree> collections = new ArrayList<>();
@@ -415,8 +417,13 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // Views gives each field the view that its type names.
+  @SuppressWarnings({"unchecked", "ReferenceEquality"}) // Each field has the view that it names.
   public <V> V get(StateField<V> field) {
+    for (int i = 0; i < fields.length; i++) {
+      if (fields[i] == field) { // Spares comparing names and types.
+        return (V) views.get(i);
+      }
+    }
     int index = process.fields().indexOf(field);
     if (index < 0) {
       throw Logic.Processed.notKept(field);
