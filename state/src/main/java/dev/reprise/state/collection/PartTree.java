@@ -112,7 +112,7 @@ public final class PartTree {
 
   /** Becomes the tree that {@link #write} wrote, or with null an empty one. */
   public void load(@Nullable ByteReader in) {
-    borrower = null;
+    lendTo(null);
     loadedAt = ++changes;
     if (in == null) {
       root.open(0, 1)[0] = 0;
