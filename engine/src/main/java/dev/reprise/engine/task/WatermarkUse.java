@@ -10,23 +10,37 @@ import java.net.URL;
 import java.nio.file.Path;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a pipeline's code can ask for the watermark, which must be known before it does. */
-public final class WatermarkUse extends ClassValue<Boolean> {
+public final class WatermarkUse {
   /** The method's name as a class file has it: a tag, a length, and the text. */
   private static final String NAME = "\1\0\11watermark";
 
-  private static final WatermarkUse BY_DEFINITION = new WatermarkUse();
+  private static final ClassValue<WatermarkUse> BY_DEFINITION =
+      new ClassValue<>() {
+        @Override
+        protected WatermarkUse computeValue(Class<?> definition) {
+          return new WatermarkUse();
+        }
+      };
+
+  private @Nullable Boolean possible;
 
   private WatermarkUse() {}
 
   /** False only for a pipeline in whose jar no class names the method. */
   public static boolean possibleIn(Class<?> definition) {
-    return BY_DEFINITION.get(definition);
+    WatermarkUse use = BY_DEFINITION.get(definition);
+    synchronized (use) { // A node's tasks all ask at once, and one reads the jar.
+      if (use.possible == null) {
+        use.possible = search(definition);
+      }
+      return use.possible;
+    }
   }
 
-  @Override
-  protected Boolean computeValue(Class<?> definition) {
+  private static boolean search(Class<?> definition) {
     if (!(definition.getClassLoader() instanceof RedirectingLoader loader)) {
       return true;
     }

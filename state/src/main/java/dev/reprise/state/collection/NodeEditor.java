@@ -29,7 +29,13 @@ final class NodeEditor {
 
   /** Makes a node a leaf of one entry. */
   void beginWith(
-      PartBuffer node, boolean packed, ByteWriter key, long time, byte[] value, int offset, int length) {
+      PartBuffer node,
+      boolean packed,
+      ByteWriter key,
+      long time,
+      byte[] value,
+      int offset,
+      int length) {
     writeNodeHead(packed, 0, time);
     writeEntry(packed, 0, key.array(), 0, key.size(), packed ? 0 : time, value, offset, length);
     apply(node, 0, node.length());
@@ -172,11 +178,28 @@ final class NodeEditor {
       int offset,
       int length) {
     edit.clear();
-    writeEntry(in.packed, shared, key, suffixStart, suffixEnd, time - in.baseTime(), value, offset, length);
+    writeEntry(
+        in.packed,
+        shared,
+        key,
+        suffixStart,
+        suffixEnd,
+        time - in.baseTime(),
+        value,
+        offset,
+        length);
   }
 
   private void writeEntry(
-      boolean packed, int shared, byte[] key, int suffixStart, int suffixEnd, long sinceBase, byte[] value, int offset, int length) {
+      boolean packed,
+      int shared,
+      byte[] key,
+      int suffixStart,
+      int suffixEnd,
+      long sinceBase,
+      byte[] value,
+      int offset,
+      int length) {
     int suffixLength = suffixEnd - suffixStart;
     int rest = width(Varints.zigzag(sinceBase)) + length;
     if (packed) {
