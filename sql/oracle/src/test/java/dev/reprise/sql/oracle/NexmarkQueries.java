@@ -24,7 +24,7 @@ final class NexmarkQueries {
   private NexmarkQueries() {}
 
   /** Writes events that are this far apart in time into a folder. */
-  static Path events(Path folder, int count, Duration apart) throws IOException {
+  private static Path events(Path folder, int count, Duration apart) throws IOException {
     Random random = new Random(1);
     IntFunction<String> time =
         number -> SampleTables.TIME.format(START.plus(apart.multipliedBy(number)));
@@ -33,10 +33,11 @@ final class NexmarkQueries {
   }
 
   static List<Question> questions(Path checkout, Path dir) throws IOException {
-    return questions(checkout, dir, events(dir.resolve("events"), EVENTS, Duration.ofMillis(20)));
+    return questions(checkout, dir, events(dir.resolve("events"), EVENTS, Duration.ofMillis(20)), true);
   }
 
-  static List<Question> questions(Path checkout, Path dir, Path events) throws IOException {
+  /** {@code comparable} is whether the answers must not depend on the clock. */
+ static List<Question> questions(Path checkout, Path dir, Path events, boolean comparable) throws IOException {
     Path queries = checkout.resolve("nexmark-flink/src/main/resources/queries");
     Path side =
         SampleTables.folderOf(
@@ -67,8 +68,7 @@ final class NexmarkQueries {
       switch (number) {
         case 6 -> {} // Flink refuses it.
         // Its windows go by the clock, so only their sum can be compared.
-        case 12 ->
-            questions.add(
+        case 12 -> questions.add(!comparable ? new Question(name, before, query) :
                 new Question(
                     name,
                     before,

@@ -36,54 +36,38 @@ final class NexmarkTimer {
   private NexmarkTimer() {}
 
   /**
-   * The arguments are flink or reprise, Nexmark's checkout, the number of events, and a regex of
-   * queries.
+   * The arguments are flink or reprise, Nexmark's checkout, a folder with the events in its folders
+   * {@code warm} and {@code timed}, the number of timed events, and a regex of queries.
    */
   public static void main(String[] args) throws Exception {
-    Path dir = Path.of(System.getProperty("oracle.dir"));
-    int events = Integer.parseInt(args[2]);
-    for (int count : List.of(events / 10, events)) {
-      Path own = dir.resolve("run-" + count);
-      Path input =
-          NexmarkQueries.events(
-              own.resolve("events"), count, Duration.ofSeconds(80).dividedBy(count));
-      for (Question question : NexmarkQueries.questions(Path.of(args[1]), own, input)) {
-        if (question.name().matches(args[3])) {
-          String create =
-              "CREATE TABLE answer (%s) WITH ('connector' = 'blackhole')"
-                  .formatted(FlinkRunner.columns(question));
-          Duration cpu =
-              args[0].equals("flink")
-                  ? onFlink(question, create)
-                  : onReprise(question, create, own);
-          if (count == events) {
-            System.out.printf(
-                Locale.ROOT,
-                "%s %s: %.2f microseconds an event%n",
-                question.name(),
-                args[0],
-                cpu.toNanos() / 1e3 / count);
+    for (String run : List.of("warm", "timed")) {
+      Path own = Path.of(System.getProperty("oracle.dir"), run);
+      for (Question question : NexmarkQueries.questions(Path.of(args[1]), own, Path.of(args[2], run), false)) {
+        if (question.name().matches(args[4])) {
+          Duration cpu = args[0].equals("flink") ? onFlink(question) : onReprise(question, own);
+          if (run.equals("timed")) {
+            System.out.printf(Locale.ROOT, "%s %s: %.2f microseconds an event%n", question.name(), args[0], cpu.toNanos() / 1e3 / Long.parseLong(args[3]));
           }
         }
       }
     }
-    System.exit(0);
+System.exit(0);
   }
 
-  private static Duration onFlink(Question question, String create) throws Exception {
+  private static Duration onFlink(Question question) throws Exception {
     TableEnvironment tables = FlinkRunner.prepared(question, false);
     TUNED.forEach(tables.getConfig()::set);
-    tables.executeSql(create);
+    tables.executeSql("CREATE TABLE answer (%s) WITH ('connector' = 'blackhole')".formatted(FlinkRunner.columns(question)));
     TableResult job = tables.executeSql("INSERT INTO answer " + question.forFlink());
     Duration start = cpu();
     job.await();
     return cpu().minus(start);
   }
 
-  private static Duration onReprise(Question question, String create, Path dir) throws Exception {
+  private static Duration onReprise(Question question, Path dir) throws Exception {
     String text =
-        "%s;\n%s;\nINSERT INTO answer %s;"
-            .formatted(String.join(";\n", question.before()), create, question.query());
+        "%s;\nCREATE TABLE answer WITH ('connector' = 'blackhole') AS %s;"
+            .formatted(String.join(";\n", question.before()), question.query());
     CompiledScript script = SqlCompiler.compile(text, dir.resolve(question.name() + ".jar"));
     Path cluster = dir.resolve("cluster");
     Store store = Stores.open(cluster.resolve("store").toString());
