@@ -1,6 +1,7 @@
 package dev.reprise.api.internal;
 
 import java.util.List;
+import java.util.Set;
 
 /** A definition that was compiled from a script, and so can say what its state means. */
 public interface Scripted {
@@ -21,4 +22,12 @@ public interface Scripted {
       String updates) {}
 
   List<Part> parts();
+
+  /**
+   * The operators that treat a punctual record alike at any watermark, and whether or not its key's
+   * due timers have fired.
+   */
+  default Set<String> askOnlyWhetherLate() {
+    return Set.of();
+  }
 }

@@ -3,6 +3,7 @@ package dev.reprise.data.batch;
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.Varints;
 import dev.reprise.data.record.Keys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a few canonical bytes in two words, which the JIT keeps in registers. A row holds a piece
@@ -16,6 +17,9 @@ import dev.reprise.data.record.Keys;
 public final class InlineBytes {
   static final long ELSEWHERE = -1;
   static final int MAX_INLINE = 15;
+
+  /** The byte before a nullable value that is there. */
+  private static final long PRESENT = 2;
 
   long low;
   private long high;
@@ -80,6 +84,27 @@ public final class InlineBytes {
 
   void appendInt(int value) {
     appendLong(value);
+  }
+
+  void appendNullableLong(@Nullable Object value) {
+    append(value == null ? 0 : PRESENT, 0, 1);
+    if (value != null) {
+      appendLong((Long) value);
+    }
+  }
+
+  void appendNullableInteger(@Nullable Object value) {
+    append(value == null ? 0 : PRESENT, 0, 1);
+    if (value != null) {
+      appendLong((Integer) value);
+    }
+  }
+
+  void appendNullableString(@Nullable Object value) {
+    append(value == null ? 0 : PRESENT, 0, 1);
+    if (value != null) {
+      appendString((String) value);
+    }
   }
 
   void overflow() {

@@ -4,10 +4,12 @@ import static dev.reprise.data.codec.ClassMaker.call;
 
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.types.StandIn;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
+import java.util.Iterator;
 import java.util.List;
 
 /** Encodes the usual keys without touching memory, so that hashing one never waits for a store. */
@@ -18,6 +20,7 @@ public final class InlineKeys {
   }
 
   private static final List<Class<?>> COMPONENTS = List.of(String.class, long.class, int.class);
+  private static final List<Class<?>> NULLABLE = List.of(String.class, Long.class, Integer.class);
 
   private static final ClassValue<Encoder> ENCODERS =
       new ClassValue<>() {
@@ -46,8 +49,10 @@ public final class InlineKeys {
     Shape shape = Shape.of(Codecs.of(type).schema());
     RecordComponent[] components = type.getRecordComponents();
     for (int i = 0; i < components.length; i++) {
-      if (!COMPONENTS.contains(components[i].getType())
-          || !ClassMaker.isDirect(components[i], shape.member(i).shape())) {
+      boolean direct = ClassMaker.isDirect(components[i], shape.member(i).shape());
+      boolean nullable = shape.member(i).shape().kind() == Kind.NULLABLE;
+      Class<?> held = components[i].getType();
+      if (!(direct && COMPONENTS.contains(held)) && !(nullable && NULLABLE.contains(held))) {
         return false;
       }
     }
@@ -60,9 +65,15 @@ public final class InlineKeys {
         Encoder.class,
         "append",
         code -> {
+          Iterator<Shape.Member> members = Shape.of(Codecs.of(type).schema()).members().iterator();
           for (RecordComponent component : type.getRecordComponents()) {
-            maker.getDirect(code.aload(2), component, 1);
-            call(code, InlineBytes.class, ClassMaker.directName("append", component));
+            if (ClassMaker.isDirect(component, members.next().shape())) {
+              maker.getDirect(code.aload(2), component, 1);
+              call(code, InlineBytes.class, ClassMaker.directName("append", component));
+            } else {
+              maker.getBoxed(code.aload(2), component, 1);
+              call(code, InlineBytes.class, ClassMaker.directName("appendNullable", component));
+            }
           }
           code.return_();
         });

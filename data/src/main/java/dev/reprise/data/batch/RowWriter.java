@@ -162,6 +162,19 @@ public final class RowWriter extends Rows {
     }
   }
 
+  void putNullableLong(int cell, @Nullable Object value) {
+    var piece = new InlineBytes();
+    piece.appendNullableLong(value);
+    if (value == null || piece.isInline()) {
+      put(cell, piece.low);
+      put(cell + 8, piece.secondWord());
+    } else {
+      beginPiece().writeZigzag(1);
+      pieces.writeZigzag((Long) value);
+      endPiece(cell);
+    }
+  }
+
   private void putStringElsewhere(int cell, String value) {
     Scalars.writeString(value, beginPiece());
     endPiece(cell);

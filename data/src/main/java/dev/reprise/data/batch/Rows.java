@@ -6,6 +6,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.bytes.Varints;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.record.Keys;
@@ -261,6 +262,17 @@ public sealed class Rows permits RowWriter {
 
   final @Nullable Object flaggedBigDecimal(int cell) {
     return word(cell - Long.BYTES) == 0 ? null : Scalars.read(Kind.DECIMAL, piece(cell));
+  }
+
+  final @Nullable Object nullableLong(int cell) {
+    long first = word(cell);
+    long second = word(cell + 8);
+    long varint = first >>> 8 | second << 56;
+    if (second >= 0 && Varints.endsIn(varint)) {
+      return (byte) first == 0 ? null : Varints.unzigzag(Varints.take(varint));
+    }
+    ByteReader in = piece(cell);
+    return Scalars.readIndex(in, 2) == 0 ? null : in.readZigzag();
   }
 
   private String stringElsewhere(int cell) {

@@ -177,6 +177,11 @@ final class SplitRows {
       call(code.loadConstant(Schemas.where(field.component)), Coder.class, "present");
       code.checkcast(ClassMaker.describe(field.component.getType()));
       call(code, RowWriter.class, ClassMaker.directName("put", field.component));
+    } else if (isNullableLong(field)) {
+      call(
+          code.aload(ROWS).loadConstant(field.offset).aload(value),
+          RowWriter.class,
+          "putNullableLong");
     } else {
       maker.push(code, coderOf(field), Coder.class);
       call(code.aload(value).aload(ROWS), RowWriter.class, "beginPiece");
@@ -211,6 +216,10 @@ final class SplitRows {
       call(code, Rows.class, ClassMaker.directName("flagged", field.component));
       return;
     }
+    if (isNullableLong(field)) {
+      call(code.aload(ROWS_IN_READ).loadConstant(field.offset), Rows.class, "nullableLong");
+      return;
+    }
     if (field.cell == null && field.shape.kind() != Kind.STRING) {
       maker.push(code, coderOf(field), Coder.class);
       call(code.aload(ROWS_IN_READ).loadConstant(field.offset), Rows.class, "piece");
@@ -226,5 +235,9 @@ final class SplitRows {
     } else {
       call(code, WordTypes.class, "get" + field.cell);
     }
+  }
+
+  private static boolean isNullableLong(Field field) {
+    return field.component.getType() == Long.class && field.shape.kind() == Kind.NULLABLE;
   }
 }

@@ -7,6 +7,9 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.SwitchCase;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Iterator;
@@ -41,6 +44,10 @@ record ValueGenerator(
   void read(ReaderGenerator in) {
     switch (shape.kind()) {
       case STRING -> in.take(String.class);
+      case BOOLEAN, INT, LONG, FLOAT, DOUBLE -> {
+        in.take(primitive());
+        code.invokestatic(box(), "valueOf", MethodTypeDesc.of(box(), describe(primitive())));
+      }
       case DECIMAL -> in.takeObject("Decimal");
       case UUID -> in.takeObject("Uuid");
       case INSTANT -> {
@@ -143,6 +150,12 @@ record ValueGenerator(
         out.putString();
       }
       case DECIMAL -> out.putOrElse("putDecimal", () -> writeByCoder(keep()));
+      case BOOLEAN, INT, LONG, FLOAT, DOUBLE -> {
+        code.checkcast(box())
+            .invokevirtual(
+                box(), primitive().getName() + "Value", MethodTypeDesc.of(describe(primitive())));
+        out.put(ClassMaker.directName("put", primitive()));
+      }
       case UUID -> out.put("putUuid");
       case INSTANT -> out.put("putInstant");
       case ENUM -> out.put("putConstant");
@@ -256,6 +269,14 @@ record ValueGenerator(
 
   private Class<?> raw() {
     return (Class<?>) type;
+  }
+
+  private Class<?> primitive() {
+    return MethodType.methodType(raw()).unwrap().returnType();
+  }
+
+  private ClassDesc box() {
+    return describe(MethodType.methodType(raw()).wrap().returnType());
   }
 
   private List<ValueGenerator> cases() {

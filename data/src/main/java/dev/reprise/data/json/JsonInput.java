@@ -5,6 +5,7 @@ import static dev.reprise.data.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.internal.PlainJson;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Unchecked;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -52,6 +53,8 @@ final class JsonInput {
 
   /** Where the line's last unknown field that may hold an object has its value. */
   int lastUnknownObject;
+
+  final ByteWriter unescaped = new ByteWriter(0);
 
   private int absent;
 

@@ -153,7 +153,28 @@ final class JsonStrings {
     }
   }
 
+  /** Copies ASCII by the run, between escapes that stand for ASCII too. */
   private static String decode(JsonInput in, int start) {
+    byte[] array = in.array();
+    ByteWriter ascii = in.unescaped;
+    ascii.release();
+    for (int at = start; ; at = in.position()) {
+      int end = plainEnd(array, at);
+      ascii.writeFew(array, at, end - at);
+      if (array[end] == '"') {
+        in.position(end + 1);
+        return Ascii.string(ascii.array(), 0, ascii.size());
+      }
+      in.position(end);
+      int special = readSpecial(in);
+      if (special > Byte.MAX_VALUE) {
+        return decodeWide(in, start);
+      }
+      ascii.writeByte(special);
+    }
+  }
+
+  private static String decodeWide(JsonInput in, int start) {
     byte[] array = in.array();
     char[] chars = in.chars(0);
     int count = 0;

@@ -79,10 +79,10 @@ final class JsonToAvro {
   }
 
   private static Step timeOr(Step number, ShownAs.Time time) {
+    String example = ShownTimes.print(time, 0);
     return (in, out, depth) -> {
-      if (in.peek() == '"') {
-        out.writeZigzag(
-            (Long) parse(in, ShownTimes.print(time, 0), text -> ShownTimes.parse(time, text)));
+      if (in.plainOnly || in.peek() == '"') {
+        out.writeZigzag((Long) parse(in, example, text -> ShownTimes.parse(time, text)));
       } else {
         number.copy(in, out, depth);
       }

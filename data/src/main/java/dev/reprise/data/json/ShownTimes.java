@@ -33,8 +33,8 @@ final class ShownTimes {
           case TIMESTAMP -> text + "Z";
           case TIMESTAMP_LTZ -> text;
         };
-    return Duration.between(Instant.EPOCH, Instant.parse(instant.replace(' ', 'T')))
-        .dividedBy(unit(kind).getDuration());
+    return unit(kind)
+        .between(Instant.EPOCH, Instant.parse(instant.replace(' ', 'T')).truncatedTo(unit(kind)));
   }
 
   private static ChronoUnit unit(ShownAs.Time kind) {

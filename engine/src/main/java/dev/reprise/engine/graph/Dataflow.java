@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.effects.ContextLoader;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
@@ -15,13 +16,14 @@ public final class Dataflow {
   public static final int KEY_GROUPS = 32_768;
 
   private final Class<?> definedBy;
+  private final Set<String> askOnlyWhetherLate;
   private final List<Stage> stages;
   private final List<Class<?>> lookupTypes;
   private final String chosen;
   private final ParameterUse parameterUse;
 
   private Dataflow(
-      Class<?> definedBy,
+      PipelineDefinition definition,
       String chosen,
       List<Stage> stages,
       List<Class<?>> lookupTypes,
@@ -29,7 +31,9 @@ public final class Dataflow {
     this.chosen = chosen;
     this.parameterUse = parameterUse;
     this.lookupTypes = lookupTypes;
-    this.definedBy = definedBy;
+    this.definedBy = definition.getClass();
+    this.askOnlyWhetherLate =
+        definition instanceof Scripted it ? it.askOnlyWhetherLate() : Set.of();
     this.stages = stages;
   }
 
@@ -59,7 +63,7 @@ public final class Dataflow {
       throw new IllegalArgumentException("the pipeline's define threw " + e + where, e);
     }
     return new Dataflow(
-        definition.getClass(),
+        definition,
         parameters.getOrDefault(PipelineChoice.PARAMETER, definition.getClass().getName()),
         builder.finish(),
         builder.lookupTypes(),
@@ -192,5 +196,10 @@ public final class Dataflow {
     return stage(operator).logic() instanceof Logic.Source<?> source && source.deadLetters() != null
         ? FusedStep.ports(source.deadLetters().steps())
         : Set.of();
+  }
+
+  /** See {@link Scripted#askOnlyWhetherLate}. */
+  public boolean asksOnlyWhetherLate(String operator) {
+    return askOnlyWhetherLate.contains(operator);
   }
 }

@@ -23,6 +23,8 @@ public record TimeUse(
 
   public static TimeUse of(Dataflow dataflow, Plan plan, Plan.Operator operator) {
     return switch (dataflow.stage(operator.name()).logic()) {
+      case Logic.Processed<?, ?, ?, ?> _ when dataflow.asksOnlyWhetherLate(operator.name()) ->
+          new TimeUse(false, 0, false, isChained(dataflow, plan, operator, false));
       case Logic.Processed<?, ?, ?, ?> it when it.outOfOrder() == null ->
           new TimeUse(
               it.hasTimerFunction(),

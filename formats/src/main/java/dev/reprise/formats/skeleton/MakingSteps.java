@@ -71,6 +71,15 @@ final class MakingSteps {
     return Instant.ofEpochSecond(cursor.number - east, nanos);
   }
 
+  static long ofMicros(LineCursor cursor, int zone) {
+    if ((cursor.head & PackedLines.ZONE) != zone) {
+      throw new BadLine("the time has another zone");
+    }
+    long nanos =
+        cursor.more * MatchingSteps.POWERS[9 - (cursor.head & PackedLines.FRACTION_DIGITS)];
+    return cursor.number * 1_000_000 + nanos / 1000;
+  }
+
   static Object ofUuid(LineCursor cursor) {
     return new UUID(Digits.reverseNibbles(cursor.number), Digits.reverseNibbles(cursor.more));
   }

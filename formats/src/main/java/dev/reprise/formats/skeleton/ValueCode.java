@@ -4,6 +4,7 @@ import static dev.reprise.data.codec.ClassMaker.call;
 import static dev.reprise.formats.skeleton.FormCode.CURSOR;
 import static dev.reprise.formats.skeleton.FormCode.LINE;
 
+import dev.reprise.api.internal.ShownAs;
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.json.JsonValues;
@@ -58,7 +59,8 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
     Hole hole = item.hole();
     boolean whole = hole instanceof Hole.Whole && item.sort() == Sort.NUMBER;
     return switch (held.kind()) {
-      case LONG -> whole ? make("ofLong", long.class) : null;
+      case LONG ->
+          held.shape().shownAs() != null ? makeMicros(held) : whole ? make("ofLong", long.class) : null;
       case INT -> whole ? make("ofInt", int.class) : null;
       case BOOLEAN -> hole instanceof Hole.Flag ? make("ofBoolean", boolean.class) : null;
       case DECIMAL -> hole instanceof Hole.Fraction ? make("ofDecimal", Object.class) : null;
@@ -74,6 +76,19 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
   private Class<?> make(String method, Class<?> type) {
     call(code.aload(CURSOR), MakingSteps.class, method);
     return type;
+  }
+
+  private @Nullable Class<?> makeMicros(TargetType held) {
+    boolean local = held.shape().shownAs() == ShownAs.Time.TIMESTAMP;
+    if (!(item.hole() instanceof Hole.Time)
+        || !(local || held.shape().shownAs() == ShownAs.Time.TIMESTAMP_LTZ)) {
+      return null;
+    }
+    call(
+        code.aload(CURSOR).loadConstant(local ? 0 : PackedLines.UTC),
+        MakingSteps.class,
+        "ofMicros");
+    return long.class;
   }
 
   private Class<?> makeDouble(TargetType held) {

@@ -62,7 +62,12 @@ record StatelessSteps(Translation translation) {
               ? List.of(calc.condition())
               : PlanStep.concat(calc.values(), List.of(calc.condition())));
     }
-    ExpressionCode expressions = translation.expressions(in.row().values("r"));
+    return calc(calc, in, in.row().values("r"));
+  }
+
+  /** {@code columns} are the input's, from its record in {@code r}. */
+  RowFlow calc(PlanStep.Calc calc, RowFlow in, List<JavaValue> columns) {
+    ExpressionCode expressions = translation.expressions(columns);
     List<JavaValue> values = calc.values().stream().map(expressions::value).toList();
     List<Field> fields = new ArrayList<>();
 

@@ -52,6 +52,7 @@ final class Translator implements Translation {
   private final Map<String, RowFlow> translated = new HashMap<>();
   private final Map<String, PipelineOutline.Feed> feeds = new HashMap<>();
   private final Deque<Frame> underWay = new ArrayDeque<>();
+  private final List<String> askOnlyWhetherLate = new ArrayList<>();
   private ScriptSettings settings;
 
   private record NamedReader(String name, TableReader reader) {}
@@ -89,7 +90,11 @@ final class Translator implements Translation {
             .map(it -> table.written().indexOf(table.stored().get(it)))
             .toList();
     boolean upserts = writer.takesUpserts();
-    RowFlow rows = translate(query, upserts ? new TreeSet<>(key) : null, !writer.forgets());
+    RowFlow rows =
+        translate(
+            query,
+            upserts ? new TreeSet<>(key) : writer.discards() ? UniqueKey.of(query) : null,
+            !writer.forgets());
     if (rows.updates()
         && !upserts
         && table.changes() == Table.Changes.INSERTS
@@ -189,6 +194,12 @@ final class Translator implements Translation {
     var stateless = new StatelessSteps(this);
     return switch (step) {
       case PlanStep.Scan it -> scan(it, upsertKey != null);
+      case PlanStep.Calc it
+          when it.input() instanceof PlanStep.Scan scan && takesRowsApart(scan) -> {
+        RowFlow rows = translate(scan);
+        TableReader reader = requireNonNull(readers.get(scan.table())).reader;
+        yield stateless.calc(it, rows, reader.columns(scan));
+      }
       case PlanStep.Calc it -> stateless.calc(it, upsertKey, exact);
       case PlanStep.Union it -> stateless.union(it);
       case PlanStep.Unnest it -> stateless.unnest(it);
@@ -216,9 +227,21 @@ final class Translator implements Translation {
     };
   }
 
+  /**
+   * Whether only fields of the scan's nested rows are wanted. The step above it then reads them
+   * from the input's own records, and the scan's rows are never made.
+   */
+  private static boolean takesRowsApart(PlanStep.Scan scan) {
+    return scan.table().changes() == Table.Changes.INSERTS
+        && scan.paths().stream().anyMatch(it -> it.size() > 1);
+  }
+
   private RowFlow scan(PlanStep.Scan scan, boolean upserts) {
     NamedReader input = readers.computeIfAbsent(scan.table(), this::read);
-    RowFlow rows = input.reader.scan(scan, upserts);
+    RowFlow rows =
+        takesRowsApart(scan)
+            ? flow(source.record(scan.fields(), false), input.reader.variable())
+            : input.reader.scan(scan, upserts);
     feeds.put(
         rows.variable(),
         new PipelineOutline.Feed(
@@ -291,6 +314,12 @@ final class Translator implements Translation {
 
   @Override
   public String operator(String kind, String state) {
+    askOnlyWhetherLate.add(pacedOperator(kind, state));
+    return askOnlyWhetherLate.getLast();
+  }
+
+  @Override
+  public String pacedOperator(String kind, String state) {
     Frame frame = underWay.element();
     String name = operatorNames.take(frame.step.origin().owner(), "-" + kind);
     frame.operators.put(name, state);
@@ -369,8 +398,17 @@ final class Translator implements Translation {
         return List.of(%s);
       }
 
+      public Set<String> askOnlyWhetherLate() {
+        return Set.of(%s);
+      }
+
     %s}
     """
-        .formatted(imports, String.join("", statements), parts, source.members());
+        .formatted(
+            imports,
+            String.join("", statements),
+            parts,
+            JavaSource.list(askOnlyWhetherLate),
+            source.members());
   }
 }

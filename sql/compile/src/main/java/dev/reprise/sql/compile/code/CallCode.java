@@ -156,7 +156,10 @@ record CallCode(JavaSource source, CastCode casts) {
       return null;
     } else if (!isSymbol(argument)) {
       return argument.code().matches("\"[^\"]*\"")
-          ? source.constant(type.getCanonicalName(), parsed(checked(argument, type), parameter))
+          ? source.member(
+              "pattern",
+              "private final %s # = %s;"
+                  .formatted(type.getCanonicalName(), parsed(checked(argument, type), parameter)))
           : null;
     } else if (Stream.of(type.getEnumConstants())
         .noneMatch(it -> it.toString().equals(argument.code()))) {

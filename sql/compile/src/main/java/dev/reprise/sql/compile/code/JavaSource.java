@@ -9,6 +9,7 @@ import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -33,6 +35,9 @@ public final class JavaSource {
   private final Map<String, String> members = new LinkedHashMap<>();
 
   private final Set<Class<?>> userClasses = new LinkedHashSet<>();
+
+  /** For the code of a ROW value, what gives one of its fields without making the row. */
+  final Map<String, IntFunction<JavaValue>> shortcuts = new HashMap<>();
 
   /** A Java literal with exactly this text. */
   public static String quote(String text) {

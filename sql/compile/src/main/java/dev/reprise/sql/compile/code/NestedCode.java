@@ -4,6 +4,7 @@ import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.apache.calcite.rel.type.RelDataType;
 
 /** Converts rows, arrays and maps, part by part. */
@@ -12,7 +13,17 @@ public final class NestedCode {
 
   /** One field of a ROW value, which is NULL if the row is. */
   public static JavaValue field(JavaSource source, JavaValue row, int field) {
-    return source.strict(row, it -> source.record(it.type()).get(it.code(), field));
+    IntFunction<JavaValue> shortcut = source.shortcuts.get(row.code());
+    return shortcut != null
+        ? shortcut.apply(field)
+        : source.strict(row, it -> source.record(it.type()).get(it.code(), field));
+  }
+
+  /** Returns the row, and has {@link #field} take its fields from {@code fields} from now on. */
+  public static JavaValue withShortcut(
+      JavaSource source, JavaValue row, IntFunction<JavaValue> fields) {
+    source.shortcuts.put(row.code(), fields);
+    return row;
   }
 
   /**

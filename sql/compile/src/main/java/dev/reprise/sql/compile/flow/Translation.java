@@ -38,6 +38,11 @@ public interface Translation {
    */
   String operator(String kind, String state);
 
+  /**
+   * As {@link #operator}, for one whose results show at which watermark a punctual row reached it.
+   */
+  String pacedOperator(String kind, String state);
+
   /** Names a lookup in this table, and returns the name as a literal. */
   String lookupName(String table);
 

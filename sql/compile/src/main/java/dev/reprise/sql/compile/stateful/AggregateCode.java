@@ -15,7 +15,8 @@ import java.util.function.Function;
  * @param code makes an instance
  * @param results each call's result, from the totals in the variable {@code a}
  */
-record AggregateCode(String code, List<JavaValue> results, boolean merges, boolean hasMaps) {
+record AggregateCode(
+    String code, RowClass type, List<JavaValue> results, boolean merges, boolean hasMaps) {
   /** {@code retracts} says whether rows may be taken out of the totals again. */
   static AggregateCode of(
       Translation t, RowFlow input, List<PlanStep.Call> calls, boolean retracts) {
@@ -32,6 +33,7 @@ record AggregateCode(String code, List<JavaValue> results, boolean merges, boole
     }
     return new AggregateCode(
         totals.declare(input.row()),
+        totals.type(),
         results.stream().map(it -> it.apply(totals.type())).toList(),
         totals.merges(),
         totals.hasMaps());

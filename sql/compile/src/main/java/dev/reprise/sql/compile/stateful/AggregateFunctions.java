@@ -126,6 +126,9 @@ record AggregateFunctions(
   private Function<RowClass, JavaValue> extreme() {
     needs(SqlTypes.parts(type()).isEmpty() && !SqlTypeUtil.isBinary(type()));
     boolean greatest = call.function().equals("MAX");
+    if (!retracts && SqlTypeUtil.isIntType(type()) && t.source().type(type()).matches("long|int")) {
+      return wholeExtreme(greatest ? "max" : "min", greatest ? ".MIN_VALUE" : ".MAX_VALUE");
+    }
     Slot best =
         totals.slot(
             (greatest ? "max_" : "min_") + number,
@@ -151,6 +154,19 @@ record AggregateFunctions(
           counts, "%s = Accumulators.extreme(%1$s, %s, %s)".formatted(best, value(), greatest));
     }
     return all -> in(all, best);
+  }
+
+  /** It needs no box, so a window can add to it in place. */
+  private Function<RowClass, JavaValue> wholeExtreme(String method, String empty) {
+    Slot count = count();
+    Slot best =
+        totals.slot(
+            method + "_" + number,
+            type(),
+            t.source().boxedType(type()) + empty,
+            "Math." + method + "(%s, %s)");
+    totals.when(counts, "%s = Math.%s(%1$s, %s)".formatted(best, method, value()));
+    return all -> nullIf(in(all, count) + " == 0", in(all, best));
   }
 
   private Function<RowClass, JavaValue> variance() {

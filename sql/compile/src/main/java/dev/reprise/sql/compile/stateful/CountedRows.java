@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Decides which rows count for each aggregate, given its FILTER, its DISTINCT and its NULLs. */
 final class CountedRows {
@@ -29,16 +30,13 @@ final class CountedRows {
     Map<List<Integer>, List<Integer>> sharing = new LinkedHashMap<>();
     for (PlanStep.Call call : calls) {
       List<Integer> columns = List.copyOf(Rex.used(call.arguments()));
-      boolean takesNulls =
-          (TAKING_NULLS.contains(call.function()) || call.operator() instanceof UserAggregate)
-              && !call.ignoreNulls();
       List<String> terms = new ArrayList<>();
       if (call.filter() >= 0) {
         terms.add("Boolean.TRUE.equals(" + row.get("r", call.filter()) + ")");
       }
       columns.stream()
           .map(it -> row.get("r", it))
-          .filter(it -> it.isNullable() && !takesNulls)
+          .filter(it -> it.isNullable() && !takesNulls(call))
           .forEach(it -> terms.add(it + " != null"));
       if (call.distinct() && !call.function().matches("MIN|MAX")) {
         List<Integer> others = sharing.computeIfAbsent(columns, _ -> new ArrayList<>());
@@ -58,8 +56,20 @@ final class CountedRows {
         bits.add("(%s ? %dL : 0)".formatted(conditions.get(index), bit));
         conditions.set(index, "(%s & %dL) != 0".formatted(name, bit));
       }
+      totals.statement("long %s = %s".formatted(name, String.join(" | ", bits)));
       List<JavaValue> values =
           columns.stream().map(it -> RowKey.shortened(t.source(), row.get("r", it))).toList();
+      if (!retracts
+          && values.size() == 1
+          && SqlTypeUtil.isIntType(values.getFirst().type())
+          && indexes.stream().noneMatch(it -> takesNulls(calls.get(it)))) {
+        totals.when(
+            name + " != 0",
+            "%s = Accumulators.firstSeen(%s, %s, %1$s, %d)"
+                .formatted(
+                    name, totals.map("map", name, "Long", "Long"), values.getFirst(), bits.size()));
+        return;
+      }
       // The names are positions, so that renaming a column keeps the state.
       RowClass key =
           t.source()
@@ -70,7 +80,6 @@ final class CountedRows {
                   false);
       String seen = totals.map("map", name, key.name(), retracts ? "long[]" : "Long");
       String value = key.create(values);
-      totals.statement("long %s = %s".formatted(name, String.join(" | ", bits)));
       totals.when(
           name + " != 0",
           retracts
@@ -79,5 +88,10 @@ final class CountedRows {
               : "%s = Accumulators.firstSeen(%s, %s, %1$s)".formatted(name, seen, value));
     });
     return conditions;
+  }
+
+  private static boolean takesNulls(PlanStep.Call call) {
+    return (TAKING_NULLS.contains(call.function()) || call.operator() instanceof UserAggregate)
+        && !call.ignoreNulls();
   }
 }

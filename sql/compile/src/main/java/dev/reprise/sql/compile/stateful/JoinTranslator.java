@@ -106,7 +106,10 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
                 method,
                 sides.keyed(keys, true),
                 sides.keyed(keys, false),
-                t.operator("join", state),
+                // An outer interval join gives results from both rows and timers.
+                method.endsWith("interval") && step.type().isOuterJoin()
+                    ? t.pacedOperator("join", state)
+                    : t.operator("join", state),
                 sides.rule(step.type(), result),
                 String.join(", ", more)));
   }

@@ -139,7 +139,7 @@ final class TemporalJoinTranslator {
                 .formatted(
                     sides.keyed(sides.equalities(), true),
                     sides.keyed(sides.equalities(), false),
-                    t.operator("lookup", "the whole right table"),
+                    t.pacedOperator("lookup", "the whole right table"),
                     sides.rule(step.type(), result)))
         .withRoles(roles, left.window());
   }

@@ -148,16 +148,23 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
 
   private RowFlow sessions(PlanStep.WindowAggregate step, AggregateCode totals) {
     ResultRow result = result(step, RowKey.type(input, step.keys()), boundsFromMillis(), totals);
+    String latest =
+        t.source()
+            .member(
+                "Session",
+                "public record #(long start, long end, %s totals) implements SessionWindows.Latest<%1$s> {}"
+                    .formatted(totals.type().name()));
     return closing(
         step,
         result,
-        "SessionWindows.aggregate(%s, %s, %s, %dL, %s"
+        "SessionWindows.aggregate(%s, %s, %s, %dL, %s, %s.class, %6$s::new"
             .formatted(
                 RowKey.keyByWhole(input, step.keys()),
                 operator(totals),
                 input.dueAt(time),
                 spec.sizeMillis(),
-                totals));
+                totals,
+                latest));
   }
 
   private RowFlow onTheClock(PlanStep.WindowAggregate step, AggregateCode totals) {
@@ -167,6 +174,18 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
           "DISTINCT, or MIN or MAX of rows that change, in overlapping windows of processing time");
     }
     RowClass key = RowKey.type(input, step.keys());
+    if (spec.kind() == WindowSpec.Kind.TUMBLE) {
+      return closing(
+          step,
+          result(step, key, bounds(), totals),
+          "WindowAggregates.tumblingOnTheClock(%s, %s, %s, %s, %s"
+              .formatted(
+                  RowKey.keyByWhole(input, step.keys()),
+                  operator(totals),
+                  cuts(),
+                  t.casts().zoneRules(),
+                  totals));
+    }
     return closing(
         step,
         result(step, key, bounds(), totals),

@@ -66,7 +66,7 @@ final class FormattedSource implements RecordSource {
     rows =
         new WireRecord(
             translation.source(),
-            connector.inputFormat(options, translation),
+            connector.inputFormat(options, translation).forReading(),
             layout.value(),
             NeededFields.by(scans));
     boolean needsKeys =

@@ -20,6 +20,12 @@ final class JsonTableFormat implements TableFormat {
   private final TextValues texts;
   private final boolean inPayload;
   private final DebeziumSpellings spellings;
+  private final boolean plain;
+
+  /**
+   * Whether the parser itself reads timestamps. It is quicker, but takes a few that Flink refuses.
+   */
+  private boolean parsesTimestamps;
 
   JsonTableFormat(TableOptions options, String prefix, Translation translation) {
     boolean sql =
@@ -30,6 +36,7 @@ final class JsonTableFormat implements TableFormat {
         prefix.contains("debezium")
             ? DebeziumSpellings.of(options, prefix)
             : DebeziumSpellings.NONE;
+    plain = !prefix.contains("debezium");
     inPayload = prefix.contains("debezium") && options.flag(prefix + "schema-include");
     options.oneOf(prefix + "fail-on-missing-field", "false");
     options.oneOf(prefix + "encode.ignore-null-fields", "false");
@@ -54,8 +61,15 @@ final class JsonTableFormat implements TableFormat {
     return isText(scalar) ? TextValues.STRING : scalar;
   }
 
-  private static boolean isText(RelDataType scalar) {
-    return SqlTypeUtil.isDatetime(scalar) || SqlTypeUtil.isBinary(scalar);
+  @Override
+  public TableFormat forReading() {
+    parsesTimestamps = plain && !ignoresErrors();
+    return this;
+  }
+
+  private boolean isText(RelDataType scalar) {
+    return (SqlTypes.isTimestamp(scalar) ? !parsesTimestamps : SqlTypeUtil.isDatetime(scalar))
+        || SqlTypeUtil.isBinary(scalar);
   }
 
   @Override
@@ -93,7 +107,7 @@ final class JsonTableFormat implements TableFormat {
         || SqlTypes.parts(type).stream().anyMatch(JsonTableFormat::hasDecimal);
   }
 
-  private static String mender(
+  private String mender(
       RelDataType type, RelDataType declared, boolean decimals, JavaSource source) {
     List<String> parts = new ArrayList<>();
     for (RelDataType part : SqlTypes.parts(type)) {
@@ -121,6 +135,8 @@ final class JsonTableFormat implements TableFormat {
           case ARRAY -> "array(" + parts.getLast() + ")";
           case MAP -> "map(" + parts.getLast() + ")";
           case CHAR, VARCHAR -> isText(declared) ? "string()" : "text(" + decimals + ")";
+          case TIMESTAMP -> "timestamp(\"\")";
+          case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> "timestamp(\"Z\")";
           case BOOLEAN -> "truth()";
           case DECIMAL -> "scalar(BigDecimal::new)";
           case INTEGER, BIGINT -> "whole(" + source.boxedType(type) + "::valueOf)";

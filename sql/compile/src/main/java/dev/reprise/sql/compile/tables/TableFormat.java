@@ -26,6 +26,11 @@ interface TableFormat {
     return writer(wire);
   }
 
+  /** The same format, with wire records that need only be read. */
+  default TableFormat forReading() {
+    return this;
+  }
+
   /** Whether a wire record may leave out the fields that no query reads. */
   default boolean skipsFields() {
     return false;

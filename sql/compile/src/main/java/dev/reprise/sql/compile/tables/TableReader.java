@@ -116,17 +116,7 @@ public final class TableReader {
     RowClass row = translation.source().record(fields, table.changes() != Table.Changes.INSERTS);
     var body = new StringJoiner(" ");
     for (RecordSource.Change change : records.changes(scan, upserts)) {
-      List<String> values = new ArrayList<>();
-      for (Field field : isTombstone(change) ? fields : declared) {
-        JavaValue value = change.values().get(values.size());
-        values.add(
-            field.type().isNullable()
-                ? value.code()
-                : notNull(
-                    value,
-                    "%s.%s is NULL, but is declared NOT NULL"
-                        .formatted(table.name(), field.name())));
-      }
+      List<JavaValue> values = checked(change, isTombstone(change) ? fields : declared);
       body.add(
           "if (%s) out.emit(%s);"
               .formatted(change.condition(), row.create(values, change.retracts() ? "-1" : "1")));
@@ -134,6 +124,30 @@ public final class TableReader {
     return translation
         .flow(row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(variable, row.token(), body))
         .asUpserts(row.weighted() && (upserts || tombstones));
+  }
+
+  private List<JavaValue> checked(RecordSource.Change change, List<Field> fields) {
+    List<JavaValue> values = new ArrayList<>();
+    for (Field field : fields) {
+      JavaValue value = change.values().get(values.size());
+      String complaint =
+          "%s.%s is NULL, but is declared NOT NULL".formatted(table.name(), field.name());
+      values.add(
+          field.type().isNullable()
+              ? value
+              : new JavaValue(notNull(value, complaint), value.type()));
+    }
+    return values;
+  }
+
+  /** The variable of the input's own records. */
+  public String variable() {
+    return variable;
+  }
+
+  /** For a table that only appends: the scan's columns, from such a record in {@code r}. */
+  public List<JavaValue> columns(PlanStep.Scan scan) {
+    return checked(records.changes(scan, false).getFirst(), scan.fields());
   }
 
   /** The code of an input with one record, whose URL is {@code sequence://1}. */

@@ -38,6 +38,11 @@ public final class TableWriter {
     return TableConnectors.nameOf(options).matches("print|blackhole");
   }
 
+  /** Whether it is a blackhole, which as in Flink asks for no row that an update replaces. */
+  public boolean discards() {
+    return TableConnectors.nameOf(options).equals("blackhole");
+  }
+
   /** Whether the table keeps only the latest row of each primary key. */
   public boolean takesUpserts() {
     return table.changes() == Table.Changes.UPSERTS

@@ -87,21 +87,25 @@ final class WireRecord {
       return NestedCode.convert(
           source, wire, type, (part, partType) -> decode(part, partType, needed));
     }
-    return source.strict(
-        wire,
-        record -> {
-          List<JavaValue> values =
-              Field.of(type).stream()
-                  .map(it ->
-                      needed.has(it.name())
-                          ? decode(
-                              field(source.record(record.type()), record.code(), it.name()),
-                              it.type(),
-                              needed.within(it.name()))
-                          : source.nullOf(it.type()))
-                  .toList();
-          return JavaValue.notNull(source.record(type).create(values), type);
-        });
+    List<Field> fields = Field.of(type);
+    JavaValue whole =
+        source.strict(
+            wire,
+            record ->
+                JavaValue.notNull(
+                    source
+                        .record(type)
+                        .create(
+                            fields.stream().map(it -> decodeField(record, it, needed)).toList()),
+                    type));
+    return NestedCode.withShortcut(source, whole, i -> decodeField(wire, fields.get(i), needed));
+  }
+
+  private JavaValue decodeField(JavaValue record, Field field, NeededFields needed) {
+    int index = record.type().getFieldNames().indexOf(field.name());
+    return needed.has(field.name())
+        ? decode(NestedCode.field(source, record, index), field.type(), needed.within(field.name()))
+        : source.nullOf(field.type());
   }
 
   /** Makes the record of a value for each column. */

@@ -49,7 +49,8 @@ public final class PatternFunctions {
 
   @SqlFunction("REGEXP_EXTRACT(STRING, STRING, INT) STRING")
   public static @Nullable String extract(String text, Regex regex, int group) {
-    return regex.match(text, it -> hasGroup(it, group) && it.find() ? it.group(group) : null);
+    Matcher found = regex.first(text);
+    return found != null && hasGroup(found, group) ? found.group(group) : null;
   }
 
   @SqlFunction("REGEXP_EXTRACT_ALL(STRING, STRING) ARRAY<STRING>")

@@ -33,6 +33,16 @@ public final class Accumulators {
   }
 
   /**
+   * The same for a whole number, and masks of {@code width} bits. Neighbouring numbers share an
+   * entry, so ids that are dense take few.
+   */
+  public static long firstSeen(MapState<Long, Long> seen, long value, long mask, int width) {
+    int neighbours = Long.SIZE / width;
+    int shift = Math.floorMod(value, neighbours) * width;
+    return firstSeen(seen, Math.floorDiv(value, neighbours), mask << shift) >>> shift;
+  }
+
+  /**
    * Counts a value in or out for {@code width} DISTINCT aggregates, each of which has a bit in the
    * mask. Returns the bits of those for which it has just appeared or disappeared.
    */

@@ -57,8 +57,11 @@ sealed interface JoinedRows<R> {
 
     @Override
     public void forEach(KeyState<?> state, BiConsumer<R, Counts> each) {
-      for (R row : state.get(field)) {
-        each.accept(row, ONE);
+      ListState<R> rows = state.get(field);
+      if (rows.size() == 1) { // As on a side with a unique key. It needs no iterator.
+        each.accept(Objects.requireNonNull(rows.first()), ONE);
+      } else if (rows.size() > 1) {
+        rows.forEach(row -> each.accept(row, ONE));
       }
     }
   }
@@ -114,6 +117,9 @@ sealed interface JoinedRows<R> {
     public void forEach(KeyState<?> state, BiConsumer<R, Counts> each) {
       for (Map.Entry<R, Counts> entry : state.get(rows)) {
         each.accept(entry.getKey(), entry.getValue());
+      }
+      if (state.get(longCounts).isEmpty()) {
+        return;
       }
       for (Map.Entry<String, Counts> entry : state.get(longCounts)) {
         each.accept(

@@ -27,32 +27,83 @@ public final class SessionWindows {
     O of(T row, long start, long end);
   }
 
+  /** A key's latest session. It is the key's value, so that most rows touch nothing else. */
+  public interface Latest<A> {
+    long start();
+
+    long end();
+
+    A totals();
+
+    /** The constructor of such a record. */
+    @FunctionalInterface
+    interface Maker<A, S> {
+      S of(long start, long end, A totals);
+    }
+  }
+
   /** Gives a result for each session, and keeps only its totals. */
-  public static <K, T, A, O> Flow<O> aggregate(
+  public static <K, T, A, S extends Latest<A>, O> Flow<O> aggregate(
       KeyedFlow<K, T> rows,
       String name,
       ToLongFunction<T> time,
       long gap,
       Aggregator.Merging<T, A> aggregator,
+      Class<S> latestType,
+      Latest.Maker<A, S> session,
       Class<O> resultType,
       WindowAggregates.Result<K, A, O> result) {
     StateField<SortedMapState<Span, A>> field =
-        StateField.sortedMap("sessions", Span.class, aggregator.type());
+        StateField.sortedMap("earlier", Span.class, aggregator.type());
     return rows.keeping(field)
         .process(
             name,
-            Boolean.class,
+            latestType,
             resultType,
             (row, state, _) -> {
+              long at = time.applyAsLong(row);
+              S latest = state.get();
+              if (latest != null && at >= latest.start() && at <= latest.end()) {
+                // The timer stays, and moves on when it fires.
+                A totals = aggregator.add(latest.totals(), row, Weights.of(row), null);
+                state.set(session.of(latest.start(), Math.max(latest.end(), at + gap), totals));
+                return;
+              }
               A one = aggregator.add(aggregator.empty(), row, Weights.of(row), null);
-              add(state, state.get(field), time.applyAsLong(row), gap, one, aggregator::merge);
+              if (latest == null && at + gap > state.watermark()) {
+                state.wakeAt(state.set(session.of(at, at + gap, one)).end());
+                return;
+              }
+              SortedMapState<Span, A> open = state.get(field);
+              if (latest != null) {
+                open.put(new Span(latest.start(), latest.end()), latest.totals());
+              }
+              add(state, open, at, gap, one, aggregator::merge);
+              Map.Entry<Span, A> last = open.pollLastEntry();
+              if (last != null) {
+                state.set(session.of(last.getKey().start(), last.getKey().end(), last.getValue()));
+              }
             },
             (key, state, out) -> {
-              Map.Entry<Span, A> closed = close(state, state.get(field));
-              if (aggregator.rows(closed.getValue()) > 0) {
-                out.emit(
-                    result.of(
-                        key, closed.getKey().start(), closed.getKey().end(), closed.getValue()));
+              SortedMapState<Span, A> earlier = state.get(field);
+              for (S latest = state.get(); latest != null; latest = state.get()) {
+                Map.Entry<Span, A> entry = earlier.firstEntry();
+                S first =
+                    entry == null
+                        ? latest
+                        : session.of(
+                            entry.getKey().start(), entry.getKey().end(), entry.getValue());
+                if (first.end() > state.time()) {
+                  state.wakeAt(first.end());
+                  return;
+                } else if (entry == null) {
+                  state.remove();
+                } else {
+                  earlier.remove(entry.getKey());
+                }
+                if (aggregator.rows(first.totals()) > 0) {
+                  out.emit(result.of(key, first.start(), first.end(), first.totals()));
+                }
               }
             });
   }

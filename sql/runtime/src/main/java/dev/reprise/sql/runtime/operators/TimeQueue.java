@@ -3,6 +3,7 @@ package dev.reprise.sql.runtime.operators;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ record TimeQueue<R>(StateField<SortedMapState<Arrival, R>> field) {
 
   Arrival add(KeyState<?> state, long time, R row) {
     SortedMapState<Arrival, R> rows = state.get(field);
-    Map.Entry<Arrival, R> before = rows.floorEntry(Arrival.lastAt(time));
+    Map.Entry<Arrival, R> before = rows.isEmpty() ? null : rows.floorEntry(Arrival.lastAt(time));
     boolean tied = before != null && before.getKey().time() == time;
     Arrival arrival =
         new Arrival(time, tied ? Objects.requireNonNull(before).getKey().number() + 1 : 0);
@@ -52,8 +53,11 @@ record TimeQueue<R>(StateField<SortedMapState<Arrival, R>> field) {
   }
 
   /** Both times are included. */
-  SortedMapState.Range<Arrival, R> between(KeyState<?> state, long from, long to) {
-    return state.get(field).subMap(Arrival.firstAt(from), true, Arrival.lastAt(to), true);
+  Iterable<Map.Entry<Arrival, R>> between(KeyState<?> state, long from, long to) {
+    SortedMapState<Arrival, R> rows = state.get(field);
+    return rows.isEmpty()
+        ? List.of()
+        : rows.subMap(Arrival.firstAt(from), true, Arrival.lastAt(to), true);
   }
 
   /** Brings the timer forward to this time, for a key whose value is its timer's time. */

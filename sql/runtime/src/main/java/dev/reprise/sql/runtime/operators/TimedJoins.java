@@ -145,7 +145,8 @@ public final class TimedJoins {
 
     void expire(long now, KeyState<Long> state, Emitter<O> out) {
       SortedMapState<Arrival, L> kept = state.get(rows.field());
-      for (Map.Entry<Arrival, L> entry : kept) {
+      while (!kept.isEmpty()) {
+        Map.Entry<Arrival, L> entry = Objects.requireNonNull(kept.firstEntry());
         Arrival arrival = entry.getKey();
         if (arrival.time() + upper > now) {
           TimeQueue.wakeBy(arrival.time() + upper, state);

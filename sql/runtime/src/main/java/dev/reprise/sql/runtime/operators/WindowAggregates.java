@@ -173,9 +173,46 @@ public final class WindowAggregates {
   }
 
   /**
-   * Windows of processing time, by the clock of the task that has the key, so that no row is late.
-   * An aggregator that has fields needs windows that don't overlap.
+   * Tumbling windows of processing time, by the clock of the task that has the key, so that no row
+   * is late. A key has one open window, since a timer that is due fires before its next row.
    */
+  public static <K, T, A, O> Flow<O> tumblingOnTheClock(
+      KeyedFlow<K, T> rows,
+      String name,
+      WindowCuts cuts,
+      ZoneRules zone,
+      Aggregator<T, A> aggregator,
+      Class<O> resultType,
+      Result<K, A, O> result) {
+    StateField<TimerState<Long>> ends = StateField.clockTimers("window_end", Long.class);
+    return aggregator
+        .keptBy(rows)
+        .keeping(ends)
+        .process(
+            name,
+            aggregator.type(),
+            resultType,
+            (row, state, _) -> {
+              A totals = state.get();
+              if (totals == null) {
+                totals = aggregator.empty();
+                long end =
+                    cuts.stepEnd(Zones.toLocal(System.currentTimeMillis() * Micros.MILLI, zone));
+                state.get(ends).set(end, Zones.lastMillisBefore(end, zone) + 1);
+              }
+              state.set(aggregator.add(totals, row, Weights.of(row), state));
+            },
+            (key, state, out) -> {
+              long end = Objects.requireNonNull(state.get(ends).firing());
+              A totals = Objects.requireNonNull(state.remove());
+              aggregator.clearFields(state);
+              if (aggregator.rows(totals) > 0) {
+                out.emit(result.of(key, end - cuts.size(), end, totals));
+              }
+            });
+  }
+
+  /** The same for windows that overlap. The aggregator must have no fields. */
   public static <K, T, A, O> Flow<O> onTheClock(
       KeyedFlow<K, T> rows,
       String name,

@@ -111,6 +111,12 @@ public interface JsonMender {
     return (value, _) -> new JsonTree.Atom(Boolean.valueOf(textOf(value).trim()).toString());
   }
 
+  /** {@code ending} is a Z, or nothing. */
+  static JsonMender timestamp(String ending) {
+    var reader = new TimestampReader(' ', ending, true);
+    return (value, _) -> WireTimes.writeTimestamp(reader.read((String) value), ' ') + ending;
+  }
+
   static JsonMender array(JsonMender element) {
     return (value, ignoring) ->
         ((List<?>) value).stream().map(it -> element.part(it, ignoring)).toList();
