@@ -67,6 +67,21 @@ record StatelessSteps(Translation translation) {
 
   /** {@code columns} are the input's, from its record in {@code r}. */
   RowFlow calc(PlanStep.Calc calc, RowFlow in, List<JavaValue> columns) {
+    List<RexCall> watermarks = CurrentWatermark.callsIn(calc);
+    if (!watermarks.isEmpty()) {
+      for (RexCall call : watermarks) {
+        TimeRole role = role(call.getOperands().getFirst(), calc.input(), in);
+        if (role == null || !role.servesAs(TimeRole.EVENT_TIME) || role.delayMillis() > 0) {
+          throw new SqlRefused(
+              Place.of(call),
+              "CURRENT_WATERMARK needs a column of event time that no session or interval join has"
+                  + " delayed");
+        }
+      }
+      RowFlow marked =
+          CurrentWatermark.addTo(in, columns, watermarks.getFirst().getType(), translation);
+      return calc(CurrentWatermark.asColumn(calc), marked, marked.row().values("r"));
+    }
     ExpressionCode expressions = translation.expressions(columns);
     List<JavaValue> values = calc.values().stream().map(expressions::value).toList();
     List<Field> fields = new ArrayList<>();

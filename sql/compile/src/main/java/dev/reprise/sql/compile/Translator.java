@@ -107,6 +107,7 @@ final class Translator implements Translation {
     String meaning = retractions(query, rows);
     if (upserts && rows.updates() && !rows.upserts()) {
       String operator = operatorNames.take(table.name(), "-upsert");
+      askOnlyWhetherLate.add(JavaSource.quote(operator));
       outline.addOperator(
           operator,
           insert.place(),
@@ -118,9 +119,12 @@ final class Translator implements Translation {
       rows =
           flow(
               rows.row(),
-              "Changelogs.upserts(%s, %s, %s)"
+              "Changelogs.upserts(%s, %s, %s, %s)"
                   .formatted(
-                      RowKey.keyBy(rows, key), JavaSource.quote(operator), rows.row().token()));
+                      RowKey.keyBy(rows, key),
+                      JavaSource.quote(operator),
+                      ttl(),
+                      rows.row().token()));
       feeds.put(rows.variable(), new PipelineOutline.Feed(operator, List.of(operator)));
     }
     boolean mustMatch = rows.updates() && !writer.forgets();
@@ -165,7 +169,11 @@ final class Translator implements Translation {
   private RowFlow translate(PlanStep step, @Nullable Set<Integer> wanted, boolean exact) {
     Set<Integer> upsertKey = wanted != null && wanted.equals(UniqueKey.of(step)) ? wanted : null;
     String identity =
-        structure(step) + upsertKey + (exact || !(step instanceof PlanStep.Calc)) + settings.zone();
+        structure(step)
+            + upsertKey
+            + (exact || !(step instanceof PlanStep.Calc))
+            + settings.zone()
+            + settings.stateTtl();
     RowFlow flow = translated.get(identity);
     if (flow == null) {
       underWay.push(new Frame(step, new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>()));
@@ -216,10 +224,11 @@ final class Translator implements Translation {
             ? upserts
             : flow(
                     upserts.row(),
-                    "Changelogs.normalize(%s, %s, %s)"
+                    "Changelogs.normalize(%s, %s, %s, %s)"
                         .formatted(
                             RowKey.keyBy(upserts, it.key()),
                             operator("latest", "each key's row"),
+                            ttl(),
                             upserts.row().token()))
                 .withRoles(upserts.roles(), null);
       }

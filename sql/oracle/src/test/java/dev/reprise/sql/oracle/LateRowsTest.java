@@ -121,6 +121,17 @@ class LateRowsTest {
     }
   }
 
+  @Test
+  void currentWatermarkTellsLateRowsApart() {
+    try (var test =
+        start(
+            "SELECT ms, SECOND(CURRENT_WATERMARK(ts)) FROM t WHERE CURRENT_WATERMARK(ts) IS NULL OR"
+                + " ts > CURRENT_WATERMARK(ts)")) {
+      assertThat(send(test, "t", 4999, 1000)).containsExactly("1000,");
+      assertThat(send(test, "t", 4999, 5000, 5001)).containsExactly("1000,", "5001,5");
+    }
+  }
+
   private static TestPipeline start(String query) {
     return TestPipeline.of(SqlScript.of(TABLES + query));
   }

@@ -3,6 +3,7 @@ package dev.reprise.sql.oracle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
@@ -68,7 +69,22 @@ final class Spellings {
     }
     Path jsonFolder = SampleTables.folderOf(dir.resolve("spelt-json"), json);
     Path csvFolder = SampleTables.folderOf(dir.resolve("spelt-csv"), csv);
+    // Unless errors are ignored, timestamps are read in another way.
+    List<String> times =
+        json.stream()
+            .filter(it ->
+                it.matches(
+                    ".*TIMESTAMP\\(.*:\"[-\\d]{10} [:\\d]{8}[.\\d]*\"}|.*_LTZ.*:\"[-\\d]{10}"
+                        + " .*Z\"}"))
+            .toList();
     return List.of(
+        question(
+            "json-times",
+            SampleTables.folderOf(
+                dir.resolve("spelt-times"),
+                Collections.nCopies(150, times).stream().flatMap(List::stream).toList()),
+            all,
+            ", 'json.ignore-parse-errors' = 'false'"),
         question("json", jsonFolder, all, ""),
         question("json-iso", jsonFolder, all, ", 'json.timestamp-format.standard' = 'ISO-8601'"),
         question("csv", csvFolder, SCALARS, ""),

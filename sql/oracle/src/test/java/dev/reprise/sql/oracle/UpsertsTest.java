@@ -7,6 +7,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.junit.TestPipeline;
 import dev.reprise.sql.runtime.Weighted;
 import dev.reprise.sql.runtime.operators.Changelogs;
+import dev.reprise.sql.runtime.operators.StateTtl;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +50,8 @@ class UpsertsTest {
                   .untimed()
                   .keyBy(Integer.class, Change::value)
                   .operator("spread");
-          Changelogs.upserts(spread.keyBy(Change::key), "upsert", Change.class).writeTo("out");
+          Changelogs.upserts(spread.keyBy(Change::key), "upsert", StateTtl.NONE, Change.class)
+              .writeTo("out");
         };
 
     Map<String, Integer> table = new HashMap<>();

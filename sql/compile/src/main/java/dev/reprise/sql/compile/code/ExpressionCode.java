@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.code;
 
+import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.UserFunction;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -182,6 +183,8 @@ public final class ExpressionCode {
           type);
     }
     return switch (name) {
+      case FlinkOperators.CURRENT_WATERMARK ->
+          throw SqlRefused.unsupported(Place.UNKNOWN, name + " outside a SELECT list or a WHERE");
       case "SIMILAR TO" -> calls.builtIn("SIMILAR_TO", values, type);
       case "COALESCE" -> firstPresent(values, type);
       case "||" -> calls.builtIn("CONCAT", values, type);

@@ -67,4 +67,16 @@ public interface Translation {
   default CastCode casts() {
     return expressions(List.of()).casts();
   }
+
+  /** The code of the script's {@code StateTtl}. */
+  default String ttl() {
+    return "new StateTtl(" + settings().stateTtl().toMillis() + "L)";
+  }
+
+  /** How long that keeps state, in words for EXPLAIN. */
+  default String lifetime() {
+    return settings().stateTtl().isZero()
+        ? ", for good"
+        : ", for " + settings().stateTtl().toMillis() + " ms";
+  }
 }

@@ -28,10 +28,11 @@ final class GroupTranslator {
         ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, totals.results()), updates);
     return t.flow(
             result.type(),
-            "GroupAggregate.of(%s, %s, %s, %s, (r, a, kind) -> %s)"
+            "GroupAggregate.of(%s, %s, %s, %s, %s, (r, a, kind) -> %s)"
                 .formatted(
                     RowKey.keyBy(input, step.keys()),
-                    t.operator("group", state(totals, "group") + ", for good"),
+                    t.operator("group", state(totals, "group") + t.lifetime()),
+                    t.ttl(),
                     totals,
                     result.token(),
                     result.ofKind(upserts)))

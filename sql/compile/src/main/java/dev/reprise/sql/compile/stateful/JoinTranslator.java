@@ -50,10 +50,11 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
     }
     return call(
         "RegularJoin.of",
-        "all rows of both sides, for good",
+        "all rows of both sides" + t.lifetime(),
         updates,
         sides.canPair(true),
-        sides.canPair(false));
+        sides.canPair(false),
+        t.ttl());
   }
 
   private RowFlow window(WindowColumns left, WindowColumns right) {

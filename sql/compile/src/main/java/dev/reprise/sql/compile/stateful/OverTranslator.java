@@ -43,15 +43,18 @@ final class OverTranslator {
             PlanStep.concat(input.row().values("r"), totals.results()),
             false);
     String frame =
-        "new OverAggregate<>(%s, %s, %s)"
+        "new OverAggregate<>(%s, %s, %s, %s)"
             .formatted(
-                totals, byRows, bounded ? step.preceding() + "L" : "OverAggregate.UNBOUNDED");
+                totals,
+                byRows,
+                bounded ? step.preceding() + "L" : "OverAggregate.UNBOUNDED",
+                t.ttl());
     String keyed = RowKey.keyBy(input, step.partition());
     String name =
         t.operator(
             "over",
             GroupTranslator.state(totals, "partition")
-                + (bounded ? ", and the rows of its frame" : ", for good"));
+                + (bounded ? ", and the rows of its frame" : t.lifetime()));
     if (input.has(time, TimeRole.EVENT_TIME)) {
       return t.flow(
               result.type(),

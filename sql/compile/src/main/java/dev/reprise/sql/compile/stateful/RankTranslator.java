@@ -43,7 +43,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
             call.formatted(
                 topN(),
                 keyed(),
-                t.operator("top", kept() + " of each partition, for good"),
+                t.operator("top", kept() + " of each partition" + t.lifetime()),
                 result.token(),
                 skipping(),
                 result.ofKind(upserts)))
@@ -54,17 +54,21 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     boolean ascending = step.order().stream().noneMatch(PlanStep.Order::descending);
     if (step.order().isEmpty() || (ascending && isBy(TimeRole.PROCESSING_TIME))) {
       return numbered(
-              "Deduplication.first(%s, %s, %s)"
+              "Deduplication.first(%s, %s, %s, %s)"
                   .formatted(
-                      keyed(), t.operator("first", "each key, for good"), input.row().token()))
+                      keyed(),
+                      t.operator("first", "each key" + t.lifetime()),
+                      t.ttl(),
+                      input.row().token()))
           .withRoles(input.roles(), input.window());
     } else if (ascending && isBy(TimeRole.EVENT_TIME)) {
       int time = step.order().getFirst().column();
       return numbered(
-              "Deduplication.earliest(%s, %s, %s, %s)"
+              "Deduplication.earliest(%s, %s, %s, %s, %s)"
                   .formatted(
                       keyed(),
-                      t.operator("first", "each key, for good"),
+                      t.operator("first", "each key" + t.lifetime()),
+                      t.ttl(),
                       input.row().token(),
                       input.dueAt(time)))
           .withRoles(input.rolesWhenDue(time), null);
@@ -73,10 +77,11 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     String replaces = OrderCode.precedes(input.row(), order(), laterWins());
     return t.flow(
             result.type(),
-            "Deduplication.best(%s, %s, %s, %s, %s, (r, kind) -> %s)"
+            "Deduplication.best(%s, %s, %s, %s, %s, %s, (r, kind) -> %s)"
                 .formatted(
                     keyed(),
-                    t.operator("top", "one row of each partition, for good"),
+                    t.operator("top", "one row of each partition" + t.lifetime()),
+                    t.ttl(),
                     input.row().token(),
                     replaces,
                     result.token(),
@@ -99,13 +104,14 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     // A retraction searches the rows that tie with it, so those must be few.
     boolean breakTies =
         input.updates() && !isBy(TimeRole.PROCESSING_TIME) && !isBy(TimeRole.EVENT_TIME);
-    return "new TopN<%s>(%s, %s, %dL, %s)"
+    return "new TopN<%s>(%s, %s, %dL, %s, %s)"
         .formatted(
             input.row().name(),
             input.row().token(),
             OrderCode.sorting(input.row(), order(), breakTies),
             step.last(),
-            laterWins());
+            laterWins(),
+            t.ttl());
   }
 
   /** Processing time is the order of arrival, which breaks ties anyway. */

@@ -11,12 +11,14 @@ import java.util.List;
  * What a script has chosen with SET.
  *
  * @param idleTimeout zero if a quiet partition is to hold the watermark back for good
+ * @param stateTtl zero if state never expires
  * @param parallelism zero unless it was set
  * @param epoch zero unless a checkpoint interval was set
  */
 public record ScriptSettings(
     ZoneId zone,
     Duration idleTimeout,
+    Duration stateTtl,
     boolean repeatsChanges,
     boolean dropsNulls,
     int parallelism,
@@ -27,11 +29,6 @@ public record ScriptSettings(
     var options = new TableOptions(Place.UNKNOWN, settings);
     options.oneOf("execution.runtime-mode", "streaming");
     options.oneOf("table.sql-dialect", "default");
-    if (!options.duration("table.exec.state.ttl").isZero()) {
-      throw options.refusal(
-          "table.exec.state.ttl",
-          "is not supported: state is kept for as long as an answer may need it");
-    }
     options.ignore(
         "execution.checkpointing.",
         "jobmanager.",
@@ -56,6 +53,7 @@ public record ScriptSettings(
         new ScriptSettings(
             zone(options),
             options.duration("table.exec.source.idle-timeout"),
+            options.duration("table.exec.state.ttl"),
             options.flag("table.exec.source.cdc-events-duplicate"),
             options.oneOf("table.exec.sink.not-null-enforcer", "ERROR", "DROP").equals("DROP"),
             Math.clamp(options.number("parallelism.default", 0), 0, Integer.MAX_VALUE),

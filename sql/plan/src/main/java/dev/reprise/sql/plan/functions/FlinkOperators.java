@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * in its own way, then standard SQL's, and then the rest of the runtime's.
  */
 public final class FlinkOperators implements SqlOperatorTable {
+  public static final String CURRENT_WATERMARK = "CURRENT_WATERMARK";
+
   private static final RelDataType INSTANT =
       SqlTypes.of(SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE, 3);
   private static final RelDataType STRING = SqlTypes.of(SqlTypeName.VARCHAR);
@@ -54,6 +56,9 @@ public final class FlinkOperators implements SqlOperatorTable {
               "LOCALTIMESTAMP", SqlTypes.of(SqlTypeName.TIMESTAMP, 3), SqlSyntax.FUNCTION_ID),
           SqlBasicFunction.create(
                   "UUID", ReturnTypes.explicit(SqlTypeName.CHAR, 36), OperandTypes.NILADIC)
+              .withDeterministic(false),
+          SqlBasicFunction.create(
+                  CURRENT_WATERMARK, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.TIMESTAMP)
               .withDeterministic(false),
           SqlBasicFunction.create("RAND", ReturnTypes.DOUBLE, OperandTypes.NILADIC)
               .withDeterministic(false),

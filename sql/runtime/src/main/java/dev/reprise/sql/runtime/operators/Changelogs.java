@@ -17,14 +17,18 @@ public final class Changelogs {
    * and one of weight -1 deletes it, whatever its other columns hold.
    */
   public static <K, R extends Weighted<R>> Flow<R> normalize(
-      KeyedFlow<K, R> upserts, String name, Class<R> type) {
-    return upserts.process(
+      KeyedFlow<K, R> upserts, String name, StateTtl ttl, Class<R> type) {
+    return ttl.process(
+        upserts,
+        List.of(),
         name,
         type,
         type,
         (row, state, out) -> {
           R old = state.get();
           if (row.equals(old)) {
+            state.set(row); // Renews it.
+
             return;
           }
           if (old != null) {
@@ -43,44 +47,44 @@ public final class Changelogs {
    * before its old one is retracted. So all of its live rows are kept, and the newest is shown.
    */
   public static <K, R extends Weighted<R>> Flow<R> upserts(
-      KeyedFlow<K, R> changes, String name, Class<R> type) {
+      KeyedFlow<K, R> changes, String name, StateTtl ttl, Class<R> type) {
     StateField<ListState<R>> hidden = StateField.list("hidden", type);
-    return changes
-        .keeping(hidden)
-        .process(
-            name,
-            type,
-            type,
-            (row, state, out) -> {
-              R shown = state.get();
-              if (row.weight() > 0) {
-                if (shown != null) {
-                  state.get(hidden).add(shown);
-                }
-                out.emit(state.set(row));
-                return;
-              }
-              if (shown == null) {
-                return;
-              }
-              ListState<R> older = state.get(hidden);
-              List<R> live = new ArrayList<>();
-              if (older.size() > 0) {
-                older.forEach(live::add);
-                older.clear();
-              }
-              live.add(shown);
-              live.remove(row.withWeight(1));
-              if (live.isEmpty()) {
-                state.remove();
-                out.emit(row);
-                return;
-              }
-              R newest = live.removeLast();
-              live.forEach(older::add);
-              if (!newest.equals(shown)) {
-                out.emit(state.set(newest));
-              }
-            });
+    return ttl.process(
+        changes,
+        List.of(hidden),
+        name,
+        type,
+        type,
+        (row, state, out) -> {
+          R shown = state.get();
+          if (row.weight() > 0) {
+            if (shown != null) {
+              state.get(hidden).add(shown);
+            }
+            out.emit(state.set(row));
+            return;
+          }
+          if (shown == null) {
+            return;
+          }
+          ListState<R> older = state.get(hidden);
+          List<R> live = new ArrayList<>();
+          if (older.size() > 0) {
+            older.forEach(live::add);
+            older.clear();
+          }
+          live.add(shown);
+          live.remove(row.withWeight(1));
+          if (live.isEmpty()) {
+            state.remove();
+            out.emit(row);
+            return;
+          }
+          R newest = live.removeLast();
+          live.forEach(older::add);
+          if (!newest.equals(shown)) {
+            out.emit(state.set(newest));
+          }
+        });
   }
 }

@@ -5,6 +5,7 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.StateField;
 import dev.reprise.sql.runtime.RowKind;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,15 @@ public final class Deduplication {
 
   /** Passes on the first record of each key to arrive. */
   public static <K, T> Flow<T> first(KeyedFlow<K, T> records, String name, Class<T> type) {
-    return records.process(
+    return first(records, name, StateTtl.NONE, type);
+  }
+
+  /** The same, but a key is forgotten so long after its first record. */
+  public static <K, T> Flow<T> first(
+      KeyedFlow<K, T> records, String name, StateTtl ttl, Class<T> type) {
+    return ttl.process(
+        records,
+        List.of(),
         name,
         Boolean.class,
         type,
@@ -39,24 +48,37 @@ public final class Deduplication {
    */
   public static <K, T> Flow<T> earliest(
       KeyedFlow<K, T> records, String name, Class<T> type, ToLongFunction<T> timeMillis) {
+    return earliest(records, name, StateTtl.NONE, type, timeMillis);
+  }
+
+  /** The same, but a key is forgotten so long after that record came. One that waits is kept. */
+  public static <K, T> Flow<T> earliest(
+      KeyedFlow<K, T> records,
+      String name,
+      StateTtl ttl,
+      Class<T> type,
+      ToLongFunction<T> timeMillis) {
     StateField<ListState<T>> waiting = StateField.list("waiting", type);
-    return records
-        .keeping(waiting)
-        .process(
-            name,
-            Long.class,
-            type,
-            (record, state, _) -> {
-              long time = timeMillis.applyAsLong(record);
-              if (time <= state.watermark()) {
-                state.countLate();
-              } else if (time < state.orElse(Long.MAX_VALUE)) {
-                state.wakeAt(state.set(time));
-                state.get(waiting).clear();
-                state.get(waiting).add(record);
-              }
-            },
-            (_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()));
+    return ttl.process(
+        records.keeping(waiting),
+        List.of(),
+        name,
+        Long.class,
+        type,
+        (record, state, _) -> {
+          long time = timeMillis.applyAsLong(record);
+          if (time <= state.watermark()) {
+            state.countLate();
+            return;
+          }
+          T held = state.get() == null ? state.get(waiting).first() : null;
+          if (time < state.orElse(held == null ? Long.MAX_VALUE : timeMillis.applyAsLong(held))) {
+            state.wakeAt(state.set(time));
+            state.get(waiting).clear();
+            state.get(waiting).add(record);
+          }
+        },
+        (_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()));
   }
 
   /**
@@ -71,7 +93,21 @@ public final class Deduplication {
       BiPredicate<T, T> replaces,
       Class<O> resultType,
       Result<T, O> result) {
-    return records.process(
+    return best(records, name, StateTtl.NONE, type, replaces, resultType, result);
+  }
+
+  /** The same, but a record is forgotten so long after it was kept. */
+  public static <K, T, O> Flow<O> best(
+      KeyedFlow<K, T> records,
+      String name,
+      StateTtl ttl,
+      Class<T> type,
+      BiPredicate<T, T> replaces,
+      Class<O> resultType,
+      Result<T, O> result) {
+    return ttl.process(
+        records,
+        List.of(),
         name,
         type,
         resultType,
@@ -79,9 +115,9 @@ public final class Deduplication {
           T kept = state.get();
           if (kept == null) {
             Weights.emit(out, result.of(state.set(record), RowKind.INSERT));
-          } else if (replaces.test(record, kept) && !record.equals(kept)) {
+          } else if (replaces.test(record, kept) && !state.set(record).equals(kept)) {
             Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
-            Weights.emit(out, result.of(state.set(record), RowKind.UPDATE_AFTER));
+            Weights.emit(out, result.of(record, RowKind.UPDATE_AFTER));
           }
         });
   }

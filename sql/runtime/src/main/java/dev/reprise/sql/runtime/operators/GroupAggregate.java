@@ -23,37 +23,38 @@ public final class GroupAggregate {
   public static <K, T, A, O> Flow<O> of(
       KeyedFlow<K, T> rows,
       String name,
+      StateTtl ttl,
       Aggregator<T, A> aggregator,
       Class<O> resultType,
       Result<T, A, O> result) {
-    return aggregator
-        .keptBy(rows)
-        .process(
-            name,
-            aggregator.type(),
-            resultType,
-            (row, state, out) -> {
-              int weight = Weights.of(row);
-              A before = state.get();
-              if (before == null) {
-                if (weight > 0) {
-                  A first = state.set(aggregator.add(aggregator.empty(), row, 1, state));
-                  Weights.emit(out, result.of(row, first, RowKind.INSERT));
-                }
-                return;
-              }
-              A after = aggregator.add(before, row, weight, state);
-              if (aggregator.rows(after) == 0) {
-                state.remove();
-                aggregator.clearFields(state);
-                Weights.emit(out, result.of(row, before, RowKind.DELETE));
-                return;
-              }
-              O replacement = result.of(row, state.set(after), RowKind.UPDATE_AFTER);
-              if (!Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
-                Weights.emit(out, result.of(row, before, RowKind.UPDATE_BEFORE));
-                Weights.emit(out, replacement);
-              }
-            });
+    return ttl.process(
+        rows,
+        aggregator.fields(),
+        name,
+        aggregator.type(),
+        resultType,
+        (row, state, out) -> {
+          int weight = Weights.of(row);
+          A before = state.get();
+          if (before == null) {
+            if (weight > 0) {
+              A first = state.set(aggregator.add(aggregator.empty(), row, 1, state));
+              Weights.emit(out, result.of(row, first, RowKind.INSERT));
+            }
+            return;
+          }
+          A after = aggregator.add(before, row, weight, state);
+          if (aggregator.rows(after) == 0) {
+            state.remove();
+            aggregator.clearFields(state);
+            Weights.emit(out, result.of(row, before, RowKind.DELETE));
+            return;
+          }
+          O replacement = result.of(row, state.set(after), RowKind.UPDATE_AFTER);
+          if (!Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
+            Weights.emit(out, result.of(row, before, RowKind.UPDATE_BEFORE));
+            Weights.emit(out, replacement);
+          }
+        });
   }
 }

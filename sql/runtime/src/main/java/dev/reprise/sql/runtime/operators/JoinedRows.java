@@ -8,6 +8,7 @@ import dev.reprise.sql.runtime.values.LongValues;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The rows that one side of a {@link RegularJoin} keeps for each key. */
 sealed interface JoinedRows<R> {
@@ -15,16 +16,18 @@ sealed interface JoinedRows<R> {
    * How often a row is there, and how many rows of the other side it pairs with. Only an outer side
    * keeps the second up to date.
    */
-  record Counts(int copies, long partners) {}
+  record Counts(int copies, long partners, long deadline) {}
 
   /** A list is cheaper, and does if no row is ever looked for again. */
-  static <R> JoinedRows<R> of(String name, Class<R> type, boolean outer) {
+  static <R> JoinedRows<R> of(String name, Class<R> type, boolean outer, StateTtl ttl) {
     return outer || Weights.updates(type)
         ? new Counted<>(
             StateField.map(name, type, Counts.class),
             StateField.map(name + "_long", String.class, type),
-            StateField.map(name + "_long_counts", String.class, Counts.class))
-        : new Listed<>(StateField.list(name, type));
+            StateField.map(name + "_long_counts", String.class, Counts.class),
+            ttl)
+        : new Listed<>(
+            StateField.list(name, type), StateField.list(name + "_deadlines", Long.class), ttl);
   }
 
   StateField<?>[] fields();
@@ -36,13 +39,33 @@ sealed interface JoinedRows<R> {
 
   void forEach(KeyState<?> state, BiConsumer<R, Counts> each);
 
+  /** As {@link StateTtl.Sweep#remove}. */
+  long expire(KeyState<?> state, long now);
+
   /** Rows in the order that they came. */
-  record Listed<R>(StateField<ListState<R>> field) implements JoinedRows<R> {
-    private static final Counts ONE = new Counts(1, 0);
+  record Listed<R>(
+      StateField<ListState<R>> field, StateField<ListState<Long>> deadlines, StateTtl ttl)
+      implements JoinedRows<R> {
+    private static final Counts ONE = new Counts(1, 0, 0);
 
     @Override
     public StateField<?>[] fields() {
-      return new StateField<?>[] {field};
+      return ttl.millis() == 0
+          ? new StateField<?>[] {field}
+          : new StateField<?>[] {field, deadlines};
+    }
+
+    @Override
+    public long expire(KeyState<?> state, long now) {
+      ListState<Long> due = state.get(deadlines);
+      for (Long first = due.first(); first != null; first = due.first()) {
+        if (first > now) {
+          return first;
+        }
+        due.removeFirst();
+        state.get(field).removeFirst();
+      }
+      return Long.MAX_VALUE;
     }
 
     @Override
@@ -53,6 +76,9 @@ sealed interface JoinedRows<R> {
     @Override
     public void add(KeyState<?> state, R row, int weight, long partners) {
       state.get(field).add(row);
+      if (ttl.millis() > 0) {
+        state.get(deadlines).add(ttl.deadline());
+      }
     }
 
     @Override
@@ -72,7 +98,8 @@ sealed interface JoinedRows<R> {
   record Counted<R>(
       StateField<MapState<R, Counts>> rows,
       StateField<MapState<String, R>> longRows,
-      StateField<MapState<String, Counts>> longCounts)
+      StateField<MapState<String, Counts>> longCounts,
+      StateTtl ttl)
       implements JoinedRows<R> {
     @Override
     public StateField<?>[] fields() {
@@ -101,14 +128,39 @@ sealed interface JoinedRows<R> {
       }
     }
 
+    @Override
+    public long expire(KeyState<?> state, long now) {
+      return Math.min(
+          expire(state.get(rows), now, _ -> {}),
+          expire(state.get(longCounts), now, state.get(longRows)::remove));
+    }
+
+    private static <K> long expire(MapState<K, Counts> counts, long now, Consumer<K> removed) {
+      long next = Long.MAX_VALUE;
+      for (Map.Entry<K, Counts> entry : counts) {
+        if (entry.getValue().deadline() > now) {
+          next = Math.min(next, entry.getValue().deadline());
+        } else {
+          counts.remove(entry.getKey());
+          removed.accept(entry.getKey());
+        }
+      }
+      return next;
+    }
+
     /** Returns how many copies there then are. */
-    private static <K> int count(MapState<K, Counts> counts, K key, int weight, long partners) {
+    private <K> int count(MapState<K, Counts> counts, K key, int weight, long partners) {
       Counts before = counts.get(key);
       int copies = (before == null ? 0 : before.copies()) + weight;
       if (copies == 0) {
         counts.remove(key);
       } else {
-        counts.put(key, new Counts(copies, partners));
+        counts.put(
+            key,
+            new Counts(
+                copies,
+                partners,
+                before == null || weight > 0 ? ttl.deadline() : before.deadline()));
       }
       return copies;
     }

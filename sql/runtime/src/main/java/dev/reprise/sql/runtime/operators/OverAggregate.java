@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,21 +20,21 @@ import org.jspecify.annotations.Nullable;
  *     time are all in each other's frames
  * @param preceding how far back the frame reaches, or {@link #UNBOUNDED}
  */
-public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, long preceding) {
+public record OverAggregate<T, A>(
+    Aggregator<T, A> aggregator, boolean byRows, long preceding, StateTtl ttl) {
   public static final long UNBOUNDED = -1;
 
   /** Orders rows as they arrive. Only a frame of rows can be bounded. */
   public <K, O> Flow<O> byArrival(
       KeyedFlow<K, T> rows, String name, Class<O> resultType, BiFunction<T, A, O> result) {
     StateField<ListState<T>> frame = frame();
-    return aggregator
-        .keptBy(rows)
-        .keeping(frame)
-        .process(
-            name,
-            aggregator.type(),
-            resultType,
-            (row, state, out) -> out.emit(result.apply(row, enter(row, state, frame))));
+    return ttl.process(
+        rows,
+        withFrame(),
+        name,
+        aggregator.type(),
+        resultType,
+        (row, state, out) -> out.emit(result.apply(row, enter(row, state, frame))));
   }
 
   /** Holds each row until the watermark reaches its time. A late row is counted and dropped. */
@@ -46,10 +47,10 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
     StateField<ListState<T>> frame = frame();
     TimeQueue<T> waiting = new TimeQueue<>("waiting", aggregator.rowType());
     boolean expires = !byRows && preceding != UNBOUNDED;
-    return aggregator
-        .keptBy(rows)
-        .keeping(frame, waiting.field())
+    return (expires ? StateTtl.NONE : ttl)
         .process(
+            rows.keeping(waiting.field()),
+            withFrame(),
             name,
             aggregator.type(),
             resultType,
@@ -86,6 +87,10 @@ public record OverAggregate<T, A>(Aggregator<T, A> aggregator, boolean byRows, l
 
   private StateField<ListState<T>> frame() {
     return StateField.list("frame", aggregator.rowType());
+  }
+
+  private List<StateField<?>> withFrame() {
+    return Stream.<StateField<?>>concat(aggregator.fields().stream(), Stream.of(frame())).toList();
   }
 
   private A enter(T row, KeyState<A> state, StateField<ListState<T>> frame) {

@@ -25,25 +25,24 @@ public final class RegularJoin {
       String name,
       JoinRule<L, R, O> rule,
       Predicate<L> leftCanPair,
-      Predicate<R> rightCanPair) {
-    JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter());
-    JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter());
+      Predicate<R> rightCanPair,
+      StateTtl ttl) {
+    JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
+    JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
     Side<L, R, O> left = new Side<>(leftRows, rightRows, rule, leftCanPair);
     Side<R, L, O> right = new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair);
-    return lefts
-        .connect(rights)
-        .keeping(leftRows.fields())
-        .keeping(rightRows.fields())
-        .process(
-            name,
-            Boolean.class,
-            rule.resultType(),
-            (either, state, out) -> {
-              switch (either) {
-                case Either.Left<L, R>(L row) -> left.take(row, state, out);
-                case Either.Right<L, R>(R row) -> right.take(row, state, out);
-              }
-            });
+    return ttl.sweeping(
+        lefts.connect(rights).keeping(leftRows.fields()).keeping(rightRows.fields()),
+        name,
+        Boolean.class,
+        rule.resultType(),
+        (either, state, out) -> {
+          switch (either) {
+            case Either.Left<L, R>(L row) -> left.take(row, state, out);
+            case Either.Right<L, R>(R row) -> right.take(row, state, out);
+          }
+        },
+        (state, now) -> Math.min(leftRows.expire(state, now), rightRows.expire(state, now)));
   }
 
   /** One side's view of the join, in which it is the left. */

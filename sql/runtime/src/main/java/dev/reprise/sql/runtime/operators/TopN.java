@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps the first {@code limit} records of each key in some order. If the records are {@link
  * Weighted}, all of them are kept, since any may rise into the top.
  */
-public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit, boolean laterWinsTies) {
+public record TopN<T>(
+    Class<T> type, Sorting<T> sorting, long limit, boolean laterWinsTies, StateTtl ttl) {
   private static final Cutoff NO_RECORDS = new Cutoff(0, null);
 
   public TopN {
@@ -33,7 +34,7 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit, boolean lat
 
   /** A top-N in which a tie goes to the record that arrived first. */
   public TopN(Class<T> type, Sorting<T> sorting, long limit) {
-    this(type, sorting, limit, false);
+    this(type, sorting, limit, false, StateTtl.NONE);
   }
 
   /** Makes a result, or null to leave that change out. Ranks start at 1. */
@@ -167,13 +168,13 @@ public record TopN<T>(Class<T> type, Sorting<T> sorting, long limit, boolean lat
   private <K, O> Flow<O> tracking(
       KeyedFlow<K, T> records, String name, Class<O> resultType, Watcher<T, O> watcher) {
     StateField<SortedMapState<byte[], T>> field = field();
-    return records
-        .keeping(field)
-        .process(
-            name,
-            Cutoff.class,
-            resultType,
-            (record, state, out) -> apply(record, state, field, watcher, out));
+    return ttl.process(
+        records,
+        List.of(field),
+        name,
+        Cutoff.class,
+        resultType,
+        (record, state, out) -> apply(record, state, field, watcher, out));
   }
 
   private <O> void apply(

@@ -1,0 +1,117 @@
+package dev.reprise.sql.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.junit.TestPipeline;
+import dev.reprise.sql.compile.SqlScript;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Holds each operator's expiry to a model. Flink can't be asked, since it goes by the real clock.
+ */
+@Tag("slow")
+class StateTtlTest {
+  private static final int TTL_SECONDS = 16;
+  private static final String TABLES =
+      """
+      SET 'table.exec.state.ttl' = '16 s';
+      CREATE TABLE t (k INT, n INT, p AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = 'in', 'format' = 'csv');
+      """;
+
+  private record Sent(int second, int k, int n) {}
+
+  @Test
+  void aGroupAndItsDistinctValuesStartAnewAfterAQuietSpell() {
+    check(
+        "SELECT k, COUNT(*), COUNT(DISTINCT MOD(n, 3)) FROM t GROUP BY k",
+        rows -> {
+          List<Sent> live = sinceTheLastGap(rows);
+          return Stream.of(
+              List.of(
+                  live.getLast().k,
+                  live.size(),
+                  (int) live.stream().map(it -> it.n % 3).distinct().count()));
+        });
+  }
+
+  @Test
+  void soDoesAnUnboundedOver() {
+    check(
+        "SELECT n, COUNT(*) OVER (PARTITION BY k ORDER BY p) FROM t",
+        rows -> Stream.of(List.of(rows.getLast().n, sinceTheLastGap(rows).size())));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"p, 1", "n, 1", "n, 2"})
+  void rowsThatMissTheTopDoNotRenewIt(String order, int limit) {
+    check(
+        "SELECT n FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY %s) <= %d"
+            .formatted(order, limit),
+        rows -> {
+          List<Sent> top = new ArrayList<>();
+          for (Sent row : rows) {
+            if (!top.isEmpty() && row.second - top.getLast().second >= TTL_SECONDS) {
+              top.clear();
+            }
+            if (top.size() < limit) {
+              top.add(row);
+            }
+          }
+          return Stream.of(rows.getLast()).filter(top::contains).map(it -> List.of(it.n));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INNER", "FULL"})
+  void eachRowOfAJoinExpiresByItself(String kind) {
+    check(
+        "SELECT a.n, b.n FROM (SELECT k, n FROM t WHERE MOD(n, 2) = 0) a %s JOIN (SELECT k, n FROM t WHERE MOD(n, 2) = 1) b ON a.k = b.k"
+            .formatted(kind),
+        rows -> {
+          Sent last = rows.getLast();
+          return rows.stream()
+              .filter(it -> it.n % 2 != last.n % 2 && last.second - it.second < TTL_SECONDS)
+              .map(it -> it.n % 2 == 0 ? List.of(it.n, last.n) : List.of(last.n, it.n));
+        });
+  }
+
+  private static List<Sent> sinceTheLastGap(List<Sent> rows) {
+    int first = rows.size() - 1;
+    while (first > 0 && rows.get(first).second - rows.get(first - 1).second < TTL_SECONDS) {
+      first--;
+    }
+    return rows.subList(first, rows.size());
+  }
+
+  /** The model is given a key's rows so far, and says what the last inserts that has no NULL. */
+  private static void check(String query, Function<List<Sent>, Stream<List<Integer>>> model) {
+    var random = new Random(1);
+    List<Sent> sent = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + query))) {
+      for (int n = 0, second = 0; n < 150; n++) {
+        int wait = random.nextInt(8);
+        second += wait;
+        var row = new Sent(second, random.nextInt(3), n);
+        sent.add(row);
+        test.advanceClock(Duration.ofSeconds(wait)).sendLines("t", row.k + "," + n + "\n");
+        model
+            .apply(sent.stream().filter(it -> it.k == row.k).toList())
+            .forEach(it -> expected.add("+I" + it));
+      }
+      assertThat(test.finish().lines("result"))
+          .filteredOn(it -> it.startsWith("+I") && !it.contains("null"))
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+}
