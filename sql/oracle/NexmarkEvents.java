@@ -26,16 +26,20 @@ class NexmarkEvents {
     settings.numEventGenerators = 1;
     long start = Instant.parse("2021-01-04T12:00:00Z").toEpochMilli();
     var events =
-        new NexmarkGenerator(new GeneratorConfig(settings, start, 1, Long.parseLong(args[1]), -1, 1));
+        new NexmarkGenerator(
+            new GeneratorConfig(settings, start, 1, Long.parseLong(args[1]), -1, 1));
     Path file = Files.createDirectories(Path.of(args[0])).resolve("rows.json");
     try (Writer out = Files.newBufferedWriter(file)) {
       while (events.hasNext()) {
         Event event = events.next().event;
         Object body =
-            event.bid != null ? event.bid : event.newAuction != null ? event.newAuction : event.newPerson;
+            event.bid != null
+                ? event.bid
+                : event.newAuction != null ? event.newAuction : event.newPerson;
         String kind = event.type.name().toLowerCase(Locale.ROOT);
         var line =
-            new StringJoiner(",", "{\"event_type\":" + event.type.value + ",\"" + kind + "\":{", "}}\n");
+            new StringJoiner(
+                ",", "{\"event_type\":" + event.type.value + ",\"" + kind + "\":{", "}}\n");
         for (Field field : body.getClass().getFields()) {
           line.add('"' + field.getName() + "\":" + json(field.get(body)));
         }
@@ -47,6 +51,10 @@ class NexmarkEvents {
   private static String json(Object value) {
     return value instanceof Long
         ? value.toString()
-        : "\"" + (value instanceof Instant time ? TIME.format(time) : value.toString().replace("\\", "\\\\")) + '"';
+        : "\""
+            + (value instanceof Instant time
+                ? TIME.format(time)
+                : value.toString().replace("\\", "\\\\"))
+            + '"';
   }
 }

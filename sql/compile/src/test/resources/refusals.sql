@@ -55,9 +55,6 @@ SELECT * FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(id), INTERVAL '3' SECOND));
 SELECT * FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(ts), INTERVAL '1' MONTH));
 --> line 2, column 58: a window needs a constant interval of days or less, such as INTERVAL '5' MINUTE
 
-SET 'table.exec.state.ttl' = '1 h';
---> line 2, column 5: the option 'table.exec.state.ttl' is not supported: state is kept for as long as an answer may need it
-
 SET 'table.exec.legacy-cast-behaviour' = 'ENABLED';
 --> line 2, column 5: the option 'table.exec.legacy-cast-behaviour' is not supported
 
@@ -101,10 +98,10 @@ CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' 
 SELECT * FROM t;
 --> line 3, column 3: the option 'json.ignore-parse-error' is not supported
 
-CREATE TABLE t (a INT, n BIGINT METADATA FROM 'offset') WITH ('connector' = 'kafka', 'topic' = 't', 'format' = 'json',
+CREATE TABLE t (a INT, n BIGINT METADATA FROM 'colour') WITH ('connector' = 'kafka', 'topic' = 't', 'format' = 'json',
   'properties.bootstrap.servers' = 'localhost:1', 'scan.startup.mode' = 'earliest-offset');
 SELECT * FROM t;
---> line 2, column 24: reading the metadata 'offset' of this table is not supported
+--> line 2, column 24: reading the metadata 'colour' of this table is not supported
 
 CREATE TABLE o (cur STRING) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json');
 INSERT INTO o SELECT cur FROM rates;

@@ -129,12 +129,21 @@ final class BatchRecords {
 
   /** Passes on the record, at most once, and returns about its size. */
   int passTo(Source.Receiver receiver) {
+    return passTo(receiver, null);
+  }
+
+  /** The same, and unless {@code place} is null, adds a header with that text and the offset. */
+  int passTo(Source.Receiver receiver, @Nullable String place) {
     int size = end - at;
     ByteBuffer itsKey = field(key);
     ByteBuffer itsValue = field(value);
     long count = number();
     List<Message.Header> headers = count == 0 ? List.of() : headers(count);
     check(at == end);
+    if (place != null) {
+      headers = new ArrayList<>(headers);
+      headers.add(new Message.Header("reprise-place", (place + offset).getBytes(UTF_8)));
+    }
     receiver.message(offset, timestamp, itsKey, headers, itsValue);
     return size;
   }

@@ -38,6 +38,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
       List.of(
           "start",
           "follow",
+          "place",
           "group",
           "isolation.level",
           "auto.offset.reset",
@@ -49,6 +50,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
       new DecompressionBudget(BufferSupplier.create());
   private final Settings settings;
   private final boolean bounded;
+  private final boolean tellsPlaces;
   private final boolean skipsLosses;
   private final IsolationLevel isolation;
   private final String group;
@@ -63,6 +65,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   KafkaSource(Address address) throws IOException {
     settings = new Settings(address, OPTIONS);
     bounded = settings.choice("follow", "true", "false").equals("false");
+    tellsPlaces = settings.choice("place", "none", "header").equals("header");
     skipsLosses = settings.choice("auto.offset.reset", "none", "earliest").equals("earliest");
     String level = settings.choice("isolation.level", "read_committed", "read_uncommitted");
     isolation = IsolationLevel.valueOf(level.toUpperCase(Locale.ROOT));
@@ -80,6 +83,11 @@ final class KafkaSource implements Source, PartitionReader.Owner {
 
   static String group(Settings settings, Address address) {
     return settings.option("group", "reprise-" + address.pipeline() + "-" + address.name());
+  }
+
+  @Override
+  public boolean tellsPlaces() {
+    return tellsPlaces;
   }
 
   @Override

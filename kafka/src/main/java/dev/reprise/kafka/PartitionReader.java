@@ -49,6 +49,11 @@ final class PartitionReader implements Source.Reader {
   interface Owner {
     DecompressionBudget decompression();
 
+    /** Whether each message gets a header that says where it lies. */
+    default boolean tellsPlaces() {
+      return false;
+    }
+
     /** See {@link BrokerFetcher#poll}. */
     void poll(boolean wait, long now) throws IOException;
 
@@ -353,6 +358,17 @@ final class PartitionReader implements Source.Reader {
         : Status.WAITING;
   }
 
+  private String placeOf(RecordBatch batch) {
+    return partition.topic()
+        + " "
+        + partition.partition()
+        + " "
+        + batch.partitionLeaderEpoch()
+        + " "
+        + batch.timestampType()
+        + " ";
+  }
+
   /** Returns whether it has left some for the next turn. */
   private boolean passRecords(int limit, Source.Receiver into) throws IOException {
     for (int count = 0, bytes = 0; !batches.isEmpty(); dropBatch()) {
@@ -370,7 +386,7 @@ final class PartitionReader implements Source.Reader {
         long next = each.next();
         // A batch comes whole, even if it starts before the cursor or ends after the stop.
         if (next >= offset && next < stop) {
-          bytes += each.passTo(into);
+          bytes += each.passTo(into, source.tellsPlaces() ? placeOf(batch.head) : null);
           offset = next + 1;
           log = itsLog;
           count++;

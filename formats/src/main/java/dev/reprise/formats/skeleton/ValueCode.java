@@ -60,7 +60,9 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
     boolean whole = hole instanceof Hole.Whole && item.sort() == Sort.NUMBER;
     return switch (held.kind()) {
       case LONG ->
-          held.shape().shownAs() != null ? makeMicros(held) : whole ? make("ofLong", long.class) : null;
+          held.shape().shownAs() != null
+              ? makeMicros(held)
+              : whole ? make("ofLong", long.class) : null;
       case INT -> whole ? make("ofInt", int.class) : null;
       case BOOLEAN -> hole instanceof Hole.Flag ? make("ofBoolean", boolean.class) : null;
       case DECIMAL -> hole instanceof Hole.Fraction ? make("ofDecimal", Object.class) : null;

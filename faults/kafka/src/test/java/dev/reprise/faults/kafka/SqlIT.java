@@ -87,7 +87,7 @@ class SqlIT {
             'value.avro-confluent.url' = 'http://127.0.0.1:%d') LIKE taps;
           CREATE TABLE copied WITH ('topic' = 'taps-out', 'key.format' = 'json', 'value.format' = 'csv') LIKE taps;
           INSERT INTO packed SELECT k_card, fare, tapped, sent, headers FROM taps;
-          INSERT INTO copied SELECT k_card || '@' || topic, fare, tapped, sent, headers FROM packed;
+          INSERT INTO copied SELECT k_card || '@' || topic || CAST(`offset` AS STRING), fare, tapped, sent, headers FROM packed;
           """
               .formatted(registry.getAddress().getPort()));
       long sent = System.currentTimeMillis() - 1234;
@@ -98,7 +98,7 @@ class SqlIT {
       rig.producer.send(tap).get();
       assertThat(rig.awaitOutput("taps", 1)).containsExactly("2.50,2027-01-04 09:00:00.5");
       var copy = rig.kafka.records("taps-out").getFirst();
-      assertThat(copy.key()).asString(UTF_8).isEqualTo("{\"card\":\"c1@taps-avro\"}");
+      assertThat(copy.key()).asString(UTF_8).isEqualTo("{\"card\":\"c1@taps-avro0\"}");
       assertThat(copy.timestamp()).isEqualTo(sent);
       assertThat(copy.headers().lastHeader("trace").value()).containsExactly(7);
       assertThat(registered.getFirst())

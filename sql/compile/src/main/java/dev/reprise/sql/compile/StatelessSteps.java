@@ -142,7 +142,8 @@ record StatelessSteps(Translation translation) {
   static boolean isEventTime(RexNode value, PlanStep step) {
     return step instanceof PlanStep.Scan scan
         && scan.table().watermark() != null
-        && Rex.text(value, it -> "$" + scan.columns().get(it))
+        && Rex.text(
+                value, it -> it < scan.columns().size() ? "$" + scan.columns().get(it) : "added")
             .equals(
                 Rex.text(
                     scan.table().columns().get(scan.table().watermark().column()), it -> "$" + it));

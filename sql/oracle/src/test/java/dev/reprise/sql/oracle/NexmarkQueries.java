@@ -33,11 +33,13 @@ final class NexmarkQueries {
   }
 
   static List<Question> questions(Path checkout, Path dir) throws IOException {
-    return questions(checkout, dir, events(dir.resolve("events"), EVENTS, Duration.ofMillis(20)), true);
+    return questions(
+        checkout, dir, events(dir.resolve("events"), EVENTS, Duration.ofMillis(20)), true);
   }
 
   /** {@code comparable} is whether the answers must not depend on the clock. */
- static List<Question> questions(Path checkout, Path dir, Path events, boolean comparable) throws IOException {
+  static List<Question> questions(Path checkout, Path dir, Path events, boolean comparable)
+      throws IOException {
     Path queries = checkout.resolve("nexmark-flink/src/main/resources/queries");
     Path side =
         SampleTables.folderOf(
@@ -68,12 +70,15 @@ final class NexmarkQueries {
       switch (number) {
         case 6 -> {} // Flink refuses it.
         // Its windows go by the clock, so only their sum can be compared.
-        case 12 -> questions.add(!comparable ? new Question(name, before, query) :
-                new Question(
-                    name,
-                    before,
-                    "SELECT bidder, SUM(bid_count) FROM (" + query + ") GROUP BY bidder",
-                    "SELECT bidder, COUNT(*) FROM bid GROUP BY bidder"));
+        case 12 ->
+            questions.add(
+                !comparable
+                    ? new Question(name, before, query)
+                    : new Question(
+                        name,
+                        before,
+                        "SELECT bidder, SUM(bid_count) FROM (" + query + ") GROUP BY bidder",
+                        "SELECT bidder, COUNT(*) FROM bid GROUP BY bidder"));
         // Flink's filesystem connector has no lookups.
         case 13 ->
             questions.add(

@@ -42,22 +42,30 @@ final class NexmarkTimer {
   public static void main(String[] args) throws Exception {
     for (String run : List.of("warm", "timed")) {
       Path own = Path.of(System.getProperty("oracle.dir"), run);
-      for (Question question : NexmarkQueries.questions(Path.of(args[1]), own, Path.of(args[2], run), false)) {
+      for (Question question :
+          NexmarkQueries.questions(Path.of(args[1]), own, Path.of(args[2], run), false)) {
         if (question.name().matches(args[4])) {
           Duration cpu = args[0].equals("flink") ? onFlink(question) : onReprise(question, own);
           if (run.equals("timed")) {
-            System.out.printf(Locale.ROOT, "%s %s: %.2f microseconds an event%n", question.name(), args[0], cpu.toNanos() / 1e3 / Long.parseLong(args[3]));
+            System.out.printf(
+                Locale.ROOT,
+                "%s %s: %.2f microseconds an event%n",
+                question.name(),
+                args[0],
+                cpu.toNanos() / 1e3 / Long.parseLong(args[3]));
           }
         }
       }
     }
-System.exit(0);
+    System.exit(0);
   }
 
   private static Duration onFlink(Question question) throws Exception {
     TableEnvironment tables = FlinkRunner.prepared(question, false);
     TUNED.forEach(tables.getConfig()::set);
-    tables.executeSql("CREATE TABLE answer (%s) WITH ('connector' = 'blackhole')".formatted(FlinkRunner.columns(question)));
+    tables.executeSql(
+        "CREATE TABLE answer (%s) WITH ('connector' = 'blackhole')"
+            .formatted(FlinkRunner.columns(question)));
     TableResult job = tables.executeSql("INSERT INTO answer " + question.forFlink());
     Duration start = cpu();
     job.await();

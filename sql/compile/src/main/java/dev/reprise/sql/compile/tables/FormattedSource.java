@@ -18,6 +18,7 @@ import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads files or Kafka's messages in a format. */
 final class FormattedSource implements RecordSource {
   private static final RelDataType HEADERS = TypeParser.parse("MAP<STRING, BYTES>");
+
+  /** The metadata in the header that says where a message lies, in its order. */
+  private static final List<String> PLACE =
+      List.of("topic", "partition", "leader-epoch", "timestamp-type", "offset");
 
   private final Table table;
   private final Translation translation;
@@ -84,7 +89,9 @@ final class FormattedSource implements RecordSource {
 
   @Override
   public String url() {
-    return url;
+    return topic != null && metadata.stream().anyMatch(this::isOfPlace)
+        ? TableUrls.withQuery(url, Map.of("place", "header"))
+        : url;
   }
 
   @Override
@@ -113,7 +120,7 @@ final class FormattedSource implements RecordSource {
             .source()
             .member(
                 "Message",
-                "public record #(@Nullable %s key, @Nullable %s value, long timestamp, @Nullable Map<String, byte @Nullable []> headers) {}"
+                "public record #(@Nullable %s key, @Nullable %s value, long timestamp, @Nullable Map<String, byte @Nullable []> headers, @Nullable String place) {}"
                     .formatted(keys == null ? "String" : keys.row.name(), value.name()));
     String key =
         keys == null
@@ -124,15 +131,14 @@ final class FormattedSource implements RecordSource {
                         "pipeline.codec(%s, %s)"
                             .formatted(
                                 keys.row.token(), keys.format.reader(keys.row, keys.declared))));
-    return "%s.class, Format.messages(%s, (m, v) -> %snew %1$s(%s, v, m.timestamp(), %s))"
+    return "%s.class, Format.messages(%s, (m, v) -> %snew %1$s(%s, v, m.timestamp(), %s, %s))"
         .formatted(
             message,
             arguments,
             table.changes() == Table.Changes.UPSERTS ? "" : "v == null" + corrupt + " ? null : ",
             key,
-            metadata.contains("headers") || !inPath.isEmpty()
-                ? "KafkaMessages.headers(m)"
-                : "null");
+            metadata.contains("headers") || !inPath.isEmpty() ? "KafkaMessages.headers(m)" : "null",
+            metadata.stream().anyMatch(this::isOfPlace) ? "m.header(KafkaMessages.PLACE)" : "null");
   }
 
   private String value() {
@@ -198,7 +204,15 @@ final class FormattedSource implements RecordSource {
     return values;
   }
 
+  private boolean isOfPlace(String key) {
+    return topic != null && PLACE.contains(key) && (!key.equals("topic") || topic.contains(";"));
+  }
+
   private JavaValue metadata(String key) {
+    if (isOfPlace(key)) {
+      return JavaValue.nullable(
+          "KafkaMessages.partOf(r.place(), " + PLACE.indexOf(key) + ")", TextValues.STRING);
+    }
     if (envelope != null && DebeziumEnvelope.hasMetadata(key)) {
       return envelope.metadata(value(), key);
     }
@@ -208,7 +222,7 @@ final class FormattedSource implements RecordSource {
               "(r.timestamp() * 1000)", SqlTypes.of(SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE, 3));
       case "headers" -> JavaValue.nullable("r.headers()", HEADERS);
       default -> {
-        if (topic == null || topic.contains(";") || !key.equals("topic")) {
+        if (topic == null || !key.equals("topic")) {
           throw SqlRefused.unsupported(
               Place.UNKNOWN, "reading the metadata '" + key + "' of this table");
         }

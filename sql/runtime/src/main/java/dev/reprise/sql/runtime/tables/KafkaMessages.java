@@ -6,13 +6,22 @@ import dev.reprise.api.Envelope;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.sql.runtime.functions.Micros;
+import dev.reprise.sql.runtime.functions.StringFunctions;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes what a message has beside its value. */
 public final class KafkaMessages {
+  /** The header that Kafka's input adds, if it is asked to. */
+  public static final String PLACE = "reprise-place";
+
   private KafkaMessages() {}
+
+  /** A message that was recorded without that header has no place. */
+  public static @Nullable String partOf(@Nullable String place, int index) {
+    return place == null ? null : StringFunctions.splitIndex(place, " ", index);
+  }
 
   public static <K> @Nullable K key(Message message, Format.Custom<K> codec) {
     byte[] bytes = message.key();
@@ -38,6 +47,7 @@ public final class KafkaMessages {
     for (Message.Header header : message.headers()) {
       headers.put(header.name(), header.value());
     }
+    headers.remove(PLACE);
     return headers;
   }
 
