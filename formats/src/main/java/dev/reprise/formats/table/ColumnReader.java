@@ -2,8 +2,8 @@ package dev.reprise.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
-import dev.reprise.api.connect.RowSchema.Type;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.api.internal.ShownAs;
 import dev.reprise.data.bytes.ByteReader;
@@ -164,7 +164,7 @@ record ColumnReader(Field field, Value value) {
     if (declared == null) {
       return plain(name, TypeName.DECIMAL, in -> Scalars.read(Kind.DECIMAL, in));
     }
-    var type = new Type(TypeName.DECIMAL, declared.digits(), declared.scale(), List.of());
+    var type = new RowSchema.Type(TypeName.DECIMAL, declared.digits(), declared.scale(), List.of());
     return new ColumnReader(
         new Field(name, type, false),
         in ->
@@ -192,6 +192,6 @@ record ColumnReader(Field field, Value value) {
   private static ColumnReader nested(
       String name, TypeName type, List<ColumnReader> parts, Value value) {
     List<Field> fields = parts.stream().map(ColumnReader::field).toList();
-    return new ColumnReader(new Field(name, new Type(type, 0, 0, fields), false), value);
+    return new ColumnReader(new Field(name, new RowSchema.Type(type, 0, 0, fields), false), value);
   }
 }

@@ -186,7 +186,7 @@ public final class SinkKit {
                 leader(sink, step).deliver(due);
               }
             })
-        .exceptionally(_ -> null);
+        .handle((_, _) -> true);
   }
 
   private void resumeZombies() throws Exception {
@@ -275,7 +275,7 @@ public final class SinkKit {
     }
   }
 
-  private static CompletableFuture<@Nullable Void> start(Step work) {
+  private static CompletableFuture<?> start(Step work) {
     return CompletableFuture.runAsync(
         () -> {
           try {

@@ -3,7 +3,6 @@ package dev.reprise.plugins.postgres;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.RowSchema;
-import dev.reprise.api.connect.RowSchema.Type;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.time.Instant;
@@ -24,11 +23,11 @@ final class ValueText {
   private ValueText() {}
 
   /** A list is an array if its column is one. All else that is nested is JSON. */
-  static String of(Object value, Type type, Column column) {
+  static String of(Object value, RowSchema.Type type, Column column) {
     return of(value, type, column.category().equals("A"));
   }
 
-  private static String of(Object value, Type type, boolean asArray) {
+  private static String of(Object value, RowSchema.Type type, boolean asArray) {
     return switch (type.name()) {
       case BYTES -> "\\x" + HexFormat.of().formatHex((byte[]) value);
       case LIST -> asArray ? array((List<?>) value, part(type, 0)) : json(value, type);
@@ -38,11 +37,11 @@ final class ValueText {
     };
   }
 
-  private static Type part(Type type, int index) {
+  private static RowSchema.Type part(RowSchema.Type type, int index) {
     return type.parts().get(index).type();
   }
 
-  private static String array(List<?> elements, Type type) {
+  private static String array(List<?> elements, RowSchema.Type type) {
     var text = new StringJoiner(",", "{", "}");
     for (Object element : elements) {
       if (element == null) {
@@ -56,7 +55,7 @@ final class ValueText {
     return text.toString();
   }
 
-  private static String json(@Nullable Object value, Type type) {
+  private static String json(@Nullable Object value, RowSchema.Type type) {
     if (value == null) {
       return "null";
     }

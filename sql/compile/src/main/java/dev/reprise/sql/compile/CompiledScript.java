@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.Map;
 
 /**
- * A script's jar, and what the script says of how to run it. The jar holds no address and no
- * credential.
+ * A script's jar, and what the script says of how to run it. The jar holds no credential, and no
+ * address but those of lookups.
  *
  * @param inputs each input's URL by its name, which is its table's
  * @param outputs each output's, likewise

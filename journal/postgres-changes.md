@@ -1,0 +1,30 @@
+# A table's rows and then its changes
+
+## The problem
+
+A source must be able to go on from any committed cursor. PostgreSQL's exported snapshot dies with its connection, so a reader that fails halfway through a table can't have it again.
+
+| Option | Verdict |
+|---|---|
+| Start the snapshot again | It repeats rows that have committed, which breaks every sum. |
+| Copy the snapshot to the store first | A source has no store, and a failure would still lose the whole copy. |
+| Read chunks between markers in the log, and merge them | It holds a chunk in memory, and a commit can be in the log before any snapshot sees it. |
+| Read on by key in a new snapshot, and remember each snapshot's transaction ids | Chosen. The cursor grows by one short entry for each failure. |
+
+Only the last was built. The log is read from before the first snapshot, and a change counts unless the snapshot in which its key was read had its transaction. Keys need comparing only for transactions that
+one snapshot has and another lacks. The database does that, since only it knows the collation.
+
+Two holes were closed by reasoning, and no test stages either:
+
+- A commit just before the slot's start may not be visible yet. So the first snapshot waits for every transaction that was open after the slot was made.
+- A snapshot sees asynchronous commits, whose ids a crash could give out again. So a durable message follows each snapshot. Its position also says when the snapshots can be forgotten.
+
+The slot is made by the first attempt, and not at submit, where a refusal would leave it holding the log.
+
+## Not done
+
+- It has not been timed, alone or beside Flink CDC.
+- One task reads the rows. Ranges of keys could each be a partition with its own snapshots, if the coordinator joined their lists.
+- A barrier may split a transaction.
+- `cancel` does not drop the slot, since `Connector.settle` can't tell it from `stop`.
+- Each table has its own slot, so the server decodes its log once for each.
