@@ -3,17 +3,24 @@ package dev.reprise.cluster.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.Request;
+import dev.reprise.store.MemoryStore;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class UpgradesTest {
@@ -105,5 +112,26 @@ class UpgradesTest {
 
     assertThat(Upgrades.refusal(upgrade(now, otherCode(Map.of("in", "/tuesday"))), now))
         .contains("from before it was dropped");
+  }
+
+  @Test
+  void aRepairsOutputIsKeptFromBeforeItsCommitUntilItIsPublished() throws IOException {
+    var store = new MemoryStore();
+    String name = Layout.data("p", 0, 2, Layout.Kind.OUTPUT, "part");
+    store.put(name);
+    var part = new StagedPart("out", 0, new StoredObject(name, 0, 0), 1);
+    var task = new TaskSnapshot("in", 0, 0, List.of(), List.of(), List.of(part), 0, 0, false);
+    var origin = new Request.Origin("a repair", PLAN, List.of(task), 1L);
+    History history = after(STARTED, new Entry.EpochCommitted(1, 1, 0, List.of()));
+    List<Entry> entries = new ArrayList<>(List.of(new Entry.Published(1, history.deliveries())));
+    entries.addAll(Upgrades.from(origin, "second", SUBMISSION, PLAN, 2, history, 0));
+    entries.add(new Entry.Published(2, history.deliveries()));
+
+    for (Entry entry : entries) {
+      history = after(history, entry);
+      new Collector(store, new Manifest(store, "p"), Runnable::run, history, 0).sweep(Set.of());
+      assertThat(store.has(name)).as("after %s", entry).isEqualTo(history.published() < 2);
+    }
+    assertThat(history.epoch(2).orElseThrow().token()).isNotNull();
   }
 }
