@@ -24,6 +24,7 @@ final class ChangeLog {
   private static final Duration PULSE = Duration.ofMillis(500);
 
   private final PGReplicationStream stream;
+  private final ReplicationSlot slot;
   private final Connection control;
   private final PostgresTable table;
   private final PrimaryKey key;
@@ -43,6 +44,7 @@ final class ChangeLog {
   /** {@code committed} is the place up to which the server may forget its log. */
   ChangeLog(
       PGReplicationStream stream,
+      ReplicationSlot slot,
       Connection control,
       PostgresTable table,
       PrimaryKey key,
@@ -50,6 +52,7 @@ final class ChangeLog {
       AtomicLong committed,
       boolean ignoresTruncation) {
     this.stream = stream;
+    this.slot = slot;
     this.control = control;
     this.table = table;
     this.key = key;
@@ -78,10 +81,10 @@ final class ChangeLog {
       if (Instant.now().isAfter(pulse)) {
         pulse = Instant.now().plus(PULSE);
         confirm();
+        checkStillServed();
         if (position.lsn() >= end) {
           askedAt = Instant.now();
           end = ReplicationSlot.logEnd(control);
-          refuseIfReplaced();
         }
       }
     }
@@ -92,8 +95,11 @@ final class ChangeLog {
     stream.forceUpdateStatus();
   }
 
-  /** The log says nothing of a table that is dropped. */
-  private void refuseIfReplaced() throws SQLException {
+  /** The stream just falls silent if its table is dropped, or if the network loses it. */
+  private void checkStillServed() throws SQLException {
+    if (!slot.isRead(control)) {
+      throw new SQLException("the server has given up the stream of changes");
+    }
     if (Sql.texts(control, "SELECT 1 FROM pg_class WHERE oid = ?::oid", table.oid()).isEmpty()) {
       throw new IllegalArgumentException("the table " + table.name() + " has been dropped");
     }

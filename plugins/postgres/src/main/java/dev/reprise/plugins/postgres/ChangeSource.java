@@ -163,7 +163,7 @@ final class ChangeSource implements Source {
     slot.checkHolds(control, queue.end().lsn());
     if (queue.end().copying()) {
       holdUp = null;
-      new TableCopy(url, control, table, PrimaryKey.of(control, table), queue).run();
+      new TableSnapshot(url, control, table, PrimaryKey.of(control, table), queue).run();
     }
     holdUp = null;
   }
@@ -189,7 +189,7 @@ final class ChangeSource implements Source {
       // Only now can nobody else move it.
       slot.checkHolds(control, queue.end().lsn());
       holdUp = null;
-      new ChangeLog(stream, control, table, key, queue, committed, ignoresTruncation).run();
+      new ChangeLog(stream, slot, control, table, key, queue, committed, ignoresTruncation).run();
     }
   }
 

@@ -125,6 +125,12 @@ record ReplicationSlot(String name, String publication) {
     require(lsn <= logEnd(connection), "the database has lost changes that were read" + advice);
   }
 
+  boolean isRead(Connection connection) throws SQLException {
+    return !Sql.texts(
+            connection, "SELECT 1 FROM pg_replication_slots WHERE slot_name = ? AND active", name)
+        .isEmpty();
+  }
+
   static long logEnd(Connection connection) throws SQLException {
     return Sql.query(connection, "SELECT pg_current_wal_flush_lsn() - '0/0'", row -> row.getLong(1))
         .getFirst();

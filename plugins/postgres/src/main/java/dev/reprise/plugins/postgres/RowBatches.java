@@ -18,6 +18,9 @@ final class RowBatches {
   private static final int MOST_HELD_BYTES = 16 << 20;
   private static final int OBJECT_BYTES = 32;
 
+  /** How much longer the server may be silent for each row of a statement. */
+  private static final int MILLIS_A_ROW = 5;
+
   /**
    * The classes of error that a row's values can cause: bad data, a constraint, a view's check, a
    * value past a limit, and what a trigger raises.
@@ -44,11 +47,16 @@ final class RowBatches {
 
   /** Rows stream through, and are held in memory only to find one that is refused. */
   void load(List<Sink.Part> parts) throws SQLException, IOException {
+    int usual = connection.getNetworkTimeout();
     for (int to = 0; to < parts.size(); ) {
       int from = to;
-      for (long rows = 0; to < parts.size() && rows < ROWS_A_STATEMENT; to++) {
+      long rows = 0;
+      for (; to < parts.size() && rows < ROWS_A_STATEMENT; to++) {
         rows += parts.get(to).records();
       }
+      connection.setNetworkTimeout(
+          Runnable::run,
+          usual == 0 ? 0 : Math.clamp(usual + rows * MILLIS_A_ROW, 1, Integer.MAX_VALUE));
       List<Sink.Part> batch = parts.subList(from, to);
       String reason =
           tryToLoad(receiver -> {
@@ -60,6 +68,7 @@ final class RowBatches {
         sift(batch);
       }
     }
+    connection.setNetworkTimeout(Runnable::run, usual);
   }
 
   /** Returns why the database refused some row, and then has loaded none. */

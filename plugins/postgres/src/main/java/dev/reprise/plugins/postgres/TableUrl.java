@@ -38,7 +38,7 @@ final class TableUrl {
     properties.put("ApplicationName", "reprise " + address.pipeline() + " " + address.name());
     properties.put("tcpKeepAlive", "true");
     properties.put("loginTimeout", "20");
-    properties.put("socketTimeout", "600");
+    properties.put("socketTimeout", "30");
     address
         .options()
         .forEach((name, value) -> {

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -270,15 +271,14 @@ class ChangeSourceTest {
     sql(
         "CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO #"
             + " SELECT generate_series(0, 59)");
-    String line =
-        """
-        {"before":null,"after":{"id":%d},"op":"r","ts_ms":0,\
-        "source":{"ts_ms":0,"db":"postgres","schema":"public","table":"%s"}}\
-        """;
-    SourceKit.assertReadsOnce(
-        this::newSource,
-        IntStream.range(0, 60).mapToObj(id -> line.formatted(id, table)).toList(),
-        1);
+    IntFunction<String> line =
+        id ->
+            """
+            {"before":null,"after":{"id":%d},"op":"r","ts_ms":0,\
+            "source":{"ts_ms":0,"db":"postgres","schema":"public","table":"%s"}}\
+            """
+                .formatted(id, table);
+    SourceKit.assertReadsOnce(this::newSource, IntStream.range(0, 60).mapToObj(line).toList(), 1);
   }
 
   @Test

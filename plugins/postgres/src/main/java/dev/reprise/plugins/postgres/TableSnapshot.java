@@ -15,13 +15,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rest of a table's rows, in one snapshot. */
-record TableCopy(
+record TableSnapshot(
     TableUrl url, Connection control, PostgresTable table, PrimaryKey key, ChangeQueue queue) {
   private static final int ROWS_AT_ONCE = 1000;
 
+  /** The server may sort the whole table before it gives a row. */
+  private static final String SORTING_SECONDS = "600";
+
   void run() throws SQLException, InterruptedException {
     ChangePosition from = queue.end();
-    try (Connection connection = ChangeSource.connect(url, Map.of())) {
+    try (Connection connection =
+        ChangeSource.connect(url, Map.of("socketTimeout", SORTING_SECONDS))) {
       connection.setAutoCommit(false);
       Sql.run(
           connection,
