@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -119,11 +120,15 @@ public final class Manifest {
    */
   public List<TaskSnapshot> snapshots(Epoch epoch) throws IOException {
     List<TaskSnapshot> whole = List.of();
+    long wholeOf = -1;
     for (List<Entry> change :
-        Parallel.map(
-            executor, changesOfRuns(epoch).boxed().toList(), number -> entries(number, epoch))) {
+        Parallel.map(executor, changesOfRuns(epoch).boxed().toList(), this::entriesIfKept)) {
       for (Entry entry : change) {
         if (entry instanceof Entry.EpochCommitted committed) {
+          if (committed.keptRuns() != null && committed.epoch() != wholeOf + 1) {
+            throw gone(epoch);
+          }
+          wholeOf = committed.epoch();
           try {
             whole = committed.snapshotsAfter(whole);
           } catch (IllegalStateException e) {
@@ -136,6 +141,15 @@ public final class Manifest {
       }
     }
     throw gone(epoch);
+  }
+
+  /** A change between two commits may have been trimmed before the second was written. */
+  private List<Entry> entriesIfKept(long change) throws IOException {
+    try {
+      return read(changeName(change), Change.class).entries();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
   }
 
   private static LongStream changesOfRuns(Epoch epoch) {
@@ -333,10 +347,23 @@ public final class Manifest {
   /** Makes this, which must be empty, a manifest that reads as a history of {@code source}'s. */
   public void copy(Manifest source, History history) throws IOException {
     level.reach(source.level.get());
+    Set<Long> named = new HashSet<>();
+    history.epochs().forEach(it -> named.addAll(List.of(it.commitChange(), it.listChange())));
     Parallel.forEach(
         executor,
-        changesUsed(history).distinct().mapToObj(this::changeName).toList(),
-        name -> store.put(name, ByteBuffer.wrap(source.store.read(name))));
+        changesUsed(history).distinct().boxed().toList(),
+        number -> {
+          byte[] change;
+          try {
+            change = source.store.read(changeName(number));
+          } catch (NoSuchFileException e) {
+            if (named.contains(number)) {
+              throw e;
+            }
+            return; // It lay between two commits.
+          }
+          store.put(changeName(number), ByteBuffer.wrap(change));
+        });
     store.put(marks + BOUNDARY + Layout.number(history.change()));
     summarise(history);
   }

@@ -389,6 +389,38 @@ class ManifestTest {
   }
 
   @Test
+  void snapshotsStayReadableAndCopiableWhereverATrimFalls() throws IOException {
+    var random = new SplittableRandom(1);
+    List<Run> runs = new ArrayList<>();
+    for (int epoch = 1; epoch <= 40; epoch++) {
+      while (runs.size() < 300 + epoch) {
+        runs.addFirst(new Run(new StoredObject("run-" + runs.size(), 1, 1), 0, 7));
+      }
+      var snapshots = List.of(commit(1, epoch).snapshots().getFirst().withRuns(List.copyOf(runs)));
+      for (Entry entry :
+          List.of(
+              new Entry.EpochCommitted(1, epoch, 0, snapshots),
+              list(epoch),
+              new Entry.Published(epoch))) {
+        append(entry);
+        if (random.nextInt(3) == 0) {
+          manifest.summarise(history);
+          manifest.trim(history.change(), history);
+        }
+      }
+      var copy = new Manifest(new MemoryStore(), "p");
+      copy.copy(manifest, history);
+
+      assertThat(manifest.snapshots(epoch(epoch)))
+          .isEqualTo(copy.snapshots(epoch(epoch)))
+          .isEqualTo(snapshots);
+    }
+
+    store.delete("pipelines/p/manifest/changes/" + Layout.number(epoch(39).commitChange()));
+    assertThatThrownBy(() -> manifest.snapshots(epoch(40))).isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
   void aChangeThatTouchesNoEpochCopiesNone() throws IOException {
     append(commit(1, 1), list(1));
     List<Epoch> before = history.epochs();
