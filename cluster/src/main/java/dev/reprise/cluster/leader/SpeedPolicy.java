@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * others were not.
  */
 final class SpeedPolicy {
-  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SpeedPolicy.class);
 
   /** A node with less load than this is not what limits the pipeline. */
   private static final double SATURATED = 0.85;
@@ -113,6 +113,7 @@ final class SpeedPolicy {
     List<Member> nodes = work.seating().nodes();
     double[] loads = work.loads();
     double[] measured = work.speeds();
+    LOG.atDebug().log(() -> "Loads " + percentages(loads) + ", speeds " + percentages(measured));
     boolean recovered =
         IntStream.range(0, loads.length)
             .filter(node -> RECOVERY * speeds.getOrDefault(nodes.get(node), 1.0) < 1)
