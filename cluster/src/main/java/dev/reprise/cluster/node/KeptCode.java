@@ -60,19 +60,19 @@ final class KeptCode {
             .thenApplyAsync(_ -> loan.code.isAsNew(), background)
             .exceptionally(_ -> false)
             .completeOnTimeout(false, stopMillis, MILLISECONDS);
-    Returned earlier = returned.put(key, new Returned(loan, asNew));
+    var latest = new Returned(loan, asNew);
+    Returned earlier = returned.put(key, latest);
     if (earlier != null) {
       discard(earlier.loan);
     }
     var _ =
         asNew.thenAccept(kept ->
             CompletableFuture.delayedExecutor(kept ? keptMillis : 0, MILLISECONDS)
-                .execute(() -> discardIfStillHere(key, asNew)));
+                .execute(() -> discardIfStillHere(key, latest)));
   }
 
-  private void discardIfStillHere(Key key, CompletableFuture<Boolean> asNew) {
-    Returned here = returned.get(key);
-    if (here != null && here.asNew.equals(asNew) && returned.remove(key, here)) {
+  private void discardIfStillHere(Key key, Returned here) {
+    if (returned.remove(key, here)) {
       discard(here.loan);
     }
   }
