@@ -37,7 +37,7 @@ class BatchFormatTest {
       var builder =
           MemoryRecords.builder(
               ByteBuffer.allocate(64), magic, Compression.of(compression).build(), times, 5);
-      for (long offset = 5, last = 6 + random.nextInt(200);
+      for (long offset = 5, last = 6L + random.nextInt(200);
           offset < last;
           offset += 1 + random.nextInt(3)) {
         builder.appendWithOffset(offset, record(random, magic == 2));
