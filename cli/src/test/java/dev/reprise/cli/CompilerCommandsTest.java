@@ -1,4 +1,4 @@
-package dev.reprise.runtime;
+package dev.reprise.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
