@@ -4,7 +4,6 @@ import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
-import dev.reprise.api.connect.RowSchema.Type;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.api.connect.Source;
 import java.util.List;
@@ -20,9 +19,9 @@ public final class SnapshotAndLog implements Connector {
   private static final RowSchema VISITS =
       new RowSchema(
           List.of(
-              new Field("key", Type.of(TypeName.LONG), false),
-              new Field("time", Type.of(TypeName.LONG), false),
-              new Field("table", Type.of(TypeName.BOOLEAN), false)),
+              new Field("key", RowSchema.Type.of(TypeName.LONG), false),
+              new Field("time", RowSchema.Type.of(TypeName.LONG), false),
+              new Field("table", RowSchema.Type.of(TypeName.BOOLEAN), false)),
           List.of());
 
   @Override

@@ -3,7 +3,7 @@ package dev.reprise.connect.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.RowSchema.Field;
-import dev.reprise.api.connect.RowSchema.Type;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.JsonOutput;
 import java.math.BigDecimal;
@@ -68,7 +68,7 @@ final class RowLines {
     out.writeByte('}');
   }
 
-  private static Printer printer(Type type) {
+  private static Printer printer(RowSchema.Type type) {
     return switch (type.name()) {
       case BOOLEAN ->
           (it, out) -> out.size(JsonOutput.putBoolean((Boolean) it, room(out), out.size()));
@@ -77,7 +77,7 @@ final class RowLines {
       case FLOAT -> (it, out) -> out.size(JsonOutput.putFloat((Float) it, room(out), out.size()));
       case DOUBLE ->
           (it, out) -> out.size(JsonOutput.putDouble((Double) it, room(out), out.size()));
-      case DECIMAL -> (it, out) -> out.write(((BigDecimal) it).toPlainString().getBytes(UTF_8));
+      case DECIMAL -> (it, out) -> decimal((BigDecimal) it, out);
       case STRING -> (it, out) -> JsonOutput.writeString((String) it, out);
       case BYTES, UUID, DATE, TIME -> (it, out) -> JsonOutput.writeString(text(it), out);
       case INSTANT -> (it, out) -> instant((Instant) it, out);
@@ -100,6 +100,15 @@ final class RowLines {
 
   private static byte[] room(ByteWriter out) {
     return out.reserve(SCALAR_BYTES);
+  }
+
+  private static void decimal(BigDecimal number, ByteWriter out) {
+    int scale = number.scale();
+    if (number.precision() <= 18 && scale >= 0 && scale <= JsonOutput.MAX_PLAIN_SCALE) {
+      out.size(JsonOutput.putDecimal(number.scaleByPowerOfTen(scale).longValue(), scale, room(out), out.size()));
+    } else {
+      out.write(number.toPlainString().getBytes(UTF_8));
+    }
   }
 
   private static void instant(Instant time, ByteWriter out) {

@@ -30,7 +30,7 @@ class FileRangesTest {
   @BeforeEach
   void writeAndPlan() throws IOException {
     for (int file = 10; file < 60; file++) {
-      Compression how = Compression.values()[file % 3];
+      Compression how = List.of(Compression.NONE, Compression.ZSTD, Compression.GZIP).get(file % 3);
       try (var out =
           how.around(Files.newOutputStream(dir.resolve("file " + file + how.extension())))) {
         for (int line = 0; line < file % 5; line++) {

@@ -61,6 +61,12 @@ final class CatalogTable implements Closeable {
         CatalogProperties.METRICS_REPORTER_IMPL,
         "org.apache.iceberg.metrics.InMemoryMetricsReporter");
     properties.put("rest-metrics-reporting-enabled", "false");
+    // A connection that has gone silent must not hold the output for ever.
+    properties.put("rest.client.connection-timeout-ms", "20000");
+    properties.put("rest.client.socket-timeout-ms", "30000");
+    if (option("uri", "").startsWith("jdbc:postgresql:")) {
+      properties.put("jdbc.socketTimeout", "30");
+    }
     properties.put("http-client.type", "urlconnection");
     options.forEach((option, value) -> {
       if (CATALOG_OPTIONS.contains(option) || option.contains(".")) {

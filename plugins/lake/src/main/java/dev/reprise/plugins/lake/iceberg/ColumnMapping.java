@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * by name, and a column that some value might not fit is refused at once.
  */
 final class ColumnMapping {
-  private static final UnaryOperator<Object> SAME = it -> it;
+  private static final UnaryOperator<Object> SAME = UnaryOperator.identity();
 
   /** For each of the table's fields, that of the rows, or -1. */
   private final int[] sources;
@@ -70,7 +70,7 @@ final class ColumnMapping {
 
   private static @Nullable Object convert(
       UnaryOperator<Object> conversion, @Nullable Object value) {
-    return value == null || conversion == SAME ? value : conversion.apply(value);
+    return value == null ? null : conversion.apply(value);
   }
 
   private static UnaryOperator<Object> conversion(Field field, NestedField column, String path) {

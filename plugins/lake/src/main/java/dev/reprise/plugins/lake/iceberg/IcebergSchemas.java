@@ -68,11 +68,12 @@ final class IcebergSchemas {
             : Types.ListType.ofRequired(++lastId, type(element.type()));
       }
       case MAP -> {
+        int keyId = ++lastId;
         Type key = type(type.parts().getFirst().type());
         Field value = type.parts().getLast();
         yield value.nullable()
-            ? Types.MapType.ofOptional(++lastId, ++lastId, key, type(value.type()))
-            : Types.MapType.ofRequired(++lastId, ++lastId, key, type(value.type()));
+            ? Types.MapType.ofOptional(keyId, ++lastId, key, type(value.type()))
+            : Types.MapType.ofRequired(keyId, ++lastId, key, type(value.type()));
       }
     };
   }
