@@ -236,6 +236,8 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /**
+   * Forks a pipeline that may be waiting for a restore.
+   *
    * @param inputsWhole the operator's word that followed folders hold every file that came since
    *     the backup, which a fork of a pipeline that waits for a restore needs
    */

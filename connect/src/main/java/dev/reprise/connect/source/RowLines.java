@@ -2,8 +2,8 @@ package dev.reprise.connect.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.JsonOutput;
 import java.math.BigDecimal;
@@ -105,7 +105,9 @@ final class RowLines {
   private static void decimal(BigDecimal number, ByteWriter out) {
     int scale = number.scale();
     if (number.precision() <= 18 && scale >= 0 && scale <= JsonOutput.MAX_PLAIN_SCALE) {
-      out.size(JsonOutput.putDecimal(number.scaleByPowerOfTen(scale).longValue(), scale, room(out), out.size()));
+      out.size(
+          JsonOutput.putDecimal(
+              number.scaleByPowerOfTen(scale).longValue(), scale, room(out), out.size()));
     } else {
       out.write(number.toPlainString().getBytes(UTF_8));
     }
