@@ -328,3 +328,11 @@ SELECT k, COUNT(DISTINCT text), MD5(MIN(text)), MD5(MAX(text)) FROM wide GROUP B
 
 -- long-values-as-keys
 SELECT MD5(text), n FROM (SELECT REPEAT('a', 70000) || s AS text, COUNT(*) AS n FROM c GROUP BY REPEAT('a', 70000) || s)
+
+-- lateral-with-limit
+SELECT a.k, id FROM (SELECT DISTINCT k FROM t) a, LATERAL (SELECT id FROM c WHERE k = a.k ORDER BY id DESC LIMIT 2)
+-- Flink is asked:
+SELECT a.k, id FROM (SELECT DISTINCT k FROM t) a JOIN (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY id DESC) AS r FROM c) b ON a.k = b.k WHERE r <= 2
+
+-- lateral-with-aggregate
+SELECT id, most FROM t, LATERAL (SELECT s, MAX(n) AS most FROM c WHERE c.k = t.k GROUP BY s)

@@ -73,7 +73,7 @@ public record RowClass(
           """;
     }
     String text =
-        "@PlainJson %spublic record #(%s) implements Row%s {%s }"
+        "@PlainJson %spublic record #(%s) implements ScriptRow%s {%s }"
             .formatted(
                 annotations, JavaSource.list(components), weighted ? ", Weighted<#>" : "", methods);
     return new RowClass(source, source.member("Row", text), fields, accessors, weighted);

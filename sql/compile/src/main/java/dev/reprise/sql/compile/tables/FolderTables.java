@@ -72,7 +72,13 @@ final class FolderTables implements TableConnector {
     if (!isParquet(options) && table.partitionColumns().isEmpty()) {
       return folder(options);
     }
-    options.ignore("sink.shuffle-by-partition.");
+    // Without a policy, which is refused, committing a partition does nothing in Flink either.
+    options.ignore(
+        "sink.shuffle-by-partition.",
+        "sink.partition-commit.trigger",
+        "sink.partition-commit.delay",
+        "sink.partition-commit.watermark-time-zone",
+        "partition.time-extractor.");
     Map<String, String> query = TableUrls.rolling(table, options);
     query.put("file-size", megabytes(options, "sink.rolling-policy.file-size") + "m");
     if (isParquet(options)) {

@@ -31,8 +31,11 @@ import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Uncollect;
+import org.apache.calcite.rel.logical.LogicalCorrelate;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSnapshot;
 import org.apache.calcite.rel.metadata.DefaultRelMetadataProvider;
 import org.apache.calcite.rel.metadata.ProxyingMetadataHandlerProvider;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
@@ -131,10 +134,23 @@ public final class QueryPlanner {
    */
   private RelNode withoutSubqueries(RelNode plan) {
     RelNode joined = rewrite(plan, SUBQUERIES);
-    return joined.deepEquals(plan)
+    return joined.deepEquals(plan) && !hasLateralSubquery(plan)
         ? plan
         : RelDecorrelator.decorrelateQuery(
             joined, RelBuilder.proto(QueryConverter.AS_WRITTEN).create(cluster, null));
+  }
+
+  private static boolean hasLateralSubquery(RelNode node) {
+    if (node instanceof LogicalCorrelate join) {
+      RelNode right = join.getRight();
+      while (right instanceof LogicalFilter || right instanceof LogicalProject) {
+        right = right.getInput(0);
+      }
+      if (!(right instanceof LogicalSnapshot || right instanceof Uncollect)) {
+        return true;
+      }
+    }
+    return node.getInputs().stream().anyMatch(QueryPlanner::hasLateralSubquery);
   }
 
   /**

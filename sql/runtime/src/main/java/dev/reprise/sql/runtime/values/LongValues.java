@@ -1,6 +1,6 @@
 package dev.reprise.sql.runtime.values;
 
-import dev.reprise.sql.runtime.Row;
+import dev.reprise.sql.runtime.ScriptRow;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -53,7 +53,7 @@ public final class LongValues {
           case byte[] bytes -> "=" + HexFormat.of().formatHex(bytes);
           case Map<?, ?> _ ->
               parts(value).stream().map(LongValues::digest).sorted().toList().toString();
-          case Row _, List<?> _, Map.Entry<?, ?> _ ->
+          case ScriptRow _, List<?> _, Map.Entry<?, ?> _ ->
               parts(value).stream().map(LongValues::digest).toList().toString();
           default -> "=" + value;
         };
@@ -68,7 +68,7 @@ public final class LongValues {
 
   private static Collection<?> parts(Object value) {
     return switch (value) {
-      case Row row -> row.all();
+      case ScriptRow row -> row.all();
       case List<?> list -> list;
       case Map<?, ?> map -> map.entrySet();
       case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
