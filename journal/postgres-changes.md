@@ -21,6 +21,14 @@ Two holes were closed by reasoning, and no test stages either:
 
 The slot is made by the first attempt, and not at submit, where a refusal would leave it holding the log.
 
+## What the log leaves out
+
+A model that tested the connector got wrong rows, with no error, after a table was swapped, rewritten by `ALTER TYPE … USING`, or had a column renamed or a partition truncated. So the cursor now has the table's id, file and columns,
+which are compared with the catalog twice a second and with each description in the log. Partitioned tables are refused, since nothing says which rows an attached partition brought.
+
+It also asked what happens if a server is put back from a copy, with its slot, and then writes past the cursor. A comparison of positions can't see that. So unless the slot has confirmed the last transaction that was read,
+the stream starts at it, and it must have the same place and time. A copy from before the first change can still pass unnoticed.
+
 ## Not done
 
 - It has not been timed, alone or beside Flink CDC.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.plugins.postgres.ChangePosition.Stretch;
+import dev.reprise.plugins.postgres.ChangePosition.Witness;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -23,6 +25,9 @@ final class ChangeLog {
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration PULSE = Duration.ofMillis(500);
 
+  /** What the user has said to go on after. */
+  record Ignored(boolean truncation, boolean alterations) {}
+
   private final PGReplicationStream stream;
   private final ReplicationSlot slot;
   private final Connection control;
@@ -30,12 +35,19 @@ final class ChangeLog {
   private final PrimaryKey key;
   private final ChangeQueue queue;
   private final AtomicLong committed;
-  private final boolean ignoresTruncation;
+  private final Ignored ignored;
   private ChangePosition position;
   private @Nullable ChangeJson json;
 
   private boolean inTransaction;
-  private long commitMillis;
+  private Witness commit;
+
+  /** Whether the stream has yet to show the last transaction that was read. */
+  private boolean unproven;
+
+  /** Whether this is that transaction, and all of it was read. */
+  private boolean repeated;
+
   private long changes;
 
   /** Whether each stretch's snapshot has this transaction. */
@@ -50,7 +62,7 @@ final class ChangeLog {
       PrimaryKey key,
       ChangeQueue queue,
       AtomicLong committed,
-      boolean ignoresTruncation) {
+      Ignored ignored) {
     this.stream = stream;
     this.slot = slot;
     this.control = control;
@@ -58,12 +70,15 @@ final class ChangeLog {
     this.key = key;
     this.queue = queue;
     this.committed = committed;
-    this.ignoresTruncation = ignoresTruncation;
+    this.ignored = ignored;
     position = queue.end();
+    commit = position.last();
   }
 
   /** Ends only by throwing. */
   void run() throws SQLException, InterruptedException {
+    // A slot that has confirmed the transaction is from after it.
+    unproven = slot.confirmed(control).orElseThrow() <= commit.lsn();
     Instant askedAt = Instant.now();
     long end = ReplicationSlot.logEnd(control);
     for (Instant pulse = askedAt; ; ) {
@@ -75,7 +90,7 @@ final class ChangeLog {
         moveTo(stream.getLastReceiveLSN().asLong());
         Thread.sleep(PAUSE);
       }
-      if (position.lsn() >= end) {
+      if (position.lsn() >= end && !unproven) {
         queue.caughtUpAt = askedAt;
       }
       if (Instant.now().isAfter(pulse)) {
@@ -91,17 +106,21 @@ final class ChangeLog {
   }
 
   private void confirm() throws SQLException {
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(committed.get()));
+    stream.setFlushedLSN(LogSequenceNumber.valueOf(unproven ? 0 : committed.get()));
     stream.forceUpdateStatus();
   }
 
-  /** The stream just falls silent if its table is dropped, or if the network loses it. */
-  private void checkStillServed() throws SQLException {
+  /** The stream just falls silent if the network loses it, and says nothing of an altered table. */
+  private void checkStillServed() throws SQLException, InterruptedException {
     if (!slot.isRead(control)) {
       throw new SQLException("the server has given up the stream of changes");
     }
-    if (Sql.texts(control, "SELECT 1 FROM pg_class WHERE oid = ?::oid", table.oid()).isEmpty()) {
-      throw new IllegalArgumentException("the table " + table.name() + " has been dropped");
+    TableVersion now =
+        position
+            .table()
+            .followedBy(TableVersion.read(control, table.quoted()), ignored.alterations);
+    if (!now.equals(position.table())) {
+      add(new byte[0], position.with(now));
     }
   }
 
@@ -109,8 +128,11 @@ final class ChangeLog {
     byte kind = message.get();
     switch (kind) {
       case 'B' -> {
-        boolean early = message.getLong() <= position.horizon();
-        commitMillis = message.getLong() / 1000 + MILLIS_BEFORE_2000;
+        commit = new Witness(message.getLong(), message.getLong());
+        unproven &= !commit.equals(position.last());
+        refuseIfUnprovenAt(commit.lsn() + 1);
+        repeated = commit.lsn() < position.lsn();
+        boolean early = commit.lsn() <= position.horizon();
         int transaction = message.getInt();
         copied =
             early
@@ -121,7 +143,7 @@ final class ChangeLog {
       }
       case 'C' -> {
         inTransaction = false;
-        position = changes > 0 ? position.afterChanges(0) : position;
+        position = changes > 0 ? position.afterChanges(0, commit) : position;
         moveTo(message.getLong(message.position() + 1 + Long.BYTES));
       }
       case 'R' -> {
@@ -130,7 +152,7 @@ final class ChangeLog {
         }
       }
       case 'I', 'U', 'D' -> {
-        if (isOurs(message) && ++changes > position.skip()) {
+        if (isOurs(message) && !repeated && ++changes > position.skip()) {
           readChange(kind, message);
         }
       }
@@ -139,11 +161,18 @@ final class ChangeLog {
     }
   }
 
+  private void refuseIfUnprovenAt(long lsn) {
+    if (unproven && lsn > position.last().lsn()) {
+      throw new IllegalArgumentException(ReplicationSlot.LOST_CHANGES);
+    }
+  }
+
   private boolean isOurs(ByteBuffer message) {
     return Integer.toUnsignedLong(message.getInt()) == table.oid();
   }
 
   private void moveTo(long lsn) throws SQLException, InterruptedException {
+    refuseIfUnprovenAt(lsn);
     if (!inTransaction && position.skip() == 0 && lsn > position.lsn()) {
       add(new byte[0], position.at(lsn));
     }
@@ -170,6 +199,17 @@ final class ChangeLog {
       message.getInt();
     }
     json = new ChangeJson(control, table, names, types);
+    if (!repeated && !isAllCopied() && changes >= position.skip()) {
+      List<String> columns =
+          IntStream.range(0, names.size())
+              .mapToObj(i -> names.get(i) + " " + types.get(i))
+              .toList();
+      position = position.with(position.table().withColumns(columns, ignored.alterations));
+    }
+  }
+
+  private boolean isAllCopied() {
+    return copied.contains(true) && !copied.contains(false);
   }
 
   private static String readName(ByteBuffer message) {
@@ -194,8 +234,9 @@ final class ChangeLog {
     if (before != null || after != null) {
       char operation = before == null ? 'c' : after == null ? 'd' : 'u';
       add(
-          requireNonNull(json).line(operation, before, after, commitMillis),
-          position.afterChanges(changes));
+          requireNonNull(json)
+              .line(operation, before, after, commit.micros() / 1000 + MILLIS_BEFORE_2000),
+          position.afterChanges(changes, commit));
     }
   }
 
@@ -233,9 +274,8 @@ final class ChangeLog {
   private void readTruncation(ByteBuffer message) {
     int count = message.getInt();
     message.get();
-    boolean allCopied = copied.contains(true) && !copied.contains(false);
     for (int i = 0; i < count; i++) {
-      if (isOurs(message) && !allCopied && !ignoresTruncation) {
+      if (isOurs(message) && !isAllCopied() && !repeated && !ignored.truncation) {
         throw new IllegalArgumentException(
             "%s was truncated, and the log does not say which rows it had. To go on as if it still had them, add truncate=ignore to the input's URL"
                 .formatted(table.name()));

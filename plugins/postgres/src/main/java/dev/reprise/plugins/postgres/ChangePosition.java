@@ -21,8 +21,23 @@ import java.util.stream.Stream;
  * @param skip how many changes of the next transaction have been read
  * @param horizon no snapshot has a transaction that commits beyond this place
  * @param stretches in order of key. They are dropped at the horizon
+ * @param last the transaction of the last change that was read
  */
-record ChangePosition(boolean copying, long lsn, long skip, long horizon, List<Stretch> stretches) {
+record ChangePosition(
+    boolean copying,
+    long lsn,
+    long skip,
+    long horizon,
+    List<Stretch> stretches,
+    TableVersion table,
+    Witness last) {
+  /** A commit's place and time. A database that was put back from a copy has another there. */
+  record Witness(long lsn, long micros) {}
+
+  static ChangePosition first(boolean copying, long lsn, TableVersion table) {
+    return new ChangePosition(copying, lsn, 0, 0, List.of(), table, new Witness(0, 0));
+  }
+
   /**
    * The keys that were read in one snapshot.
    *
@@ -43,12 +58,12 @@ record ChangePosition(boolean copying, long lsn, long skip, long horizon, List<S
 
   static ChangePosition of(Source.Cursor cursor) {
     if (cursor.note().isEmpty()) {
-      return new ChangePosition(true, 0, 0, 0, List.of());
+      return first(true, 0, TableVersion.NONE);
     }
     String[] parts = cursor.note().split(" ", -1);
     List<Stretch> stretches =
         Arrays.stream(parts)
-            .skip(3)
+            .skip(6)
             .map(it -> it.split("/", -1))
             .map(it ->
                 new Stretch(
@@ -60,11 +75,14 @@ record ChangePosition(boolean copying, long lsn, long skip, long horizon, List<S
         cursor.offset(),
         Long.parseLong(parts[1]),
         Long.parseLong(parts[2]),
-        stretches);
+        stretches,
+        TableVersion.parse(parts[3]),
+        new Witness(Long.parseLong(parts[4]), Long.parseLong(parts[5])));
   }
 
   Source.Cursor cursor() {
     var note = new StringBuilder((copying ? "rows " : "log ") + skip + " " + horizon);
+    note.append(" " + table.text() + " " + last.lsn + " " + last.micros);
     for (Stretch stretch : stretches) {
       note.append(' ').append(stretch.snapshot);
       stretch.lastKey.forEach(key -> note.append('/').append(URLEncoder.encode(key, UTF_8)));
@@ -79,17 +97,21 @@ record ChangePosition(boolean copying, long lsn, long skip, long horizon, List<S
   /** After one more stretch, which has no last key if it reached the table's end. */
   ChangePosition afterRows(Stretch next, long itsHorizon) {
     var all = Stream.concat(stretches.stream(), Stream.of(next)).toList();
-    return new ChangePosition(!next.lastKey.isEmpty(), lsn, 0, itsHorizon, all);
+    return new ChangePosition(!next.lastKey.isEmpty(), lsn, 0, itsHorizon, all, table, last);
   }
 
-  ChangePosition afterChanges(long count) {
-    return new ChangePosition(false, lsn, count, horizon, stretches);
+  ChangePosition afterChanges(long count, Witness transaction) {
+    return new ChangePosition(false, lsn, count, horizon, stretches, table, transaction);
+  }
+
+  ChangePosition with(TableVersion version) {
+    return new ChangePosition(copying, lsn, skip, horizon, stretches, version, last);
   }
 
   /** Between two transactions. */
   ChangePosition at(long later) {
     return later > horizon
-        ? new ChangePosition(false, later, 0, 0, List.of())
-        : new ChangePosition(false, later, 0, horizon, stretches);
+        ? new ChangePosition(false, later, 0, 0, List.of(), table, last)
+        : new ChangePosition(false, later, 0, horizon, stretches, table, last);
   }
 }

@@ -34,7 +34,7 @@ final class ChangeSource implements Source {
   private final TableUrl url;
   private final ReplicationSlot slot;
   private final boolean copies;
-  private final boolean ignoresTruncation;
+  private final ChangeLog.Ignored ignored;
   private final AtomicLong committed = new AtomicLong();
   private volatile @Nullable String holdUp;
   private final List<Thread> reading = new ArrayList<>();
@@ -43,10 +43,13 @@ final class ChangeSource implements Source {
   private final CompletableFuture<ChangePosition> handOver = new CompletableFuture<>();
 
   ChangeSource(Address address) {
-    url = new TableUrl(address, "slot", "publication", "snapshot", "truncate");
+    url = new TableUrl(address, "slot", "publication", "snapshot", "truncate", "altered");
     slot = ReplicationSlot.of(address, url);
     copies = url.oneOf("snapshot", "true", "false").equals("true");
-    ignoresTruncation = url.oneOf("truncate", "stop", "ignore").equals("ignore");
+    ignored =
+        new ChangeLog.Ignored(
+            url.oneOf("truncate", "stop", "ignore").equals("ignore"),
+            url.oneOf("altered", "stop", "ignore").equals("ignore"));
   }
 
   /** Each value must have one text in the rows and in the log, or a retraction would not match. */
@@ -135,6 +138,13 @@ final class ChangeSource implements Source {
       }
       while (!queue.ofRows || queue.end().copying()) {
         try (Connection control = connect(url, Map.of())) {
+          if (!queue.end().isStart()) {
+            var _ =
+                queue
+                    .end()
+                    .table()
+                    .followedBy(TableVersion.read(control, url.table), ignored.alterations());
+          }
           PostgresTable table = PostgresTable.read(control, url.table);
           slot.publish(control, table, queue.end().isStart());
           if (queue.ofRows) {
@@ -156,7 +166,9 @@ final class ChangeSource implements Source {
   private void readRows(Connection control, PostgresTable table, ChangeQueue queue)
       throws SQLException, InterruptedException {
     if (queue.end().isStart()) {
-      var start = new ChangePosition(copies, slot.create(control), 0, 0, List.of());
+      var start =
+          ChangePosition.first(
+              copies, slot.create(control), TableVersion.read(control, table.quoted()));
       awaitOpenTransactions(control);
       queue.offer(new byte[0], () -> start);
     }
@@ -189,7 +201,7 @@ final class ChangeSource implements Source {
       // Only now can nobody else move it.
       slot.checkHolds(control, queue.end().lsn());
       holdUp = null;
-      new ChangeLog(stream, slot, control, table, key, queue, committed, ignoresTruncation).run();
+      new ChangeLog(stream, slot, control, table, key, queue, committed, ignored).run();
     }
   }
 

@@ -14,6 +14,10 @@ import java.util.Optional;
  * table.
  */
 record ReplicationSlot(String name, String publication) {
+  private static final String ADVICE =
+      ", so changes may be missing. Read the table anew, in a new pipeline or as a new input";
+  static final String LOST_CHANGES = "the database has lost changes that were read" + ADVICE;
+
   static ReplicationSlot of(Address address, TableUrl url) {
     String usual =
         ("reprise_" + address.pipeline() + "_" + address.name())
@@ -34,17 +38,19 @@ record ReplicationSlot(String name, String publication) {
   /** Refuses a table whose changes could not be read. It leaves nothing in the database. */
   void check(Connection connection, PostgresTable table) throws SQLException {
     require(
+        table.kind().equals("r"),
+        "the log does not say which rows come and go with a partition; read each as a table of its"
+            + " own");
+    require(
         Sql.texts(connection, "SHOW wal_level").contains("logical"),
         "the server needs wal_level = logical");
     require(
         Sql.texts(
                 connection,
-                "SELECT 1 FROM pg_class WHERE relreplident <> 'f' AND (oid = ?::oid OR oid IN"
-                    + " (SELECT relid FROM pg_partition_tree(?::oid)))",
-                table.oid(),
+                "SELECT 1 FROM pg_class WHERE relreplident <> 'f' AND oid = ?::oid",
                 table.oid())
             .isEmpty(),
-        "the log must have each row's old values; run ALTER TABLE %s REPLICA IDENTITY FULL, also for any partitions"
+        "the log must have each row's old values; run ALTER TABLE %s REPLICA IDENTITY FULL"
             .formatted(table.quoted()));
     require(
         confirmed(connection).isEmpty(),
@@ -70,7 +76,7 @@ record ReplicationSlot(String name, String publication) {
             .isEmpty()) {
       Sql.run(
           connection,
-          "CREATE PUBLICATION %s FOR TABLE ONLY %s WITH (publish_via_partition_root)"
+          "CREATE PUBLICATION %s FOR TABLE ONLY %s"
               .formatted(Sql.quote(publication), table.quoted()));
     }
     // Servers before 15 have no column for a filter.
@@ -99,7 +105,7 @@ record ReplicationSlot(String name, String publication) {
     return confirmed(connection).orElseThrow();
   }
 
-  private Optional<Long> confirmed(Connection connection) throws SQLException {
+  Optional<Long> confirmed(Connection connection) throws SQLException {
     return Sql.query(
             connection,
             "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = ? AND"
@@ -112,17 +118,15 @@ record ReplicationSlot(String name, String publication) {
 
   /** The server would give what it still has, and no error. */
   void checkHolds(Connection connection, long lsn) throws SQLException {
-    String advice =
-        ", so changes may be missing. Read the table anew, in a new pipeline or as a new input";
     Optional<Long> confirmed = confirmed(connection);
-    require(confirmed.isPresent(), "the slot " + name + " has gone" + advice);
+    require(confirmed.isPresent(), "the slot " + name + " has gone" + ADVICE);
     require(
         confirmed.get() <= lsn,
         "the slot "
             + name
             + " has moved beyond this pipeline, as after a step back, a fork or a restore"
-            + advice);
-    require(lsn <= logEnd(connection), "the database has lost changes that were read" + advice);
+            + ADVICE);
+    require(lsn <= logEnd(connection), LOST_CHANGES);
   }
 
   boolean isRead(Connection connection) throws SQLException {

@@ -70,10 +70,9 @@ record TableSnapshot(
         from.stretches().isEmpty() ? List.of() : from.stretches().getLast().lastKey();
     PreparedStatement query =
         connection.prepareStatement(
-            "SELECT %s FROM %s %s WHERE %s ORDER BY %s"
+            "SELECT %s FROM ONLY %s WHERE %s ORDER BY %s"
                 .formatted(
                     columns.stream().map(Column::quoted).collect(joining(", ")),
-                    table.kind().equals("p") ? "" : "ONLY",
                     table.quoted(),
                     last.isEmpty() ? "true" : "(" + key.quoted() + ") > " + key.parameters(),
                     key.quoted()));

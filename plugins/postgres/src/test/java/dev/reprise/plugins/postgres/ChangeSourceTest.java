@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(PostgresServer.INSTALLED)
@@ -279,6 +280,49 @@ class ChangeSourceTest {
             """
                 .formatted(id, table);
     SourceKit.assertReadsOnce(this::newSource, IntStream.range(0, 60).mapToObj(line).toList(), 1);
+  }
+
+  private void followOneRow() throws Exception {
+    sql(
+        "CREATE TABLE # (id int PRIMARY KEY, v int); ALTER TABLE # REPLICA IDENTITY FULL; INSERT"
+            + " INTO # VALUES (1, 1)");
+    open(Cursor.START);
+    while (read(10) != Source.Status.CAUGHT_UP) {}
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE # RENAME TO #_old; CREATE TABLE # (LIKE #_old INCLUDING ALL) | replaced
+          ALTER TABLE # ALTER v TYPE int USING v * 100 | rewritten
+          BEGIN; ALTER TABLE # RENAME v TO w; UPDATE # SET w = 5; ALTER TABLE # RENAME w TO v; END | column v
+          """)
+  void anAlterationThatChangesRowsStopsTheInput(String statements, String words) throws Exception {
+    followOneRow();
+    sql(statements);
+    assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VACUUM FULL #", "ALTER TABLE # ADD note text"})
+  void oneThatLeavesThemDoesNot(String statement) throws Exception {
+    followOneRow();
+    sql(statement + "; UPDATE # SET v = 2");
+    open(reader.cursor());
+    readUpTo(2);
+    assertThat(changes.getLast().at("/after/v").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aDatabaseThatHasAnotherCommitWhereTheLastWasReadIsRefused() throws Exception {
+    followOneRow();
+    sql("UPDATE # SET v = 2; UPDATE # SET v = 3");
+    readUpTo(2);
+    var read = ChangePosition.of(reader.cursor());
+    open(read.afterChanges(read.skip(), new ChangePosition.Witness(read.last().lsn(), 1)).cursor());
+    assertThatIOException().isThrownBy(() -> readUpTo(3)).withMessageContaining("has lost changes");
   }
 
   @Test

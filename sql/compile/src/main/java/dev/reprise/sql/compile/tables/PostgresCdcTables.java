@@ -29,6 +29,7 @@ final class PostgresCdcTables implements TableConnector {
     query.compute("slot", (_, _) -> options.get("slot.name"));
     query.compute("publication", (_, _) -> options.get("debezium.publication.name"));
     query.compute("truncate", (_, _) -> options.get("truncate"));
+    query.compute("altered", (_, _) -> options.get("altered"));
     query.putAll(options.under("debezium.database."));
     query.put("idle", TableUrls.idle(options, settings));
     if (!options.oneOf("scan.startup.mode", "initial", "latest-offset").equals("initial")) {
