@@ -38,6 +38,8 @@ final class Warming {
 
   private static final long SMALL_LACK_MILLIS = 5_000;
 
+  private static final long PROGRESS_MILLIS = 1_000;
+
   private static final class Keeper {
     Map<StoredObject, Run> runs = Map.of();
     long list;
@@ -109,11 +111,17 @@ final class Warming {
       } else if (changed) {
         keeper.changedAt = now;
       }
-      if (keeper.list == 0 || now - keeper.sentAt >= Warm.renewalMillis(purpose) || changed) {
+      if (keeper.list == 0 || now - keeper.sentAt >= renewalMillis(keeper) || changed) {
         context.env.send(
             each.getKey(), news(keeper, runs, new Warm.Code(submission, plan), compiles));
       }
     }
+  }
+
+  /** A node says how far it has got only in answer to a list. */
+  private long renewalMillis(Keeper keeper) {
+    boolean fetching = keeper.warmth != null && keeper.warmth.missingBytes() > 0;
+    return Math.min(Warm.renewalMillis(purpose), fetching ? PROGRESS_MILLIS : Long.MAX_VALUE);
   }
 
   private boolean mayWait(Keeper keeper, Set<StoredObject> wanted) {
