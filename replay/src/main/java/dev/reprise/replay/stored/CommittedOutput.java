@@ -145,7 +145,7 @@ public final class CommittedOutput implements AutoCloseable {
               to.compression(),
               buffer);
       int from = lines.from() + (int) (object.start() - whole.start());
-      return new Bytes(lines.array(), from, (int) object.length());
+      return new Bytes(lines.array(), from, from + (int) object.length());
     }
   }
 
