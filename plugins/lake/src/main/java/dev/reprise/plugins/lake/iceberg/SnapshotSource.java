@@ -40,7 +40,7 @@ final class SnapshotSource implements Source {
     return true;
   }
 
-  /** Each partition's note has the snapshot, and its end is the number of splits in all. */
+  /** Each partition's note has the ids of the snapshot and the schema, and its end is the number of splits in all. */
   @Override
   public List<Partition> plan() throws IOException {
     Table table = place.load();
@@ -60,7 +60,7 @@ final class SnapshotSource implements Source {
       return List.of();
     }
     int splits = splits(table, snapshot.snapshotId()).size();
-    var start = new Cursor(0, Long.toString(snapshot.snapshotId()));
+    var start = new Cursor(0, snapshot.snapshotId() + " " + table.schema().schemaId());
     return IntStream.range(0, Math.min(splits, MOST_PARTITIONS))
         .mapToObj(i -> new Partition(Integer.toString(i), start, splits))
         .toList();
@@ -107,11 +107,16 @@ final class SnapshotSource implements Source {
   public Reader open(Partition partition, Cursor from) throws IOException {
     if (scan == null) {
       Table table = place.load();
+      String[] ids = partition.start().note().split(" ", 2);
+      List<FileScanTask> splits = splits(table, Long.parseLong(ids[0]));
+      Schema planned = table.schemas().get(Integer.valueOf(ids[1]));
+      if (planned == null) {
+ throw new IOException(place.name + " no longer has the schema that it had at the submission");
+}
       scan =
           new Scan(
               table,
-              columns(table.schema()),
-              splits(table, Long.parseLong(partition.start().note())));
+              columns(planned), splits);
     }
     List<FileScanTask> all = scan.splits;
     if (all.size() != partition.end()) {
