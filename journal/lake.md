@@ -21,6 +21,8 @@ Earlier, one new dependency had downgraded libraries in the main jar and broken 
 
 A first version of the folder took a missing draft for one that had been shown. On nodes that did not share the folder, that would have lost rows in silence. A commit now checks that it can see its files.
 
+A tester, which was a model, found that 12,000 rows in 1,200 partitions took 33 s. The writer had kept 1,000 files open, ended the oldest to open another, and synced each in turn. It now reads its parts again for each thousand partitions, and ends 16 files at once.
+
 ## Figures
 
 These are from a machine with a load average of about 60 on 32 cores, so they are hints. Each is one run of `bench/lake/run rows=3000000` on one core, and the engines ran minutes apart and not alternately.

@@ -8,13 +8,16 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For a sink that writes files: keeps one open for each partition, within a bound on memory, and
@@ -25,6 +28,7 @@ import java.util.concurrent.Future;
 public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements Closeable {
   private static final long MOST_BUFFERED_BYTES = 64 << 20;
   private static final int MOST_OPEN = 1_000;
+  private static final int FINISHED_AT_ONCE = 16;
   private static final int RECORDS_BETWEEN_CHECKS = 256;
   private static final long RECORDS_A_THREAD = 1_000_000;
 
@@ -36,7 +40,7 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
 
     long bufferedBytes();
 
-    /** Makes it whole and durable. */
+    /** Makes it whole and durable. Other threads may be finishing other files. */
     void finish() throws IOException;
   }
 
@@ -48,6 +52,9 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
   private final Maker<P, F> opener;
   private final long fileBytes;
   private final Map<P, F> open = new LinkedHashMap<>();
+  private final Set<P> inPass = new HashSet<>();
+  private final Set<P> done = new HashSet<>();
+  private boolean passedOver;
   private int untilCheck;
 
   public RollingFiles(long fileBytes, Maker<P, F> opener) {
@@ -55,47 +62,70 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
     this.opener = opener;
   }
 
-  /** The file for a partition's next record. */
-  public F next(P partition) throws IOException {
+  /** Goes through all the records, and writes each that {@link #next} has a file for. */
+  @FunctionalInterface
+  public interface Pass {
+    void run() throws IOException;
+  }
+
+  /** Writes and finishes all the files. It runs a pass for each thousand partitions. */
+  public void write(Pass pass) throws IOException {
+    do {
+      passedOver = false;
+      pass.run();
+      finish(List.copyOf(open.keySet()));
+      done.addAll(inPass);
+      inPass.clear();
+    } while (passedOver);
+  }
+
+  /** The file for a partition's next record, or null if another pass writes that partition. */
+  public @Nullable F next(P partition) throws IOException {
     if (--untilCheck <= 0) {
       untilCheck = RECORDS_BETWEEN_CHECKS + open.size();
       finishLargest();
     }
     F file = open.get(partition);
-    if (file == null) {
-      if (open.size() == MOST_OPEN) {
-        finish(open.keySet().iterator().next());
-      }
-      file = opener.make(partition);
-      open.put(partition, file);
+    if (file != null || done.contains(partition)) {
+      return file;
     }
+    if (inPass.size() == MOST_OPEN && !inPass.contains(partition)) {
+      passedOver = true;
+      return null;
+    }
+    inPass.add(partition);
+    file = opener.make(partition);
+    open.put(partition, file);
     return file;
   }
 
   private void finishLargest() throws IOException {
     for (var each : List.copyOf(open.entrySet())) {
       if (each.getValue().writtenBytes() + each.getValue().bufferedBytes() >= fileBytes) {
-        finish(each.getKey());
+        finish(List.of(each.getKey()));
       }
     }
     while (open.values().stream().mapToLong(OpenFile::bufferedBytes).sum() > MOST_BUFFERED_BYTES) {
       finish(
-          Collections.max(open.entrySet(), comparingLong(it -> it.getValue().bufferedBytes()))
-              .getKey());
+          List.of(
+              Collections.max(open.entrySet(), comparingLong(it -> it.getValue().bufferedBytes()))
+                  .getKey()));
     }
   }
 
-  /** Finishes every file that is open. */
-  public void finish() throws IOException {
-    for (P partition : List.copyOf(open.keySet())) {
-      finish(partition);
+  /** Each file waits for a disk or a server, so several are finished at once. */
+  private void finish(List<P> partitions) throws IOException {
+    List<Callable<F>> endings = new ArrayList<>();
+    for (P partition : partitions) {
+      F file = requireNonNull(open.remove(partition));
+      endings.add(() -> {
+        try (file) {
+          file.finish();
+          return file;
+        }
+      });
     }
-  }
-
-  private void finish(P partition) throws IOException {
-    try (F file = requireNonNull(open.remove(partition))) {
-      file.finish();
-    }
+    var _ = inParallel(FINISHED_AT_ONCE, endings);
   }
 
   @Override
@@ -130,11 +160,16 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
         from = to;
       }
     }
+    return inParallel(threads, runs).stream().flatMap(List::stream).toList();
+  }
+
+  private static <R> List<R> inParallel(int threads, List<Callable<R>> calls) throws IOException {
     try (var pool =
-        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("files").factory())) {
+        Executors.newFixedThreadPool(
+            threads, Thread.ofPlatform().daemon().name("files").factory())) {
       List<R> all = new ArrayList<>();
-      for (Future<List<R>> each : pool.invokeAll(runs)) {
-        all.addAll(each.get());
+      for (Future<R> each : pool.invokeAll(calls)) {
+        all.add(each.get());
       }
       return all;
     } catch (ExecutionException e) {

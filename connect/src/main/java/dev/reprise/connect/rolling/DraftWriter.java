@@ -8,12 +8,14 @@ import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.rolling.CommitLog.Draft;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,7 @@ final class DraftWriter {
   private final RollingOptions options;
   private final @Nullable FileFormat format;
   private final DraftFile.Place place;
-  private final List<Draft> drafts = new ArrayList<>();
+  private final List<Draft> drafts = Collections.synchronizedList(new ArrayList<>());
 
   DraftWriter(RollingOptions options, @Nullable FileFormat format, DraftFile.Place place) {
     this.options = options;
@@ -92,16 +94,24 @@ final class DraftWriter {
       throws IOException {
     try (var files =
         files("." + as.name(), out -> as.writer(out, rows.stored, options.compression()))) {
-      for (Sink.Part part : parts) {
-        part.readRows(row -> {
-          try {
-            files.next(rows.partitionOf(row)).writer.write(rows.storedOf(row));
-          } catch (IllegalArgumentException | ArithmeticException e) {
-            throw new IOException("the record " + row.id() + " can't be written", e);
-          }
-        });
+      files.write(() -> {
+        for (Sink.Part part : parts) {
+          part.readRows(row -> writeRow(row, rows, files));
+        }
+      });
+    }
+  }
+
+  private static void writeRow(
+      TableRow row, RowSplitter rows, RollingFiles<List<@Nullable Object>, DraftFile> files)
+      throws IOException {
+    try {
+      DraftFile file = files.next(rows.partitionOf(row));
+      if (file != null) {
+        file.writer.write(rows.storedOf(row));
       }
-      files.finish();
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new IOException("the record " + row.id() + " can't be written", e);
     }
   }
 
@@ -113,19 +123,30 @@ final class DraftWriter {
         files(
             MessageFile.extension(encoding, compression),
             out -> new MessageFile(out, encoding, compression))) {
-      for (Sink.Part part : parts) {
-        Queue<List<@Nullable Object>> partitions = new ArrayDeque<>();
-        if (rows != null && !options.partitionBy().isEmpty()) {
-          part.readRows(row -> partitions.add(rows.partitionOf(row)));
+      files.write(() -> {
+        for (Sink.Part part : parts) {
+          writeMessagesOf(part, rows, files);
         }
-        part.readInto((_, message) ->
-            files
-                .next(partitions.isEmpty() ? partitionOf(message) : partitions.remove())
-                .writer
-                .write(List.of(message)));
-      }
-      files.finish();
+      });
     }
+  }
+
+  private void writeMessagesOf(
+      Sink.Part part,
+      @Nullable RowSplitter rows,
+      RollingFiles<List<@Nullable Object>, DraftFile> files)
+      throws IOException {
+    Queue<List<@Nullable Object>> partitions = new ArrayDeque<>();
+    if (rows != null && !options.partitionBy().isEmpty()) {
+      part.readRows(row -> partitions.add(rows.partitionOf(row)));
+    }
+    part.readInto((_, message) -> {
+      DraftFile file =
+          files.next(partitions.isEmpty() ? partitionOf(message) : partitions.remove());
+      if (file != null) {
+        file.writer.write(List.of(message));
+      }
+    });
   }
 
   /** A record that is no row has its partition's values in its headers. */

@@ -1,5 +1,6 @@
 package dev.reprise.plugins.lake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,8 +43,7 @@ class RollingFolderTest {
   @Test
   void filesThatTheLeaderCannotSeeAreNotCommitted(@TempDir Path dir) throws Exception {
     var connectors = new Connectors("p", getClass().getClassLoader());
-    var epochs =
-        List.of(new Sink.Output("p", 1, Instant.EPOCH, List.of(new OneLine("part", 0, 1))));
+    var epochs = List.of(new Sink.Output("p", 1, Instant.EPOCH, List.of(new Lines("part", 0, 1))));
     try (var node = (PreparingSink) connectors.sink("out", "rolling://" + dir + "/one");
         var leader = (PreparingSink) connectors.sink("out", "rolling://" + dir + "/other")) {
       List<byte[]> prepared = List.of(node.prepare(epochs));
@@ -54,10 +54,28 @@ class RollingFolderTest {
     }
   }
 
-  private record OneLine(String name, int task, long records) implements Sink.Part {
+  @Test
+  void eachOfMorePartitionsThanCanBeOpenGetsOneFile(@TempDir Path dir) throws Exception {
+    try (Sink sink =
+        new Connectors("p", getClass().getClassLoader())
+            .sink("out", "rolling://" + dir + "?partition-by=n")) {
+      sink.publish(new Sink.Output("p", 1, Instant.EPOCH, List.of(new Lines("part", 0, 3_030))));
+    }
+
+    assertThat(
+            DuckDb.run(
+                "SELECT count(*), min(size), max(size) FROM read_text('%s/n=*/*')".formatted(dir)))
+        .containsExactly("1010|6|6");
+  }
+
+  private record Lines(String name, int task, long records) implements Sink.Part {
     @Override
     public void readInto(Sink.Receiver receiver) throws IOException {
-      receiver.accept("id", Message.of(new byte[] {'1'}));
+      for (int i = 0; i < records; i++) {
+        var partition = new Message.Header("n", Integer.toString(i % 1_010).getBytes(UTF_8));
+        receiver.accept(
+            "id", new Message(null, new byte[] {'1'}, List.of(partition), Message.NO_TIMESTAMP));
+      }
     }
   }
 }

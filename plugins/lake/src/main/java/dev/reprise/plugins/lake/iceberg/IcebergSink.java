@@ -139,10 +139,11 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
 
   private List<ContentFile<?>> append(BaseTable table, List<Part> parts) throws IOException {
     try (var files = TableFiles.ofRows(table)) {
-      for (Part part : parts) {
-        readMapped(part, table, (row, columns) -> files.write(row.id(), columns));
-      }
-      return files.finish();
+      return files.writtenBy(() -> {
+        for (Part part : parts) {
+          readMapped(part, table, (row, columns) -> files.write(row.id(), columns));
+        }
+      });
     }
   }
 

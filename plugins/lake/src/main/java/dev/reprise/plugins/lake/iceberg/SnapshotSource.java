@@ -40,7 +40,10 @@ final class SnapshotSource implements Source {
     return true;
   }
 
-  /** Each partition's note has the ids of the snapshot and the schema, and its end is the number of splits in all. */
+  /**
+   * Each partition's note has the ids of the snapshot and the schema, and its end is the number of
+   * splits in all.
+   */
   @Override
   public List<Partition> plan() throws IOException {
     Table table = place.load();
@@ -111,12 +114,10 @@ final class SnapshotSource implements Source {
       List<FileScanTask> splits = splits(table, Long.parseLong(ids[0]));
       Schema planned = table.schemas().get(Integer.valueOf(ids[1]));
       if (planned == null) {
- throw new IOException(place.name + " no longer has the schema that it had at the submission");
-}
-      scan =
-          new Scan(
-              table,
-              columns(planned), splits);
+        throw new IOException(
+            place.name + " no longer has the schema that it had at the submission");
+      }
+      scan = new Scan(table, columns(planned), splits);
     }
     List<FileScanTask> all = scan.splits;
     if (all.size() != partition.end()) {

@@ -10,6 +10,7 @@ import dev.reprise.plugins.lake.parquet.ParquetRowWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -41,7 +42,7 @@ final class TableFiles implements Closeable {
   private final boolean deletes;
   private final Partitioner partitioner;
   private final RollingFiles<List<@Nullable Object>, NewFile> open;
-  private final List<ContentFile<?>> finished = new ArrayList<>();
+  private final List<ContentFile<?>> finished = Collections.synchronizedList(new ArrayList<>());
 
   private TableFiles(Table table, Schema columns, boolean deletes) {
     this.table = table;
@@ -69,14 +70,18 @@ final class TableFiles implements Closeable {
   /** {@code id} names the record, should a value be too large for its column. */
   void write(String id, List<@Nullable Object> values) throws IOException {
     try {
-      open.next(partitioner.partitionOf(values)).rows.write(values);
+      NewFile file = open.next(partitioner.partitionOf(values));
+      if (file != null) {
+        file.rows.write(values);
+      }
     } catch (ArithmeticException e) {
       throw new IOException("the record " + id + " can't be written", e);
     }
   }
 
-  List<ContentFile<?>> finish() throws IOException {
-    open.finish();
+  /** The files of the rows that a pass gives to {@link #write}. It may be run several times. */
+  List<ContentFile<?>> writtenBy(RollingFiles.Pass pass) throws IOException {
+    open.write(pass);
     return finished;
   }
 

@@ -90,18 +90,26 @@ final class UpsertWriter {
   private void endSnapshot() throws IOException {
     try (var rows = TableFiles.ofRows(table);
         var keys = TableFiles.ofDeletedKeys(table, key)) {
-      for (Change change : last.values()) {
-        keys.write(change.id, keyOf(change.values));
-        if (!change.deletes) {
-          rows.write(change.id, change.values);
-        }
-      }
-      List<ContentFile<?>> files = new ArrayList<>(rows.finish());
-      files.addAll(keys.finish());
+      List<ContentFile<?>> files = new ArrayList<>(rows.writtenBy(() -> writeRows(rows)));
+      files.addAll(keys.writtenBy(() -> writeKeys(keys)));
       snapshots.add(files);
     }
     last.clear();
     bytes = 0;
+  }
+
+  private void writeRows(TableFiles to) throws IOException {
+    for (Change change : last.values()) {
+      if (!change.deletes) {
+        to.write(change.id, change.values);
+      }
+    }
+  }
+
+  private void writeKeys(TableFiles to) throws IOException {
+    for (Change change : last.values()) {
+      to.write(change.id, keyOf(change.values));
+    }
   }
 
   /** The files of each snapshot, in order. */

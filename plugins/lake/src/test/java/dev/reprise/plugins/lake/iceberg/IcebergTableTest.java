@@ -80,7 +80,13 @@ class IcebergTableTest {
     Instant before1970 = Instant.parse("1969-12-31T23:59:59.9999999Z");
     write(
         "&partition-by=day(seen)",
-        new RowSchema(List.of(ID, column("ratio", TypeName.DOUBLE), column("seen", TypeName.INSTANT), column("name", TypeName.STRING)), List.of()),
+        new RowSchema(
+            List.of(
+                ID,
+                column("ratio", TypeName.DOUBLE),
+                column("seen", TypeName.INSTANT),
+                column("name", TypeName.STRING)),
+            List.of()),
         List.of(
             List.of(1L, Double.NaN, before1970, "é".repeat(100)),
             List.of(2L, 5.0, before1970, "z"),
@@ -95,11 +101,18 @@ class IcebergTableTest {
   @Test
   void anUpgradeMayAddAColumnButNotChangeOne() throws IOException {
     write("", new RowSchema(List.of(ID), List.of()), List.of(List.of(1L)));
-    write("", new RowSchema(List.of(column("size", TypeName.INT), ID), List.of()), List.of(List.of(7, 2L)));
+    write(
+        "",
+        new RowSchema(List.of(column("size", TypeName.INT), ID), List.of()),
+        List.of(List.of(7, 2L)));
 
     assertThat(idsWhere(Expressions.isNull("size"))).containsExactly(1L);
     assertThat(idsWhere(Expressions.equal("size", 7))).containsExactly(2L);
-    assertThatThrownBy(() -> write("", new RowSchema(List.of(ID, column("size", TypeName.LONG)), List.of()), List.of()))
+    assertThatThrownBy(() ->
+            write(
+                "",
+                new RowSchema(List.of(ID, column("size", TypeName.LONG)), List.of()),
+                List.of()))
         .hasMessage("'size' is int in the table, which can't hold the rows' long");
   }
 
@@ -107,7 +120,8 @@ class IcebergTableTest {
   void upsertsThatCouldChangePartitionAreRefused() {
     var schema = new RowSchema(List.of(ID, column("size", TypeName.INT)), List.of("id"));
 
-    assertThatThrownBy(() -> write("&partition-by=size", schema, List.of())).hasMessageContaining("must be in the key");
+    assertThatThrownBy(() -> write("&partition-by=size", schema, List.of()))
+        .hasMessageContaining("must be in the key");
   }
 
   private static Field column(String name, TypeName type) {
@@ -129,11 +143,18 @@ class IcebergTableTest {
   private void write(String options, RowSchema schema, List<List<Object>> rows) throws IOException {
     try (Sink sink = connectors.sink("out", url + options)) {
       sink.check(schema);
-      sink.publish(new Sink.Output("p", ++epoch, Instant.EPOCH, List.of(new Given("part", 0, rows.size(), schema, rows))));
+      sink.publish(
+          new Sink.Output(
+              "p",
+              ++epoch,
+              Instant.EPOCH,
+              List.of(new Given("part", 0, rows.size(), schema, rows))));
     }
   }
 
-  private record Given(String name, int task, long records, RowSchema schema, List<List<Object>> rows) implements Sink.Part {
+  private record Given(
+      String name, int task, long records, RowSchema schema, List<List<Object>> rows)
+      implements Sink.Part {
     @Override
     public void readInto(Sink.Receiver receiver) {
       throw new AssertionError();
@@ -142,7 +163,12 @@ class IcebergTableTest {
     @Override
     public void readRows(TableRow.Receiver receiver) throws IOException {
       for (List<Object> row : rows) {
-        receiver.accept(new TableRow(schema.key().isEmpty() ? TableRow.Change.INSERT : TableRow.Change.UPSERT, "id", row.getFirst().toString(), row));
+        receiver.accept(
+            new TableRow(
+                schema.key().isEmpty() ? TableRow.Change.INSERT : TableRow.Change.UPSERT,
+                "id",
+                row.getFirst().toString(),
+                row));
       }
     }
   }
