@@ -31,8 +31,9 @@ The simulation runs two releases as the levels 4 and 4 to 5. A node that was bot
 | Run | Longest pause: forward, back, forward, raise |
 |---|---|
 | Beside a Maven build on the same cores | 1.78 s, **3.18 s**, 2.71 s, 2.21 s |
+| Beside a second cluster, on a machine of 32 cores with a load of 60 | **3.30 s, 3.10 s, 3.57 s, 3.35 s** |
 
-The three longest pauses of the first run were not drains. They were the moves back onto a node that had just started, whose first attempt runs cold code.
+Both runs miss the bound of 3 s, and none has been made on a quiet machine. The longest pauses were not drains. They were the moves back onto a node that had just started, where the first barrier took about 2 s to commit. A profile of such a start had no hot spot: the time went on cold code throughout, and on collections of 90 to 280 ms.
 
 ## Left to try
 

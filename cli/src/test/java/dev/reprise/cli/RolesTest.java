@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.reprise.cli.tally.Tally;
 import dev.reprise.client.ClusterClient;
@@ -44,6 +45,8 @@ import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -177,6 +180,27 @@ class RolesTest {
       try (var again = new ClusterStore("reprise://" + node.member(), holder.token)) {
         assertThatThrownBy(() -> again.list("cluster/terms/", "")).hasMessageContaining("revoked");
       }
+    }
+  }
+
+  @Test
+  void aNodeThatIsPausedHoldsNoCommandUp() throws Exception {
+    String token = new Keyring(store).create("hurried", List.of(RoleGrant.parse("status"))).text();
+    try (var paused = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      String url =
+          "reprise://"
+              + (node.member().host() + ":" + paused.getLocalPort() + ",").repeat(7)
+              + node.member();
+      // Waiting out each handshake would take an hour.
+      assertTimeoutPreemptively(
+          Duration.ofMinutes(3),
+          () -> {
+            for (int i = 0; i < 50; i++) {
+              try (var remote = new ClusterStore(url, token)) {
+                assertThat(Term.current(remote)).isPresent();
+              }
+            }
+          });
     }
   }
 

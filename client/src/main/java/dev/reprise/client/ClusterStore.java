@@ -23,6 +23,9 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterStore implements Store {
   public static final String TOKEN_VARIABLE = "REPRISE_TOKEN";
 
+  private static final int CALLED_AT_ONCE = 8;
   private static final String SCHEME = "reprise";
   private static final Pattern ADDRESS = Pattern.compile("([^/@?]+):([1-9]\\d{0,4})/?");
 
@@ -55,7 +59,7 @@ public final class ClusterStore implements Store {
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final Credential token;
   private final NodeCalls calls;
-  private volatile @Nullable Member lastToAnswer;
+  private volatile @Nullable Member chosen;
 
   public ClusterStore(String url, String token) {
     this.url = url;
@@ -151,39 +155,56 @@ public final class ClusterStore implements Store {
     calls.close();
   }
 
-  /** Any call may be repeated, so it goes to one node after another. */
+  /** Any call may be repeated, so if its node is lost, another is asked. */
   private byte[] call(StoreCall call, ByteBuffer... content) throws IOException {
     byte[] query = call.query(content);
-    Member known = lastToAnswer;
-    byte[] result = known == null ? null : ask(known, call, query, new ArrayList<>());
-    if (result != null) {
-      return result;
-    }
-    List<String> failures = new ArrayList<>();
-    for (Member node : nodes(failures)) {
-      result = ask(node, call, query, failures);
-      if (result != null) {
-        return result;
+    Member known = chosen;
+    try {
+      if (known != null) {
+        return ask(known, call, query);
       }
+    } catch (FileSystemException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      chosen = null;
     }
-    throw new IOException("no node answered: " + String.join("; ", failures));
+    Member next = firstToAnswer();
+    chosen = next;
+    return ask(next, call, query);
   }
 
-  /** Null if another node should be tried. */
-  private byte @Nullable [] ask(Member node, StoreCall call, byte[] query, List<String> failures)
-      throws IOException {
+  private byte[] ask(Member node, StoreCall call, byte[] query) throws IOException {
     try (InputStream reply = calls.query(node, query)) {
-      boolean found = reply.read() == StoreCall.FOUND;
-      lastToAnswer = node;
-      if (!found) {
+      if (reply.read() != StoreCall.FOUND) {
         throw new NoSuchFileException(call.name());
       }
       return reply.readAllBytes();
-    } catch (FileSystemException | InterruptedIOException e) {
-      throw e;
-    } catch (IOException e) {
-      failures.add(String.valueOf(e.getMessage()));
-      return null;
+    }
+  }
+
+  /** Calls several nodes at once, so that one which is paused or cut off costs no time. */
+  private Member firstToAnswer() throws IOException {
+    var probe = new StoreCall(Method.LIST, "cluster/terms/");
+    List<String> failures = new ArrayList<>();
+    List<Callable<Member>> tries =
+        nodes(failures).stream()
+            .limit(CALLED_AT_ONCE)
+            .<Callable<Member>>map(node ->
+                () -> {
+                  ask(node, probe, probe.query());
+                  return node;
+                })
+            .toList();
+    if (tries.isEmpty()) {
+      throw new IOException(String.join("; ", failures));
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      return threads.invokeAny(tries);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while calling the nodes");
     }
   }
 

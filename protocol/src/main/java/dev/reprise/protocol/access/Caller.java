@@ -1,6 +1,7 @@
 package dev.reprise.protocol.access;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Who is asking. {@link #may} is the one rule by which commands, pages and metrics are allowed. */
@@ -25,12 +26,12 @@ public record Caller(String name, List<RoleGrant> grants, boolean holdsSecret) {
     String pipeline = need.pipeline();
     String over =
         pipeline == null ? "" : " over " + (pipeline.isEmpty() ? "every pipeline" : pipeline);
-    String needed =
+    String roles =
         Stream.of(AccessRole.values())
             .filter(it -> it.has(need.right()))
-            .findFirst()
-            .map(it -> "the role " + it.word() + over)
-            .orElse("the cluster's secret");
+            .map(AccessRole::word)
+            .collect(Collectors.joining(" or "));
+    String needed = roles.isEmpty() ? "the cluster's secret" : "the role " + roles + over;
     return "the token of %s, with the roles %s, may not %s: that needs %s"
         .formatted(name, grants, need.action(), needed);
   }
