@@ -53,6 +53,8 @@ Heirs' fetching took 2.5 of 79 processor seconds in the steady state, or 3%. Tha
 
 ## Left to try
 
+[Compiled code across attempts](compiled-code.md) takes up the first four.
+
 1. **Compiled code is now the stall.** After any switch, the first second runs at a fifth of the load or less, and a new process is worse. Keep the generated codecs and loops across attempts, by giving them a loader
    with no static state. Or load the next attempt's classes while its nodes warm, and run a capture through them, which needs their static initializers' readings to be recorded for that attempt.
 2. Write the last commit and `AttemptStarted` as one change, and deploy while the old attempt runs. That is about 0.3 s on S3.
@@ -66,4 +68,4 @@ Heirs' fetching took 2.5 of 79 processor seconds in the steady state, or 3%. Tha
 
 `faults/run --rounds 3` ran 48 faults at `496ed0fd`, on nine cores that the whole test suite was also using. Two rounds kept every promise, and 2,332 captures replayed identically. The third was cut short at its third fault:
 `upgrade` took 33 s, and refused since no listed capture had a record of an operator. That round keeps captures for 20 s, so they had probably expired between the command's reading of the manifest and its trial.
-Reading the manifest again when its captures have gone would mend that. Why the command is so slow on starved cores is not known.
+It now reads the manifest again when its captures have gone. Why the command is so slow on starved cores is not known.
