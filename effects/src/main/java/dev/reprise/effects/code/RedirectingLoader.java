@@ -39,7 +39,10 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
           "dev.reprise.types.MapInKeyOrder$Mapping");
 
   private final Compartment compartment = new Compartment();
+
+  @SuppressWarnings("this-escape") // It reads nothing until classes have been loaded.
   private final ReuseCheck reuse = new ReuseCheck(this);
+
   private volatile boolean confined;
 
   /** If {@code confined}, the classes can change nothing outside the process. */
