@@ -67,3 +67,5 @@ Two things are not explained. One kill handled almost nothing for two seconds, i
 4. Have the leader's heir follow the manifest. Parsing it with cold code takes about 0.3 s, and its first sweep competes with catching up.
 5. Keep a survivor's table across a rollback. Busy keys are all dirty by then, so it needs the last commit's pages to be kept as well.
 6. A rehearsal uses neither the network nor the real state, so those paths are still cold on a new node.
+7. A failure's next attempt leaves out a node that has just become fit to join, and another attempt takes it in half a second later. With small state, one attempt should do both.
+8. `upgrade` tries each operator on captures for up to 15 s, one after another, so it took 33 s on a busy pipeline. Output does not pause meanwhile. Try them side by side.
