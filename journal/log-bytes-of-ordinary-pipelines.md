@@ -85,4 +85,4 @@ The time to fetch was not measured again. Filters, marks and anchors are as they
 3. **Leave out fields that nothing reads,** which are 23 bytes of topn's edge.
 4. **A source's record by reference to its own output.** Where a record crosses an edge unchanged, its consumer's log has it, and a source's replay reads that log anyway. A bit and a digest of the read would replace
    34 bytes and all of the packing above. It conflicts with the third item, and `try` and `repair` would need the consumers' logs too.
-5. **Make the trace and the filters by replay.** It is still [the only design](recording-cost-in-parts.md#designs) that takes parcel-eta well under 10%, and its price in fetches is as that entry says.
+5. **Make the trace and the filters by replay.** It has since been [built and measured](trace-by-replay.md).
