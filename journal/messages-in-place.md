@@ -8,28 +8,28 @@ Reprise did 1.5 times Flink's events for each CPU-second, against a target of 3.
 ## The whole process
 
 Each column is one profile of a node on two cores, with 6M events, a directory as the store, and every operator recorded. Figures are CPU ns an event, before the changes below, but parcel-eta's are from after them.
-The machine was heavily loaded, and the nodes had no cache of classes. The last three rows are mostly paid once, so they shrink in a longer run.
+The machine was heavily loaded, and most of all for parcel-eta, so compare shares and not columns. The nodes had no cache of classes. The last three rows are mostly paid once, so they shrink in a longer run.
 
 | Thread and stage | enrich | visits | join | parcel-eta | Roofline for enrich |
 |---|--:|--:|--:|--:|--:|
-| Tasks: reading | 371 | 388 | 308 | @read@ | 23 |
-| Tasks: parsing, and a source's steps | 369 | 185 | 333 | @parse+chain@ | 9 |
-| Tasks: writing and reading rows | 357 | 505 | 342 | @rows@ | 13 |
-| Tasks: packing and unpacking them | 366 | 542 | 267 | @pack@ | 13 |
-| Tasks: exchange and scheduling | 256 | 347 | 285 | @exchange@ | 3 |
-| Tasks: keyed functions, state and timers | 812 | 1,389 | 1,691 | @keyed@ | 30 |
-| Tasks: printing and staging | 268 | 26 | 67 | @print+stage@ | 20 |
-| Tasks: packing a source's records for its log | 271 | 231 | 388 | @rec-pack@ | 9 |
-| Tasks: the trace, hashes and filters | 105 | 191 | 214 | @rec-trace@ | 5 |
-| Tasks: copying into the log, and marks | 85 | 94 | 79 | @rec-copy@ | 8 |
-| Publishing | 537 | 87 | 317 | @publish@ | 29 |
-| Uploads | 102 | 84 | 69 | @upload@ | 16 |
-| Flushes of state | 69 | 209 | 254 | @flush@ | |
-| The collector | 234 | 231 | 166 | @gc@ | |
-| The compilers | 2,088 | 2,075 | 2,728 | @compilers@ | |
-| Starting tasks, and generating their code | 386 | 234 | 675 | @task start@ | |
-| Starting the node, the control plane and Kafka's admin client | 643 | 544 | 622 | @other threads@ | |
-| **All** | 7,318 | 7,363 | 8,806 | @all@ | |
+| Tasks: reading | 371 | 388 | 308 | 236 | 23 |
+| Tasks: parsing, and a source's steps | 369 | 185 | 333 | 151 | 9 |
+| Tasks: writing and reading rows | 357 | 505 | 342 | 236 | 13 |
+| Tasks: packing and unpacking them | 366 | 542 | 267 | 181 | 13 |
+| Tasks: exchange and scheduling | 256 | 347 | 285 | 390 | 3 |
+| Tasks: keyed functions, state and timers | 812 | 1,389 | 1,691 | 1,070 | 30 |
+| Tasks: printing and staging | 268 | 26 | 67 | 171 | 20 |
+| Tasks: packing a source's records for its log | 271 | 231 | 388 | 37 | 9 |
+| Tasks: the trace, hashes and filters | 105 | 191 | 214 | 217 | 5 |
+| Tasks: copying into the log, and marks | 85 | 94 | 79 | 110 | 8 |
+| Publishing | 537 | 87 | 317 | 66 | 29 |
+| Uploads | 102 | 84 | 69 | 87 | 16 |
+| Flushes of state | 69 | 209 | 254 | 88 | |
+| The collector | 234 | 231 | 166 | 178 | |
+| The compilers | 2,088 | 2,075 | 2,728 | 2,435 | |
+| Starting tasks, and generating their code | 386 | 234 | 675 | 322 | |
+| Starting the node, the control plane and Kafka's admin client | 643 | 544 | 622 | 823 | |
+| **All** | 7,318 | 7,363 | 8,806 | 6,797 | |
 
 The rooflines count copies at 0.05 ns a byte, checksums at 0.022, and two overlapping cache misses for an access to state. Most stages are 10 to 40 times theirs, since their time goes by the field and not by the byte.
 No stage of input or output is over 8% of a run.
@@ -40,7 +40,7 @@ Each row is the time in the frames that the change touches, before and after, in
 
 | Change | enrich | join |
 |---|---|---|
-| Kafka's records are read where they lie, or in a window on a compressed batch | 199 to 125 | 198 to about 110 |
+| Kafka's records are read where they lie, or in a window on a compressed batch | 199 to 125 | 198 to 103 |
 | A sink takes staged records as buffers, with no `Message` or id string. This leaves out the requests. | 229 to 131 | |
 | Each conversion to or from a stand-in is a constant in a hidden class, and so compiles into one method | 161 to 81 | |
 
@@ -62,7 +62,7 @@ The first round of the old build ran out of time, and the host was short of core
 | topn | 9,039 | 10,190 | 7,921 | 8,328 | 7,744 |
 
 By the last three columns, the four with Kafka gain 4 to 14%. But parcel-eta, which should gain almost nothing, shows 5%, so only the join's gain is clear of the noise.
-These runs checked the output of the two with files. That of enrich and the join was checked in other runs.
+These runs checked the output of the two with files. That of the four with Kafka was checked in other, smaller runs.
 
 ## What failed
 

@@ -19,8 +19,8 @@ Twelve nodes ran at once, and in the first round the host was short of cores.
 | topn | 10, 2, 3% | 14, 9, -9% |
 
 **So the target is missed,** clearly by visits, and by the median of one measure or the other by all but topn. The nodes with Kafka were not busy throughout, and enrich's least, so the CPU is the better guide.
-These short runs also spend a third of their time warming up, which makes the shares smaller. [Profiles](messages-in-place.md#the-whole-process) give 10 to 16% of the rest. The trace, hashes and filters are a quarter to a third of that,
-and packing a source's records is more.
+These short runs also spend a third of their time warming up, which makes the shares smaller. [Profiles](messages-in-place.md#the-whole-process) give 10 to 16% of the rest. With Kafka, the trace, hashes and filters are a quarter to a third of that,
+and packing a source's records is more. On parcel-eta they are half.
 
 ## The design
 
@@ -40,7 +40,7 @@ With `-Dreprise.logs=lines` a node still writes the filters of output lines, and
 | `lines` | 3,095 | 10,555 | 6,294 | 6,200 | 5,756 | 7,734 |
 | Full logs | 2,944 | 9,312 | 6,499 | 5,906 | 5,536 | 7,744 |
 
-Of the other two rounds of `lines`, one ran out of time. The other met a busy host, and took from 3% less to 10% more than the full logs in the round before it. So no gain in CPU showed. The profiles bound it at 1.5 to 2.6% of such a run on the three with Kafka that we profiled, which is within the noise.
+Of the other two rounds of `lines`, one ran out of time. The other met a busy host, and took from 3% less to 10% more than the full logs in the round before it. So no gain in CPU showed. The profiles bound it at about 1.5 to 3% of such a run, which is within the noise.
 
 `bench/fetch --epoch 10s --samples 1` timed a wrong line's way to a verified replay, over 100 Mbit/s. It had 6M scans, four tasks an operator, and three cores of a heavily loaded machine. Each epoch was saturated.
 
