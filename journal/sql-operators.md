@@ -50,12 +50,21 @@ The command was `sql/oracle/run time ENGINE CHECKOUT 1500000 QUERIES`.
 
 The geometric mean of the ratios is 1.4, against a gate of 3. The profile is flat. Top-N and `GROUP BY` had 8% of all samples each, seeks in maps 7%, and parsing timestamps 5%.
 
-## Left to try, in order
+[The speed of SQL](sql-speed.md) goes on from here.
 
-1. Coalesce updates within a batch. `GroupAggregate` gives two changes for each row, and Flink's mini-batch gives two for each key. It needs a `process` that gets all of a key's records in one cause.
-2. Combine before the shuffle, for aggregators that are `Merging`.
-3. Replace boxed nullable numbers by a mask, in rows and in `MIN` and `MAX`.
-4. Keep an updating or outer join's rows under a stable hash and not as map keys. That lifts the limit of 64 KiB, and makes seeks shorter.
-5. Give `NOT IN` an anti join of its own, in place of a join with two counts.
-6. Let the engine's windows take a time from a function, so that zoned, delayed and updating hops share panes too.
-7. Expire state, with a group's totals and maps going together. Add `CURRENT_WATERMARK`, `COLLECT`, `JSON_QUERY`, `JSON_OBJECT`, and lookups in databases.
+## Long values, deep matches and expiry
+
+A key of state has at most 64 KiB. Keeping every joined row under a hash would have cost all rows a second map, so only a long row goes by its SHA-256. A long text under `MIN` is sorted by its first 4,000 bytes, and those that tie are compared whole.
+
+RE2/J would not overflow the stack, but it lacks Java's lookarounds and back-references. So a match that overflows is made again on a thread with a deep stack.
+
+The engine's `expireAfter` goes by event time and by entry, so it would part a count from its distinct values. `StateTtl` uses one clock timer for each key instead, which is recorded. Its deadline is rounded up by at most a second, so a busy key seldom moves it.
+
+Kafka's partition is not in a source's log. Adding it to `Message` would have changed that record and the log's format, so the input adds a header when a script asks for one.
+
+## Left to try
+
+1. Give `NOT IN` an anti join of its own, in place of a join with two counts.
+2. Let the engine's windows take a time from a function, so that zoned, delayed and updating hops share panes too.
+3. Add `COLLECT`, `JSON_QUERY` and `JSON_OBJECT`.
+4. Let a stateless step read its task's watermark, so that `CURRENT_WATERMARK` need not run on one task.

@@ -53,25 +53,30 @@ On three cores of a loaded machine, a small query took 2.6 s from the command to
 
 ## The Flink SQL cookbook
 
-The SQL of each of the 35 pages of `ververica/flink-sql-cookbook` was run as one script in the test kit, with 50 rows of `datagen` in place of its `faker` connector. Answers were not compared with Flink's. Of the pages, 23 run.
+The SQL of each of the 35 pages of `ververica/flink-sql-cookbook` was run as one script in the test kit, with 50 rows of `datagen` in place of its `faker` connector. Answers were not compared with Flink's. Of the pages, 25 run. Those that read Kafka or files were given no rows.
 
-| Pages | Why the other 12 don't |
+| Pages | Why the other 10 don't |
 |---|---|
-| 5 | They need `MATCH_RECOGNIZE`, `PARTITIONED BY`, `CURRENT_WATERMARK`, a lateral subquery with `LIMIT`, or Python. |
-| 2 | They need the connector `postgres-cdc` or `jdbc`. |
+| 2 | They need `MATCH_RECOGNIZE` or Python. |
+| 1 | It has a database's password in its text, which must be a secret here. |
+| 1 | Its `PRIMARY KEY` lacks `NOT ENFORCED`. |
 | 1 | It joins as of the right table's processing time. |
 | 1 | It reads Kafka from a group's offsets, and names no group. |
-| 3 | They are not valid as one script: a table is created twice, a query has a stray semicolon, and one names a table that is never created. |
+| 4 | They are not valid as one script: a table is created twice, a query has a stray semicolon, and two name a table that has not been created. |
+
+## Odd spellings
+
+A JSON `BOOLEAN` read `1` as TRUE, because the engine's parser is lenient in its own way, and the mender saw only what that refused. A flag on the reader would have had to reach four places that make decoders.
+So the rule is an annotation on the generated record, `PlainJson`, which every decoder finds by itself. The oracle now reads about 125 spellings as each of 25 types. That and Flink's source showed further differences: fractions in
+small integers, Base64's padding, spaces around times and decimals, days past a month's end, and fractions within nested text, which Flink spells anew. With `ignore-parse-errors`, Flink drops a row after some bad Base64, and Reprise keeps it with a NULL.
 
 ## Left to try
 
-- Null masks with primitives, in place of boxes. The prototype gained a quarter on Nexmark's q5 without nullable columns.
-- Timestamps in the skeleton parser. They are read as strings. Remembering the last one and its hour took their share of the samples in a profile of Nexmark's q1 from about a fifth to an eighth. The process's CPU for 24 million events, old and new in turn on a loaded machine, was 22.1 and 19.5 s, 20.4 and 20.8 s, and 24.6 and 17.3 s.
 - A kind of JSON hole that takes any value as text. A table with a STRING column over nested JSON now sends every line through exceptions and the mender. A million such lines first took 55 s of CPU, against under 1 s for tidy ones. The printer has since been rewritten without streams.
-- `PARTITIONED BY` needs the folder sink to take a subfolder for each record, and a watermark for `_SUCCESS` files.
-- `Message` lacks Kafka's partition and offset, and the registry's schemas reach the decoder only for values.
-- `table.exec.state.ttl`, by the recorded clock, with all of a key's state expiring together.
+- `sink.partition-commit.policy.kind`, which Nexmark's q10 sets. `_SUCCESS` files need the sink to be told each epoch's watermark.
+- The registry's schemas reach the decoder only for values.
+- The hint `STATE_TTL`. It would travel in `StepOrigin`, and `RegularJoin` would take a `StateTtl` for each side.
+- CSV's other quotes, escapes, comments and nested columns, and a JSON array as many rows.
 - Aggregates that are removed or reordered could keep their state, if each total were named by its own digest.
 - A user's accumulator is decoded and encoded as JSON for each row. A generated copy would be quicker.
 - Columns are pruned before steps are shared, so a view with a join runs once for each set of columns that is read from it. Pruning a shared step to the union would save that state, but an edit to one INSERT could then refuse the state of another.
-- A lookup in a database needs a connector that can be asked, such as JDBC.
