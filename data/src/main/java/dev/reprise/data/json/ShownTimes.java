@@ -33,8 +33,9 @@ final class ShownTimes {
           case TIMESTAMP -> text + "Z";
           case TIMESTAMP_LTZ -> text;
         };
-    return unit(kind)
-        .between(Instant.EPOCH, Instant.parse(instant.replace(' ', 'T')).truncatedTo(unit(kind)));
+    return Duration.between(
+            Instant.EPOCH, Instant.parse(instant.replace(' ', 'T')).truncatedTo(unit(kind)))
+        .dividedBy(unit(kind).getDuration());
   }
 
   private static ChronoUnit unit(ShownAs.Time kind) {
