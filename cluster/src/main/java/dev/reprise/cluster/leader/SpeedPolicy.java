@@ -68,6 +68,7 @@ final class SpeedPolicy {
   private long restUntil;
   private int shifts;
   private double eventsAtLastShift;
+  private List<Member> nodesAtLastShift = List.of();
   private @Nullable Shift shift;
 
   /** The cores of average speed that a node is worth, as of the last shift. */
@@ -90,10 +91,17 @@ final class SpeedPolicy {
     if (shift != null || work == null || now < warmAt) {
       return;
     }
+    if (!work.seating().nodes().equals(nodesAtLastShift)) {
+      // A node has come or gone, so earlier moves say nothing of these shares.
+      shifts = 0;
+      restUntil = now;
+      eventsAtLastShift = 0;
+    }
     Shift better = hasLongBeenLimited(work, now) && now >= restUntil ? better(work) : null;
     if (better != null) {
       shift = better;
       eventsAtLastShift = work.events();
+      nodesAtLastShift = work.seating().nodes();
       shifts = now - restUntil > LONGEST_REST_MILLIS ? 0 : shifts;
       restUntil = now + Context.backOff(FIRST_REST_MILLIS, shifts++, LONGEST_REST_MILLIS);
       double[] measured = work.speeds();

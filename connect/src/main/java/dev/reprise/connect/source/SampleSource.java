@@ -14,6 +14,7 @@ import java.util.List;
 public final class SampleSource implements Source {
   private static final long NANOS_A_READ = 2_000_000;
 
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Read(byte[] context, ByteWriter content) {}
 
   private final List<Read> reads;
