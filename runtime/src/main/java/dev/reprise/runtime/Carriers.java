@@ -132,6 +132,7 @@ final class Carriers {
    * <p>This must neither take a shared lock nor load a class. A task that is loading a class keeps
    * its carrier, and may be waiting for a lock that is promised to a task with none.
    */
+  @SuppressWarnings("ModifyCollectionInEnhancedForLoop") // The list is copied on each write.
   private static void relieve() {
     long now = System.nanoTime();
     int free = 0;
