@@ -26,8 +26,9 @@ The slot is made by the first attempt, and not at submit, where a refusal would 
 A model that tested the connector got wrong rows, with no error, after a table was swapped, rewritten by `ALTER TYPE … USING`, or had a column renamed or a partition truncated. So the cursor now has the table's id, file and columns,
 which are compared with the catalog twice a second and with each description in the log. Partitioned tables are refused, since nothing says which rows an attached partition brought.
 
-It also asked what happens if a server is put back from a copy, with its slot, and then writes past the cursor. A comparison of positions can't see that. So unless the slot has confirmed the last transaction that was read,
-the stream starts at it, and it must have the same place and time. A copy from before the first change can still pass unnoticed.
+It also asked what happens if a server is put back from a copy, with its slot, and then writes past the cursor. A comparison of positions can't see that. So the stream starts where the slot is. If that is before the last transaction that was read,
+it must come again with the same place and time, and no other may change the table between it and the cursor. The tests stage both with altered cursors, and not with a real copy.
+The first version still started at the cursor, and so would have refused a sound server. Its tests passed only because their cursors were inside transactions.
 
 ## Not done
 

@@ -45,7 +45,10 @@ final class ChangeLog {
   /** Whether the stream has yet to show the last transaction that was read. */
   private boolean unproven;
 
-  /** Whether this is that transaction, and all of it was read. */
+  /** The stream starts where the slot is, and agrees with what was read up to here. */
+  private long compared;
+
+  /** Whether this transaction is from before the position. */
   private boolean repeated;
 
   private long changes;
@@ -106,7 +109,7 @@ final class ChangeLog {
   }
 
   private void confirm() throws SQLException {
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(unproven ? 0 : committed.get()));
+    stream.setFlushedLSN(LogSequenceNumber.valueOf(Math.min(compared, committed.get())));
     stream.forceUpdateStatus();
   }
 
@@ -152,7 +155,11 @@ final class ChangeLog {
         }
       }
       case 'I', 'U', 'D' -> {
-        if (isOurs(message) && !repeated && ++changes > position.skip()) {
+        if (!isOurs(message)) {
+          return;
+        } else if (repeated && commit.lsn() > position.last().lsn()) {
+          throw new IllegalArgumentException(ReplicationSlot.LOST_CHANGES);
+        } else if (!repeated && ++changes > position.skip()) {
           readChange(kind, message);
         }
       }
@@ -173,6 +180,7 @@ final class ChangeLog {
 
   private void moveTo(long lsn) throws SQLException, InterruptedException {
     refuseIfUnprovenAt(lsn);
+    compared = inTransaction ? compared : Math.max(compared, lsn);
     if (!inTransaction && position.skip() == 0 && lsn > position.lsn()) {
       add(new byte[0], position.at(lsn));
     }

@@ -193,7 +193,7 @@ final class ChangeSource implements Source {
               .replicationStream()
               .logical()
               .withSlotName(slot.name())
-              .withStartPosition(LogSequenceNumber.valueOf(queue.end().lsn()))
+              .withStartPosition(LogSequenceNumber.INVALID_LSN) // The slot's own.
               .withSlotOption("proto_version", 1)
               .withSlotOption("publication_names", slot.publication())
               .withAutomaticFlush(false)

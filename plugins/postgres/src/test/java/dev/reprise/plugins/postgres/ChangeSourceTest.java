@@ -326,6 +326,28 @@ class ChangeSourceTest {
   }
 
   @Test
+  void aReaderGoesOnFromBetweenTransactionsThatTheSlotHasNotConfirmed() throws Exception {
+    followOneRow();
+    sql("UPDATE # SET v = 2; UPDATE # SET v = 3");
+    while (changes.size() < 3 || ChangePosition.of(reader.cursor()).skip() > 0) {
+      read(10);
+    }
+    open(reader.cursor());
+    sql("UPDATE # SET v = 4");
+    readUpTo(4);
+    assertThat(changes).extracting(it -> it.at("/after/v").asInt()).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void aDatabaseThatHasAChangeWhereNoneWasReadIsRefused() throws Exception {
+    followOneRow();
+    var read = ChangePosition.of(reader.cursor());
+    String end = sql("UPDATE # SET v = 2; SELECT pg_current_wal_flush_lsn() - '0/0'").getFirst();
+    open(read.at(Long.parseLong(end)).cursor());
+    assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("has lost changes");
+  }
+
+  @Test
   void aTruncationStopsTheInput() throws Exception {
     sql(
         "CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO #"
