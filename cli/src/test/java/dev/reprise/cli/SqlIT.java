@@ -64,6 +64,28 @@ class SqlIT {
         .contains("line 2, column 2", "\n   nope\n   ^");
   }
 
+  /** The reader rests for longer than a publisher may take before its delay is reported. */
+  @Test
+  void aSlowReaderGetsEveryRow() throws Exception {
+    Process sql =
+        shell
+            .command(
+                "sql",
+                "-e",
+                "CREATE TABLE t (n INT) WITH ('connector' = 'datagen', 'number-of-rows' = '30000');"
+                    + " SELECT n FROM t")
+            .redirectError(dir.resolve("errors").toFile())
+            .start();
+    try (var rows = sql.inputReader()) {
+      assertThat(rows.readLine()).startsWith("+I[");
+      Thread.sleep(8_000);
+      assertThat(rows.lines().count()).isEqualTo(29_999);
+      assertThat(sql.waitFor()).isZero();
+    } finally {
+      sql.destroyForcibly();
+    }
+  }
+
   @Test
   void aWrongRowBecomesATest() throws Exception {
     shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);

@@ -85,7 +85,8 @@ class TerminalTest {
                     Map.of(),
                     1,
                     List.of())
-                .withFile(new CodeFile(FORGERY, "")));
+                .withFile(new CodeFile(FORGERY, "")),
+            false);
     assertHarmless(new FormatOption().of(status));
     assertHarmless(logOf(() -> Terminal.note(WaitCommand.problem(status))));
   }

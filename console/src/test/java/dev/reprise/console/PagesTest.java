@@ -91,7 +91,8 @@ class PagesTest {
             problem,
             crash,
             null,
-            history.version().submission());
+            history.version().submission(),
+            false);
     var html = new ByteArrayOutputStream();
     PipelinePage page = PipelinePage.of(store, status, trend, upToEpoch);
     Pages.send(_ -> html, 200, "pipeline", new Pages.Frame("p", "p", true), page);

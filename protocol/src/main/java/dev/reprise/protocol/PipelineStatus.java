@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param capacity null unless it is running
  * @param setbacks the last few
  * @param problem what is holding the pipeline up
+ * @param delayed whether that problem is only that something is taking long, and not a failure
  * @param crash the last failure of a task
  * @param freshness null once it has stopped or ended
  * @param submission its code, addresses and settings; null if it is broken
@@ -67,7 +68,8 @@ public record PipelineStatus(
     @Nullable String problem,
     @Nullable Crash crash,
     @Nullable OutputFreshness freshness,
-    @Nullable Submission submission) {
+    @Nullable Submission submission,
+    boolean delayed) {
 
   public static PipelineStatus broken(String name, String leader, String why) {
     return new PipelineStatus(
@@ -99,7 +101,8 @@ public record PipelineStatus(
         why,
         null,
         null,
-        null);
+        null,
+        false);
   }
 
   /**

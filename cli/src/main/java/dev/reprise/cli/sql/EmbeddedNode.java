@@ -14,15 +14,23 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster of one node within this process. Its store is a temporary folder, and it records
  * nothing.
  */
 final class EmbeddedNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedNode.class);
+
+  /** A job that is held up for this long says why, and goes on waiting. */
+  private static final Duration QUIET_DELAY = Duration.ofMinutes(1);
+
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
 
   private final Path dir = Files.createTempDirectory("reprise-sql-");
@@ -65,8 +73,9 @@ final class EmbeddedNode implements AutoCloseable {
     cancelled = false;
     try (var client = ClusterClient.connect(store)) {
       PipelineStatus status = client.submit(job);
+      Instant quietUntil = Instant.now().plus(QUIET_DELAY);
       while (status.state() != PipelineStatus.State.FINISHED) {
-        if (cancelled || status.problem() != null) {
+        if (cancelled || (status.problem() != null && !status.delayed())) {
           Crash crash = client.cancel(name).crash();
           // A reader such as head closes the pipe once it has seen enough.
           if (cancelled || String.valueOf(status.problem()).endsWith("IOException: Broken pipe")) {
@@ -74,6 +83,12 @@ final class EmbeddedNode implements AutoCloseable {
           }
           throw new IOException(
               status.problem() + (crash == null ? "" : "\n  on " + crash.event()));
+        }
+        if (status.delayed() && Instant.now().isAfter(quietUntil)) {
+          LOG.error("The job is held up: {}", status.problem());
+        }
+        if (!status.delayed() || Instant.now().isAfter(quietUntil)) {
+          quietUntil = Instant.now().plus(QUIET_DELAY);
         }
         Thread.sleep(LOOK_EVERY);
         status = client.status(name);

@@ -26,7 +26,6 @@ import dev.reprise.store.manifest.ManifestWriter;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -579,21 +578,22 @@ public final class Leader {
     } else {
       state = PipelineStatus.State.STARTING;
     }
-    String problem =
+    Problem problem =
         Stream.of(
-                writer.problem(),
-                now.ended() && !closing ? null : guard.problem(now),
-                publisher.problem(),
-                writer.delay(),
-                publisher.delay(),
-                cursors.problem(),
-                now.ended() || !context.storeFull() ? null : "the store is full",
-                now.ended() ? null : restarts.failure(),
-                attempt == null ? null : attempt.delay(),
-                housekeeper.problem())
-            .filter(Objects::nonNull)
+                new Problem(writer.problem(), false),
+                new Problem(now.ended() && !closing ? null : guard.problem(now), false),
+                new Problem(publisher.problem(), false),
+                new Problem(writer.delay(), true),
+                new Problem(publisher.delay(), true),
+                new Problem(cursors.problem(), !cursors.stuck()),
+                new Problem(
+                    now.ended() || !context.storeFull() ? null : "the store is full", false),
+                new Problem(now.ended() ? null : restarts.failure(), false),
+                new Problem(attempt == null ? null : attempt.delay(), true),
+                new Problem(housekeeper.problem(), false))
+            .filter(it -> it.text != null)
             .findFirst()
-            .orElse(null);
+            .orElse(new Problem(null, false));
     List<OperatorGauge> gauges = attempt == null ? List.of() : attempt.gauges();
     return new PipelineStatus(
         pipeline,
@@ -628,11 +628,14 @@ public final class Leader {
         backlog.status(now),
         state == PipelineStatus.State.RUNNING ? movePolicy.capacity(now) : null,
         now.setbacks().latest(SETBACKS_IN_STATUS),
-        problem,
+        problem.text,
         now.crashes().isEmpty() ? null : now.crashes().getLast(),
         (now.ended() || now.stopped()) && !closing
             ? null
             : age.status(now, publisher, backlog.status(now)),
-        now.version().submission());
+        now.version().submission(),
+        problem.delay);
   }
+
+  private record Problem(@Nullable String text, boolean delay) {}
 }
