@@ -71,7 +71,7 @@ So those grow linearly. The 9.3 s is probably a second attempt that chose anothe
 
 ## Left to try, in order
 
-1. **Requests for each node.** A task costs about ten requests an epoch, seven of them for its output file. Give each node one part for each output, with a range for each task.
+1. **Requests for each node.** A task costs about ten requests an epoch, seven of them for its output file. Give each node one part for each output, with a range for each task. [That has since been built](packs.md).
 2. **Full batches.** At 1,024 a batch has one record. A node would merge its producers' rows for each consumer, with a column for the channel, and the log's reader would cut such an entry up again. Clocks and lookups are noted by cause, so they need care.
 3. **Starting.** Each task defines the pipeline, derives every schema and checks annotations again, which was most of its work in a wide start. Share those for each attempt. `Carriers.relieve` also adds threads to a node that is only starved.
 4. **What is still by the pair.** A task keeps roughly 100 bytes for each channel and route, by our count of its arrays. A log has a few bytes for each in every mark and barrier. Stamps from a keyed operator take a pass over all channels.

@@ -42,6 +42,8 @@ three for the file and two for the witness; and the mark, a listing and the spen
 
 ## Designs left to try
 
+[Packs](packs.md) has what came of 1, 2, 4 and 7.
+
 1. **No listing after a change.** Never trim a leader's first change. A replaced leader's next number is then always taken, so only a leader's own first change needs the boundary. That leaves a small object for each leader, which must hold no crash text, and an ended pipeline would have more than two objects.
 2. **One object for a node.** Gather what is under about 256 kB at a barrier, and name each piece by its offset and length. Runs are cached by name before they are uploaded, so a piece needs a name apart from its place. The hard part is deletion. One task's idle run would keep another's deleted keys, logs and output beyond any purge. So a task must rewrite a packed run within some epochs, and a purge must wait for that. Logs may join only if they are ready. Packing only parts and logs avoids this, since they are nearly always deleted together.
 3. **A folder whose reader moves nothing** needs no tickets, witness or spent mark. It needs one copy-if-absent for each file, and a stamp. That is two writes in place of eight, but the user must promise it. With 1 and 2, an epoch then makes four.

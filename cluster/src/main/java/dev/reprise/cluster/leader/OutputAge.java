@@ -35,6 +35,9 @@ final class OutputAge {
     /** As if it had not queued behind the epoch before, which shorter epochs would only worsen. */
     long publishedAt = UNKNOWN;
 
+    /** How much longer it really took, in the queue and in tidying. */
+    long extraMillis;
+
     long delayMillis() {
       return publishedAt - barrierAt;
     }
@@ -85,6 +88,7 @@ final class OutputAge {
       long showing = publisher.showingMillis(history);
       for (Timing each : epochs.subMap(published, false, out, true).values()) {
         each.publishedAt = Math.min(now - showing, each.committedAt) + showing;
+        each.extraMillis = now - each.publishedAt;
       }
       published = out;
       epochs.headMap(out - RECENT_EPOCHS, true).clear();
@@ -127,8 +131,11 @@ final class OutputAge {
     return Math.max(shortestEpochMillis(), targetMillis - targetMillis / 10 - delay - early);
   }
 
+  /** Epochs that come faster than they are published only queue, which longer ones cure. */
   private long shortestEpochMillis() {
-    return Math.ceilDiv(targetMillis, 4);
+    Timing last = epochs.get(published);
+    long queued = last == null ? 0 : last.extraMillis;
+    return Math.ceilDiv(targetMillis, 4) + Math.min(queued, targetMillis / 4);
   }
 
   PipelineStatus.OutputFreshness status(
