@@ -44,7 +44,7 @@ A pipeline that has just started looks busy too, and a test's input ended while 
 
 On 32 real machines with no fault, the first policy restarted a saturated pipeline four times in 195 s, and cost a fifth of its speed. The busiest of many noisy nodes is always well over the mean, and each new attempt's compiling made some node look slow again.
 The simulation's nodes had no noise. Now the same node must stay saturated, for longer in a wider pipeline, and must be measurably slow. A move that gains nothing is not repeated. Heirs cost that pipeline another sixth,
-by fetching runs that were soon merged away, so in a backlog they now wait until a run is a minute old.
+by fetching runs that were soon merged away, so in a backlog they now wait until a run is a minute old. On eight machines, new heirs that began to fetch 15 s after a partition cut the rate from over 5M a second to 4.1M for 20 s. They now wait up to two minutes for the pipeline to catch up. Neither change has been timed.
 
 ## First trials on real nodes
 

@@ -18,7 +18,7 @@ final class Heirs {
    * A new attempt's heirs may have a whole share to fetch. That waits until the attempt has caught
    * up, or has run for this long.
    */
-  private static final long CATCH_UP_MILLIS = 15_000;
+  private static final long CATCH_UP_MILLIS = 120_000;
 
   private static final long LEAST_WAIT_MILLIS = 3_000;
   private static final long CHECK_MILLIS = 1_000;

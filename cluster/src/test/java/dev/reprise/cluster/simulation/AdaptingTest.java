@@ -166,6 +166,16 @@ class AdaptingTest {
   }
 
   @Test
+  void heirsFetchNothingForTwoMinutesWhileTheirPipelineIsBehind() {
+    start(2, 2, 9);
+    rig.time.run(70_000);
+    assertThat(rig.world.nodes).allMatch(node -> node.disk.kept().isEmpty());
+
+    rig.time.run(30_000);
+    assertThat(rig.world.nodes).noneMatch(node -> node.disk.kept().isEmpty());
+  }
+
+  @Test
   void aSickNodeThatIsOnlySlowCausesNoRollback() {
     start(4, 4, 0.4);
     worker().illness = Illness.SLOW_PROCESSOR;
