@@ -27,7 +27,7 @@ Compiling takes 10 to 16 CPU seconds a node. On order-ledger, tasks spend 5.5 s 
 ## The roofline
 
 Three times Flink on topn is 1,370 ns an event, and 1.5 times is 2,740. An earlier plain Java loop, with no shuffle, log, checkpoint or I/O, took 2,530 on a loaded machine. So topn is near its floor at the lower of the two targets.
-Its state takes about 3,100 ns of the 9,956 above. About 500 of those are two lone cache misses, which no design removes, since a map's key is known only inside the pipeline's function. No other step of it takes over 250.
+Its state takes about 3,100 ns of the 9,956 above. About 500 of those are two lone cache misses, which no design removes, since a map's key is known only inside the pipeline's function. Searches take about 470, edits 450, writing back 330 and hashing 170.
 
 ## Settings
 
