@@ -282,7 +282,7 @@ class RolesTest {
             READERS,
             it ->
                 it.fetch(
-                    new Selection.Chain("none", null, Selection.Chain.Width.values()[0]),
+                    new Selection.Chain("none", null, Selection.Chain.Width.LINE),
                     file,
                     Progress.NONE)),
         query(
