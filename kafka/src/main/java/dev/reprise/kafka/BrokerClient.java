@@ -56,9 +56,13 @@ final class BrokerClient implements AutoCloseable {
 
   private static final long RETRY_NANOS = 3_000_000;
 
+  /** A broker can be named as a coordinator a little before it has heard so itself. */
+  private static final long NEW_COORDINATOR_NANOS = 10_000_000_000L;
+
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
   final int timeoutMillis;
+  private long coordinatorIsNewUntil = System.nanoTime();
 
   BrokerClient(Settings settings) {
     AdminClientConfig config = settings.connection();
@@ -149,6 +153,7 @@ final class BrokerClient implements AutoCloseable {
     var answer =
         (FindCoordinatorResponse) call(anyBroker, new FindCoordinatorRequest.Builder(question));
     var found = answer.coordinators().getFirst();
+    coordinatorIsNewUntil = System.nanoTime() + NEW_COORDINATOR_NANOS;
     return new Node(found.nodeId(), found.host(), found.port());
   }
 
@@ -181,7 +186,10 @@ final class BrokerClient implements AutoCloseable {
     while (true) {
       AbstractResponse answer = ask(Map.of(broker, request)).getFirst();
       Errors error = errorIn(answer);
-      if (!NOT_YET.contains(error) || System.nanoTime() - deadline > 0) {
+      boolean notYet =
+          NOT_YET.contains(error)
+              || (error == Errors.NOT_COORDINATOR && System.nanoTime() - coordinatorIsNewUntil < 0);
+      if (!notYet || System.nanoTime() - deadline > 0) {
         error.maybeThrow();
         return answer;
       }
