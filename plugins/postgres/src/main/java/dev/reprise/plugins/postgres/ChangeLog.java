@@ -118,6 +118,10 @@ final class ChangeLog {
     if (!slot.isRead(control)) {
       throw new SQLException("the server has given up the stream of changes");
     }
+    checkTable();
+  }
+
+  private void checkTable() throws SQLException, InterruptedException {
     TableVersion now =
         position
             .table()
@@ -194,7 +198,7 @@ final class ChangeLog {
     position = after;
   }
 
-  private void readColumns(ByteBuffer message) throws SQLException {
+  private void readColumns(ByteBuffer message) throws SQLException, InterruptedException {
     readName(message);
     readName(message);
     message.get();
@@ -212,6 +216,9 @@ final class ChangeLog {
           IntStream.range(0, names.size())
               .mapToObj(i -> names.get(i) + " " + types.get(i))
               .toList();
+      if (columns.size() > position.table().columns().size()) {
+        checkTable(); // Only the catalog says whether a new column has a default.
+      }
       position = position.with(position.table().withColumns(columns, ignored.alterations));
     }
   }

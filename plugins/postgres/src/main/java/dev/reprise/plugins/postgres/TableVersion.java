@@ -16,10 +16,11 @@ import java.util.List;
  *
  * @param file its {@code relfilenode}, which changes whenever its rows are written anew
  * @param definitions a digest that changes whenever a column is altered
+ * @param filled the number of the last column that got a default in rows from before it, or 0
  * @param columns each one's name and type
  */
-record TableVersion(long oid, long file, String definitions, List<String> columns) {
-  static final TableVersion NONE = new TableVersion(0, 0, "", List.of());
+record TableVersion(long oid, long file, String definitions, int filled, List<String> columns) {
+  static final TableVersion NONE = new TableVersion(0, 0, "", 0, List.of());
 
   /** That of the table which has this name now, if any. */
   static TableVersion read(Connection connection, String name) throws SQLException {
@@ -27,6 +28,7 @@ record TableVersion(long oid, long file, String definitions, List<String> column
             connection,
             """
             SELECT c.oid, relfilenode, md5(string_agg(a.xmin::text, ',' ORDER BY attnum)),
+              coalesce(max(attnum) FILTER (WHERE atthasmissing), 0),
               array_agg(attname || ' ' || atttypid ORDER BY attnum)
             FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
             WHERE c.oid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
@@ -37,7 +39,8 @@ record TableVersion(long oid, long file, String definitions, List<String> column
                     row.getLong(1),
                     row.getLong(2),
                     row.getString(3),
-                    List.of((String[]) row.getArray(4).getArray())),
+                    row.getInt(4),
+                    List.of((String[]) row.getArray(5).getArray())),
             name)
         .stream()
         .findFirst()
@@ -50,7 +53,8 @@ record TableVersion(long oid, long file, String definitions, List<String> column
         Long.parseLong(parts[0]),
         Long.parseLong(parts[1]),
         parts[2],
-        Arrays.stream(parts).skip(3).map(it -> URLDecoder.decode(it, UTF_8)).toList());
+        Integer.parseInt(parts[3]),
+        Arrays.stream(parts).skip(4).map(it -> URLDecoder.decode(it, UTF_8)).toList());
   }
 
   /** It has no space. */
@@ -60,6 +64,8 @@ record TableVersion(long oid, long file, String definitions, List<String> column
         + file
         + "/"
         + definitions
+        + "/"
+        + filled
         + columns.stream().map(it -> "/" + URLEncoder.encode(it, UTF_8)).collect(joining());
   }
 
@@ -74,8 +80,11 @@ record TableVersion(long oid, long file, String definitions, List<String> column
     if (now.file != file && !now.definitions.equals(definitions) && !ignoring) {
       throw altered("its rows were rewritten");
     }
+    if (now.filled > filled && !ignoring) {
+      throw altered("a column was added with a default, which the earlier rows now have");
+    }
     var _ = withColumns(now.columns, ignoring);
-    return new TableVersion(oid, now.file, now.definitions, columns);
+    return new TableVersion(oid, now.file, now.definitions, now.filled, columns);
   }
 
   /** Goes on to the columns that the log has next. */
@@ -87,7 +96,7 @@ record TableVersion(long oid, long file, String definitions, List<String> column
                 .formatted(column.substring(0, column.lastIndexOf(' '))));
       }
     }
-    return new TableVersion(oid, file, definitions, next);
+    return new TableVersion(oid, file, definitions, filled, next);
   }
 
   private static IllegalArgumentException altered(String how) {

@@ -297,6 +297,7 @@ class ChangeSourceTest {
           """
           ALTER TABLE # RENAME TO #_old; CREATE TABLE # (LIKE #_old INCLUDING ALL) | replaced
           ALTER TABLE # ALTER v TYPE int USING v * 100 | rewritten
+          ALTER TABLE # ADD w int DEFAULT 7; UPDATE # SET v = 2 | added with a default
           BEGIN; ALTER TABLE # RENAME v TO w; UPDATE # SET w = 5; ALTER TABLE # RENAME w TO v; END | column v
           """)
   void anAlterationThatChangesRowsStopsTheInput(String statements, String words) throws Exception {
@@ -306,7 +307,12 @@ class ChangeSourceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"VACUUM FULL #", "ALTER TABLE # ADD note text"})
+  @ValueSource(
+      strings = {
+        "VACUUM FULL #",
+        "ALTER TABLE # ADD note text",
+        "ALTER TABLE # ADD w int; ALTER TABLE # ALTER w SET DEFAULT 7"
+      })
   void oneThatLeavesThemDoesNot(String statement) throws Exception {
     followOneRow();
     sql(statement + "; UPDATE # SET v = 2");
