@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.connect.source.SeenFiles;
 import dev.reprise.store.manifest.Position;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -73,14 +74,15 @@ class ChangedInputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"?rate=500", "?follow=true"})
-  void anEditFarBackThatKeepsTheLengthIsNoticed(String options) throws Exception {
-    Path file = Files.write(in.resolve("day"), lines(1_000, 600));
+  @CsvSource({"?rate=100,9000", "?follow=true,600"})
+  void anEditFarBackThatKeepsTheLengthIsNoticed(String options, int count) throws Exception {
+    Path file = Files.write(in.resolve("day"), lines(1_000, count));
     try (var run = new LocalPipeline(COPY, in + options).start(1)) {
       commitAtLeast(100, run);
       try (var edit = FileChannel.open(file, WRITE)) {
         edit.write(ByteBuffer.wrap(new byte[] {'9'}), 5);
       }
+      run.input = run.input.replace("?rate=100", "");
 
       assertThat(run.start(1).await(Report.Failed.class).exception()).contains("has changed");
     }
@@ -175,7 +177,7 @@ class ChangedInputTest {
     try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
       run.commit();
       Path file = Files.write(in.resolve("drop"), lines(100, 10));
-      readUncommitted(10, run);
+      readUncommitted(10, 0, run);
       Files.delete(file);
 
       for (int parallelism : new int[] {1, 3}) {
@@ -198,8 +200,9 @@ class ChangedInputTest {
     Path file = Files.write(Files.createDirectory(in.resolve("a")).resolve("log"), lines(100, 10));
     try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
       commitAtLeast(10, run);
+      long committedBytes = Files.size(file);
       Files.write(file, lines(110, 5), APPEND);
-      readUncommitted(15, run);
+      readUncommitted(15, committedBytes, run);
       Files.delete(file);
 
       assertThat(run.start(1).await(Report.Failed.class).exception()).contains("lost=a%2Flog");
@@ -326,11 +329,14 @@ class ChangedInputTest {
     }
   }
 
-  /** Waits until the attempt has read so many lines, and has had time to note it. */
-  private static void readUncommitted(int lines, LocalPipeline run) throws Exception {
+  /** Waits until the attempt has read so many lines, and has noted a place past the commit. */
+  private void readUncommitted(int lines, long committedBytes, LocalPipeline run) throws Exception {
     while (run.gauge().events() < lines) {
       Thread.sleep(5);
     }
-    Thread.sleep(1_000);
+    while (SeenFiles.since(run.store, "test", 0, 0, "in", in.toString()).stream()
+        .noneMatch(it -> it.offset() > committedBytes)) {
+      Thread.sleep(5);
+    }
   }
 }

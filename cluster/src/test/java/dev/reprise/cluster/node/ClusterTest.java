@@ -77,18 +77,21 @@ class ClusterTest {
 
   @Test
   void outputIsExactlyOnceThroughTheLossOfItsLeaderAndThenOfEveryNode() throws Exception {
-    client.submit(cluster.job("words", counting, 6, 60_000, 20_000));
+    var words = new FollowedWords(cluster, counting, 60_000, 20_000);
+    client.submit(words.job("words", 6));
     var waiting = new FutureTask<>(() -> client.await("words"));
     Thread.startVirtualThread(waiting);
 
-    cluster.stop(afterAnotherCommit("words").leader());
-    afterAnotherCommit("words");
+    cluster.stop(words.afterAnotherCommit("words").leader());
+    words.afterAnotherCommit("words");
     List.copyOf(cluster.nodes).forEach(node -> cluster.stop(node.member().address()));
     cluster.addNode();
+    eventually(() -> TestCluster.liveNodes(client) > 0);
+    words.append();
 
-    assertThat(waiting.get().state()).isEqualTo(State.FINISHED);
+    words.endAndCheck("words");
+    assertThat(waiting.get().state()).isEqualTo(State.CANCELLED);
     assertThat(waiting.get().attempt()).isGreaterThanOrEqualTo(3);
-    assertThat(cluster.output("words")).isEqualTo(counts(60_000));
   }
 
   @Test
@@ -124,20 +127,21 @@ class ClusterTest {
 
   @Test
   void aPipelineWithNoTaskOnALostNodeDoesNotNotice() throws Exception {
-    client.submit(cluster.job("small", counting, 1, 40_000, 20_000));
-    client.submit(cluster.job("wide", counting, 6, 40_000, 20_000));
-    PipelineStatus small = afterAnotherCommit("small");
-    List<String> others = new ArrayList<>(afterAnotherCommit("wide").nodes());
+    var words = new FollowedWords(cluster, counting, 40_000, 20_000);
+    client.submit(words.job("small", 1));
+    client.submit(words.job("wide", 6));
+    PipelineStatus small = words.afterAnotherCommit("small");
+    PipelineStatus wide = words.afterAnotherCommit("wide");
+    List<String> others = new ArrayList<>(wide.nodes());
     others.removeAll(small.nodes());
     others.remove(small.leader());
 
     cluster.stop(others.getFirst());
+    words.append();
 
-    assertThat(client.await("wide").attempt()).isGreaterThan(1);
-    assertThat(client.await("small").attempt()).isEqualTo(1);
-    assertThat(client.status("small").gaps()).isZero();
-    assertThat(cluster.output("small")).isEqualTo(counts(40_000));
-    assertThat(cluster.output("wide")).isEqualTo(counts(40_000));
+    assertThat(words.endAndCheck("wide").attempt()).isGreaterThan(wide.attempt());
+    assertThat(words.endAndCheck("small").attempt()).isEqualTo(small.attempt());
+    assertThat(client.await("small").gaps()).isEqualTo(small.gaps());
   }
 
   @Test
@@ -165,13 +169,14 @@ class ClusterTest {
 
   @Test
   void rescalingKeepsEveryKeysState() throws Exception {
-    client.submit(cluster.job("words", counting, 2, 30_000, 20_000));
-    afterAnotherCommit("words");
+    var words = new FollowedWords(cluster, counting, 30_000, 20_000);
+    client.submit(words.job("words", 2));
+    words.afterAnotherCommit("words");
 
     assertThat(client.rescale("words", 5).parallelism()).isEqualTo(5);
 
-    client.await("words");
-    assertThat(cluster.output("words")).isEqualTo(counts(30_000));
+    words.append();
+    words.endAndCheck("words");
   }
 
   @Test
@@ -179,8 +184,9 @@ class ClusterTest {
     List<WeakReference<?>> loaders = new CopyOnWriteArrayList<>();
     System.getProperties().put(Watched.LOADERS, loaders);
     try {
-      client.submit(cluster.job("watched", cluster.jar(Watched.class), 3, 10_000, 1_000));
-      afterAnotherCommit("watched");
+      var words = new FollowedWords(cluster, cluster.jar(Watched.class), 10_000, 1_000);
+      client.submit(words.job("watched", 3));
+      words.afterAnotherCommit("watched");
       assertThat(client.cancel("watched").state()).isEqualTo(State.CANCELLED);
     } finally {
       System.getProperties().remove(Watched.LOADERS);
@@ -198,19 +204,20 @@ class ClusterTest {
     List<WeakReference<?>> loaders = new CopyOnWriteArrayList<>();
     System.getProperties().put(Watched.LOADERS, loaders);
     try {
-      client.submit(cluster.job("watched", cluster.jar(Watched.class), 3, 30_000, 20_000));
-      String leader = afterAnotherCommit("watched").leader();
+      var words = new FollowedWords(cluster, cluster.jar(Watched.class), 30_000, 20_000);
+      client.submit(words.job("watched", 3));
+      String leader = words.afterAnotherCommit("watched").leader();
       int loaded = loaders.size();
 
       cluster.stop(leader);
+      words.append();
 
-      PipelineStatus end = client.await("watched");
+      PipelineStatus end = words.endAndCheck("watched");
       assertThat(end.attempt()).isGreaterThan(1);
       assertThat(loaders).hasSizeGreaterThanOrEqualTo(loaded + end.nodes().size());
     } finally {
       System.getProperties().remove(Watched.LOADERS);
     }
-    assertThat(cluster.output("watched")).isEqualTo(counts(30_000));
   }
 
   @Test
@@ -296,12 +303,6 @@ class ClusterTest {
         1,
         job.epoch(),
         null);
-  }
-
-  private PipelineStatus afterAnotherCommit(String name) throws Exception {
-    long before = client.status(name).epoch();
-    eventually(() -> client.status(name).epoch() > before);
-    return client.status(name);
   }
 
   @Test

@@ -40,9 +40,15 @@ class RestoredStoreTest {
     var backup = new MemoryStore();
     long backedUp;
     try (var cluster = new TestCluster(dir, 1)) {
-      cluster.client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 1_000, 400));
+      cluster.client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 1_000, 10));
       eventually(() -> cluster.client.status("words").sourceRecords() > 0);
       backedUp = cluster.client.stop("words").sourceRecords();
+      var faster = Map.of("words", dir + "/in-1000");
+      cluster.client.upgrade(
+          "words",
+          new Upgrade(
+              null, Map.of(), faster, Map.of(), 0, null, it -> it, List.of(), 0, false, List.of(),
+              List.of()));
       copy(cluster.store, backup);
       cluster.client.resume("words");
       cluster.client.await("words");
@@ -433,7 +439,7 @@ class RestoredStoreTest {
   void aCopyThatLacksItsStateSaysSoAndNamesAnEpochToGoOnFrom() throws Exception {
     var backup = new MemoryStore();
     try (var cluster = new TestCluster(dir, 1)) {
-      cluster.client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 2_000, 400));
+      cluster.client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 2_000, 40));
       eventually(() -> cluster.client.status("words").epoch() >= 4);
       cluster.client.stop("words");
       copy(cluster.store, backup);
@@ -452,11 +458,12 @@ class RestoredStoreTest {
       assertThat(refusal(client, "words", WHOLE)).contains("while nodes ran", "--from-epoch 3 ");
 
       var again = Map.of("counts", dir.resolve("out-next").toString());
+      var faster = Map.of("words", dir + "/in-2000");
       client.fork(
           "words",
           "next",
           new Upgrade(
-              null, Map.of(), Map.of(), again, 0, null, it -> it, List.of(), 3, false, List.of(),
+              null, Map.of(), faster, again, 0, null, it -> it, List.of(), 3, false, List.of(),
               List.of()));
       client.await("next");
       assertThat(TestCluster.counts(2_000)).containsAll(cluster.output("next"));

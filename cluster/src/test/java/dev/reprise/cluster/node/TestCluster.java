@@ -71,7 +71,7 @@ final class TestCluster implements AutoCloseable {
     for (int partition = 0; partition < 4; partition++) {
       List<String> lines = new ArrayList<>();
       for (int i = partition; i < records; i += 4) {
-        lines.add("{\"word\":\"w" + i % WORDS + "\"}");
+        lines.add(line(i));
       }
       Path file = in.resolve(partition + ".jsonl");
       if (!Files.exists(file)) {
@@ -83,10 +83,18 @@ final class TestCluster implements AutoCloseable {
         jar,
         Map.of(),
         Map.of("words", in + "?rate=" + rate),
-        Map.of("counts", dir.resolve("out-" + name).toString()),
+        Map.of("counts", outputFolder(name).toString()),
         parallelism,
         Duration.ofMillis(200),
         null);
+  }
+
+  static String line(int index) {
+    return "{\"word\":\"w" + index % WORDS + "\"}";
+  }
+
+  Path outputFolder(String name) {
+    return dir.resolve("out-" + name);
   }
 
   /** What {@link Counting} makes of that input, sorted. */
@@ -100,7 +108,7 @@ final class TestCluster implements AutoCloseable {
   /** A pipeline's published lines, sorted. */
   List<String> output(String name) throws IOException {
     List<String> lines = new ArrayList<>();
-    for (Path file : filesUnder(dir.resolve("out-" + name))) {
+    for (Path file : filesUnder(outputFolder(name))) {
       if (!file.getFileName().toString().startsWith(".")) {
         try (InputStream in = Files.newInputStream(file)) {
           InputStream plain = file.toString().endsWith(".gz") ? new GZIPInputStream(in) : in;

@@ -82,7 +82,8 @@ class UpgradeTest {
   @Test
   void aFoldersFilesAreCompressedFromTheUpgradeOn() throws Exception {
     cluster.addNode();
-    Job job = cluster.job("words", cluster.jar(Counting.class), 2, 2_000, 1_000);
+    var words = new FollowedWords(cluster, cluster.jar(Counting.class), 2_000, 1_000);
+    Job job = words.job("words", 2);
     client.submit(job);
     eventually(() -> client.status("words").sourceRecords() > 0);
     client.stop("words");
@@ -96,9 +97,9 @@ class UpgradeTest {
     client.upgrade(
         "words", Upgrade.of(null, Map.of(), Map.of("counts", folder + "?compression=gzip")));
     client.resume("words");
-    client.await("words");
+    words.append();
 
-    assertThat(cluster.output("words")).isEqualTo(TestCluster.counts(2_000));
+    words.endAndCheck("words");
     assertThat(TestCluster.filesUnder(Path.of(folder)))
         .anyMatch(file -> file.toString().endsWith(".jsonl"))
         .anyMatch(file -> file.toString().endsWith(".jsonl.gz"));
@@ -183,12 +184,17 @@ class UpgradeTest {
     int records = state.equals("drained") ? 100 : 3_000;
     Job job = cluster.job("words", jarWith(Signing.class), 1, records, 1_000);
     Map<String, String> broken = Map.of("counts", "signing://here?folder=" + dir.resolve("none"));
+    var words = new FollowedWords(cluster, job.jar(), records, 1_000);
     client.submit(
-        new Job(job.name(), job.jar(), Map.of(), job.inputs(), broken, 1, job.epoch(), null));
+        state.equals("drained")
+            ? new Job(job.name(), job.jar(), Map.of(), job.inputs(), broken, 1, job.epoch(), null)
+            : words.job("words", 1, broken.get("counts")));
     eventually(() -> {
       PipelineStatus status = client.status("words");
       return status.problem() != null
-          && (status.epoch() >= 8 || status.state() == PipelineStatus.State.ENDING);
+          && (state.equals("drained")
+              ? status.state() == PipelineStatus.State.ENDING
+              : status.sourceRecords() >= records / 2);
     });
     if (state.equals("cancelled")) {
       client.cancel("words");
@@ -203,6 +209,11 @@ class UpgradeTest {
 
     client.upgrade("words", moved.redirecting(List.of("counts")));
 
+    if (state.equals("running")) {
+      words.append();
+      words.endAndCheck("words");
+      return;
+    }
     long committed = client.await("words").sourceRecords();
     if (state.equals("cancelled")) {
       assertThat(cluster.output("words"))
