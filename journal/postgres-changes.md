@@ -30,6 +30,16 @@ It also asked what happens if a server is put back from a copy, with its slot, a
 it must come again with the same place and time, and no other may change the table between it and the cursor. The tests stage both with altered cursors, and not with a real copy.
 The first version still started at the cursor, and so would have refused a sound server. Its tests passed only because their cursors were inside transactions.
 
+That left a copy from before the snapshot unnoticed, since no commit had been read yet. The message after each snapshot now has random content, and is a landmark just as a commit is. The cursor keeps the later of the two.
+
+| Way to check the landmark | Verdict |
+|---|---|
+| In the stream that gives changes, as before | A transaction between the snapshot and its message is given before the message comes, so a restored server could give wrong changes first. Each snapshot would also need its own landmark. |
+| `pg_logical_slot_peek_binary_changes` | The server is silent until it has decoded everything, so no timeout tells a long log from a lost connection. |
+| A stream of its own, before each snapshot and each stream of changes | Chosen. A reconnection decodes the unconfirmed log twice. Streaming messages needs PostgreSQL 14. |
+
+The tests now put a real server back from a copy of its disk, with the reader halfway through the rows, at their end, and in the log. A `TRUNCATE` where none was read is refused too, like any other change.
+
 ## Not done
 
 - It has not been timed, alone or beside Flink CDC.

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.plugins.postgres.ChangePosition.Stretch;
-import dev.reprise.plugins.postgres.ChangePosition.Witness;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -40,10 +39,7 @@ final class ChangeLog {
   private @Nullable ChangeJson json;
 
   private boolean inTransaction;
-  private Witness commit;
-
-  /** Whether the stream has yet to show the last transaction that was read. */
-  private boolean unproven;
+  private Landmark commit;
 
   /** The stream starts where the slot is, and agrees with what was read up to here. */
   private long compared;
@@ -80,8 +76,6 @@ final class ChangeLog {
 
   /** Ends only by throwing. */
   void run() throws SQLException, InterruptedException {
-    // A slot that has confirmed the transaction is from after it.
-    unproven = slot.confirmed(control).orElseThrow() <= commit.lsn();
     Instant askedAt = Instant.now();
     long end = ReplicationSlot.logEnd(control);
     for (Instant pulse = askedAt; ; ) {
@@ -93,13 +87,14 @@ final class ChangeLog {
         moveTo(stream.getLastReceiveLSN().asLong());
         Thread.sleep(PAUSE);
       }
-      if (position.lsn() >= end && !unproven) {
+      if (position.lsn() >= end) {
         queue.caughtUpAt = askedAt;
       }
       if (Instant.now().isAfter(pulse)) {
         pulse = Instant.now().plus(PULSE);
         confirm();
-        checkStillServed();
+        slot.checkServed(control);
+        checkTable();
         if (position.lsn() >= end) {
           askedAt = Instant.now();
           end = ReplicationSlot.logEnd(control);
@@ -113,14 +108,7 @@ final class ChangeLog {
     stream.forceUpdateStatus();
   }
 
-  /** The stream just falls silent if the network loses it, and says nothing of an altered table. */
-  private void checkStillServed() throws SQLException, InterruptedException {
-    if (!slot.isRead(control)) {
-      throw new SQLException("the server has given up the stream of changes");
-    }
-    checkTable();
-  }
-
+  /** The stream says nothing of an altered table. */
   private void checkTable() throws SQLException, InterruptedException {
     TableVersion now =
         position
@@ -135,9 +123,7 @@ final class ChangeLog {
     byte kind = message.get();
     switch (kind) {
       case 'B' -> {
-        commit = new Witness(message.getLong(), message.getLong());
-        unproven &= !commit.equals(position.last());
-        refuseIfUnprovenAt(commit.lsn() + 1);
+        commit = new Landmark(message.getLong(), message.getLong());
         repeated = commit.lsn() < position.lsn();
         boolean early = commit.lsn() <= position.horizon();
         int transaction = message.getInt();
@@ -159,11 +145,7 @@ final class ChangeLog {
         }
       }
       case 'I', 'U', 'D' -> {
-        if (!isOurs(message)) {
-          return;
-        } else if (repeated && commit.lsn() > position.last().lsn()) {
-          throw new IllegalArgumentException(ReplicationSlot.LOST_CHANGES);
-        } else if (!repeated && ++changes > position.skip()) {
+        if (isOurs(message) && countChange()) {
           readChange(kind, message);
         }
       }
@@ -172,10 +154,12 @@ final class ChangeLog {
     }
   }
 
-  private void refuseIfUnprovenAt(long lsn) {
-    if (unproven && lsn > position.last().lsn()) {
+  /** Returns whether the change has yet to be read. None that was read follows the landmark. */
+  private boolean countChange() {
+    if (repeated && commit.lsn() > position.last().lsn()) {
       throw new IllegalArgumentException(ReplicationSlot.LOST_CHANGES);
     }
+    return !repeated && ++changes > position.skip();
   }
 
   private boolean isOurs(ByteBuffer message) {
@@ -183,7 +167,6 @@ final class ChangeLog {
   }
 
   private void moveTo(long lsn) throws SQLException, InterruptedException {
-    refuseIfUnprovenAt(lsn);
     compared = inTransaction ? compared : Math.max(compared, lsn);
     if (!inTransaction && position.skip() == 0 && lsn > position.lsn()) {
       add(new byte[0], position.at(lsn));
@@ -250,7 +233,7 @@ final class ChangeLog {
       char operation = before == null ? 'c' : after == null ? 'd' : 'u';
       add(
           requireNonNull(json)
-              .line(operation, before, after, commit.micros() / 1000 + MILLIS_BEFORE_2000),
+              .line(operation, before, after, commit.stamp() / 1000 + MILLIS_BEFORE_2000),
           position.afterChanges(changes, commit));
     }
   }
@@ -290,7 +273,7 @@ final class ChangeLog {
     int count = message.getInt();
     message.get();
     for (int i = 0; i < count; i++) {
-      if (isOurs(message) && !isAllCopied() && !repeated && !ignored.truncation) {
+      if (isOurs(message) && countChange() && !isAllCopied() && !ignored.truncation) {
         throw new IllegalArgumentException(
             "%s was truncated, and the log does not say which rows it had. To go on as if it still had them, add truncate=ignore to the input's URL"
                 .formatted(table.name()));

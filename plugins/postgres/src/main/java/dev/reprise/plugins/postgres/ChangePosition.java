@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * @param skip how many changes of the next transaction have been read
  * @param horizon no snapshot has a transaction that commits beyond this place
  * @param stretches in order of key. They are dropped at the horizon
- * @param last the transaction of the last change that was read
+ * @param last follows every row and change that was read
  */
 record ChangePosition(
     boolean copying,
@@ -30,12 +30,9 @@ record ChangePosition(
     long horizon,
     List<Stretch> stretches,
     TableVersion table,
-    Witness last) {
-  /** A commit's place and time. A database that was put back from a copy has another there. */
-  record Witness(long lsn, long micros) {}
-
+    Landmark last) {
   static ChangePosition first(boolean copying, long lsn, TableVersion table) {
-    return new ChangePosition(copying, lsn, 0, 0, List.of(), table, new Witness(0, 0));
+    return new ChangePosition(copying, lsn, 0, 0, List.of(), table, Landmark.NONE);
   }
 
   /**
@@ -77,12 +74,12 @@ record ChangePosition(
         Long.parseLong(parts[2]),
         stretches,
         TableVersion.parse(parts[3]),
-        new Witness(Long.parseLong(parts[4]), Long.parseLong(parts[5])));
+        new Landmark(Long.parseLong(parts[4]), Long.parseLong(parts[5])));
   }
 
   Source.Cursor cursor() {
     var note = new StringBuilder((copying ? "rows " : "log ") + skip + " " + horizon);
-    note.append(" " + table.text() + " " + last.lsn + " " + last.micros);
+    note.append(" " + table.text() + " " + last.lsn() + " " + last.stamp());
     for (Stretch stretch : stretches) {
       note.append(' ').append(stretch.snapshot);
       stretch.lastKey.forEach(key -> note.append('/').append(URLEncoder.encode(key, UTF_8)));
@@ -95,13 +92,15 @@ record ChangePosition(
   }
 
   /** After one more stretch, which has no last key if it reached the table's end. */
-  ChangePosition afterRows(Stretch next, long itsHorizon) {
+  ChangePosition afterRows(Stretch next, Landmark afterSnapshot) {
     var all = Stream.concat(stretches.stream(), Stream.of(next)).toList();
-    return new ChangePosition(!next.lastKey.isEmpty(), lsn, 0, itsHorizon, all, table, last);
+    return new ChangePosition(
+        !next.lastKey.isEmpty(), lsn, 0, afterSnapshot.lsn(), all, table, afterSnapshot);
   }
 
-  ChangePosition afterChanges(long count, Witness transaction) {
-    return new ChangePosition(false, lsn, count, horizon, stretches, table, transaction);
+  ChangePosition afterChanges(long count, Landmark transaction) {
+    return new ChangePosition(
+        false, lsn, count, horizon, stretches, table, last.orLater(transaction));
   }
 
   ChangePosition with(TableVersion version) {

@@ -16,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Two partitions: a table's rows, and once those have committed, its changes. See {@link
@@ -29,7 +27,7 @@ final class ChangeSource implements Source {
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final Map<String, String> FOR_REPLICATION =
       Map.of(
-          "replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "13");
+          "replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "14");
 
   private final TableUrl url;
   private final ReplicationSlot slot;
@@ -172,8 +170,8 @@ final class ChangeSource implements Source {
       awaitOpenTransactions(control);
       queue.offer(new byte[0], () -> start);
     }
-    slot.checkHolds(control, queue.end().lsn());
     if (queue.end().copying()) {
+      checkHistory(control, queue.end());
       holdUp = null;
       new TableSnapshot(url, control, table, PrimaryKey.of(control, table), queue).run();
     }
@@ -183,25 +181,32 @@ final class ChangeSource implements Source {
   private void readLog(Connection control, PostgresTable table, ChangeQueue queue)
       throws SQLException, InterruptedException {
     PrimaryKey key = PrimaryKey.of(control, table);
-    slot.checkHolds(control, queue.end().lsn());
-    slot.evictEarlierReader(control);
+    checkHistory(control, queue.end());
     try (Connection replication = connect(url, FOR_REPLICATION)) {
-      var stream =
-          replication
-              .unwrap(PGConnection.class)
-              .getReplicationAPI()
-              .replicationStream()
-              .logical()
-              .withSlotName(slot.name())
-              .withStartPosition(LogSequenceNumber.INVALID_LSN) // The slot's own.
-              .withSlotOption("proto_version", 1)
-              .withSlotOption("publication_names", slot.publication())
-              .withAutomaticFlush(false)
-              .start();
+      var stream = slot.stream(replication, control);
       // Only now can nobody else move it.
-      slot.checkHolds(control, queue.end().lsn());
+      slot.checkHolds(control, queue.end());
       holdUp = null;
       new ChangeLog(stream, slot, control, table, key, queue, committed, ignored).run();
+    }
+  }
+
+  /**
+   * Refuses a server that lacks anything that was read. This takes a pass of its own over the log,
+   * since changes that are yet to be given may come before a snapshot's landmark. The answer holds
+   * while {@code control} lasts, as no connection survives a restore.
+   */
+  private void checkHistory(Connection control, ChangePosition read)
+      throws SQLException, InterruptedException {
+    slot.checkHolds(control, read);
+    if (!slot.hasPassed(control, read.last())) {
+      try (Connection replication = connect(url, FOR_REPLICATION)) {
+        var stream = slot.stream(replication, control);
+        // An earlier reader may have moved it meanwhile.
+        if (!slot.hasPassed(control, read.last())) {
+          slot.checkShows(stream, control, read.last());
+        }
+      }
     }
   }
 

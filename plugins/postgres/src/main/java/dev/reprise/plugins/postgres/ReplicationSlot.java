@@ -3,11 +3,16 @@ package dev.reprise.plugins.postgres;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.api.connect.Address;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
 
 /**
  * The slot by which the server keeps its log for one input, and the publication that names the
@@ -16,7 +21,10 @@ import java.util.Optional;
 record ReplicationSlot(String name, String publication) {
   private static final String ADVICE =
       ", so changes may be missing. Read the table anew, in a new pipeline or as a new input";
-  static final String LOST_CHANGES = "the database has lost changes that were read" + ADVICE;
+  static final String LOST_CHANGES =
+      "the database has lost changes that were read, as after a restore from an earlier copy"
+          + ADVICE;
+  private static final Duration PAUSE = Duration.ofMillis(10);
 
   static ReplicationSlot of(Address address, TableUrl url) {
     String usual =
@@ -41,6 +49,9 @@ record ReplicationSlot(String name, String publication) {
         table.kind().equals("r"),
         "the log does not say which rows come and go with a partition; read each as a table of its"
             + " own");
+    require(
+        connection.getMetaData().getDatabaseMajorVersion() >= 14,
+        "reading changes needs PostgreSQL 14 or later");
     require(
         Sql.texts(connection, "SHOW wal_level").contains("logical"),
         "the server needs wal_level = logical");
@@ -117,22 +128,64 @@ record ReplicationSlot(String name, String publication) {
   }
 
   /** The server would give what it still has, and no error. */
-  void checkHolds(Connection connection, long lsn) throws SQLException {
+  void checkHolds(Connection connection, ChangePosition read) throws SQLException {
     Optional<Long> confirmed = confirmed(connection);
     require(confirmed.isPresent(), "the slot " + name + " has gone" + ADVICE);
     require(
-        confirmed.get() <= lsn,
+        confirmed.get() <= read.lsn(),
         "the slot "
             + name
             + " has moved beyond this pipeline, as after a step back, a fork or a restore"
             + ADVICE);
-    require(lsn <= logEnd(connection), LOST_CHANGES);
+    long end = logEnd(connection);
+    require(read.lsn() <= end && read.last().lsn() < end, LOST_CHANGES);
   }
 
-  boolean isRead(Connection connection) throws SQLException {
-    return !Sql.texts(
+  /** Only a reader that has seen the landmark moves the slot beyond it. */
+  boolean hasPassed(Connection connection, Landmark landmark) throws SQLException {
+    return confirmed(connection).orElse(0L) > landmark.lsn();
+  }
+
+  /** Starts where the slot is, and confirms nothing by itself. */
+  PGReplicationStream stream(Connection replication, Connection control) throws SQLException {
+    evictEarlierReader(control);
+    return replication
+        .unwrap(PGConnection.class)
+        .getReplicationAPI()
+        .replicationStream()
+        .logical()
+        .withSlotName(name)
+        .withStartPosition(LogSequenceNumber.INVALID_LSN)
+        .withSlotOption("proto_version", 1)
+        .withSlotOption("publication_names", publication)
+        .withSlotOption("messages", true)
+        .withAutomaticFlush(false)
+        .start();
+  }
+
+  /** Reads the stream up to the landmark, and refuses a log that has something else there. */
+  void checkShows(PGReplicationStream stream, Connection control, Landmark landmark)
+      throws SQLException, InterruptedException {
+    while (true) {
+      ByteBuffer message = stream.readPending();
+      if (message != null && landmark.isShownBy(message)) {
+        return;
+      }
+      require(stream.getLastReceiveLSN().asLong() <= landmark.lsn(), LOST_CHANGES);
+      if (message == null) {
+        checkServed(control);
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  /** A stream just falls silent if the network loses it. */
+  void checkServed(Connection connection) throws SQLException {
+    if (Sql.texts(
             connection, "SELECT 1 FROM pg_replication_slots WHERE slot_name = ? AND active", name)
-        .isEmpty();
+        .isEmpty()) {
+      throw new SQLException("the server has given up the stream of changes");
+    }
   }
 
   static long logEnd(Connection connection) throws SQLException {
@@ -140,12 +193,12 @@ record ReplicationSlot(String name, String publication) {
         .getFirst();
   }
 
-  /** Ends the session of an earlier attempt that still reads the slot, as a paused one does. */
-  void evictEarlierReader(Connection connection) throws SQLException {
+  /** Ends an earlier session that still has the slot, as a paused attempt's does, and waits. */
+  private void evictEarlierReader(Connection connection) throws SQLException {
     Sql.texts(
         connection,
         """
-        SELECT pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+        SELECT pg_terminate_backend(pid, 10000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
         WHERE slot_name = ? AND application_name = current_setting('application_name')\
         """,
         name);

@@ -32,13 +32,7 @@ record TableSnapshot(
           "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK %s IN ACCESS SHARE MODE"
               .formatted(table.quoted()));
       String snapshot = Sql.texts(connection, "SELECT pg_current_snapshot()").getFirst();
-      // This commit also makes durable all that the snapshot has, so no crash can reuse those ids.
-      long horizon =
-          Sql.query(
-                  control,
-                  "SELECT pg_logical_emit_message(true, 'reprise', '') - '0/0'",
-                  row -> row.getLong(1))
-              .getFirst();
+      Landmark landmark = Landmark.write(control);
 
       // The log has no generated columns.
       List<Column> columns = table.columns().stream().filter(it -> !it.generated()).toList();
@@ -57,10 +51,10 @@ record TableSnapshot(
           }
           add(
               json.line('r', null, row, 0),
-              () -> from.afterRows(new Stretch(snapshot, key.in(json.names, row)), horizon));
+              () -> from.afterRows(new Stretch(snapshot, key.in(json.names, row)), landmark));
         }
       }
-      add(new byte[0], () -> from.afterRows(new Stretch(snapshot, List.of()), horizon));
+      add(new byte[0], () -> from.afterRows(new Stretch(snapshot, List.of()), landmark));
     }
   }
 

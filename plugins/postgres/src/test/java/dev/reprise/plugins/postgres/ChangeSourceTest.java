@@ -327,8 +327,64 @@ class ChangeSourceTest {
     sql("UPDATE # SET v = 2; UPDATE # SET v = 3");
     readUpTo(2);
     var read = ChangePosition.of(reader.cursor());
-    open(read.afterChanges(read.skip(), new ChangePosition.Witness(read.last().lsn(), 1)).cursor());
+    open(read.afterChanges(read.skip(), new Landmark(read.last().lsn(), 1)).cursor());
     assertThatIOException().isThrownBy(() -> readUpTo(3)).withMessageContaining("has lost changes");
+  }
+
+  /** The input finds its slot made, so a copy can have the slot and precede the snapshot. */
+  private void makeTwoRowsAndTheSlot() throws IOException {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, v int); ALTER TABLE # REPLICA IDENTITY FULL;
+        INSERT INTO # VALUES (1, 1), (2, 2); CREATE PUBLICATION reprise_p_# FOR TABLE #;
+        SELECT pg_create_logical_replication_slot('reprise_p_#', 'pgoutput')\
+        """);
+  }
+
+  /** The reader had got halfway through the rows, to their end, or into the log. */
+  @ParameterizedTest
+  @CsvSource({"1, false, 0", "1, false, 5000", "2, true, 0", "2, true, 5000", "3, true, 5000"})
+  void aServerThatIsPutBackFromBeforeWhatWasReadGivesNothingMore(
+      int count, boolean rowsEnded, int otherRows) throws Exception {
+    makeTwoRowsAndTheSlot();
+    server.copyDisk();
+    sql("CREATE TABLE #_lost (); UPDATE # SET v = 1000 WHERE id = 1");
+    open(Cursor.START);
+    readUpTo(1);
+    if (count > 2) {
+      sql("UPDATE # SET v = 2000 WHERE id = 2");
+    }
+    readUpTo(count);
+    while (rowsEnded && ChangePosition.of(reader.cursor()).copying()) {
+      read(1);
+    }
+    close();
+    server.putBack();
+    sql("DELETE FROM # WHERE id = 1; INSERT INTO # VALUES (3, 3)");
+    if (otherRows > 0) {
+      sql("CREATE TABLE #_other AS SELECT generate_series(1, %d)".formatted(otherRows));
+    }
+    sql("INSERT INTO # VALUES (4, 4);" + " UPDATE # SET v = v + 1;".repeat(5));
+    open(reader.cursor());
+    assertThatIOException()
+        .isThrownBy(() -> readUpTo(count + 1))
+        .withMessageContaining("has lost changes");
+    assertThat(changes).hasSize(count);
+  }
+
+  @Test
+  void aServerThatIsPutBackWithAllThatWasReadIsReadOn() throws Exception {
+    makeTwoRowsAndTheSlot();
+    open(Cursor.START);
+    readUpTo(1);
+    close();
+    server.copyDisk();
+    sql("UPDATE # SET v = 1000");
+    server.putBack();
+    sql("UPDATE # SET v = 3 WHERE id = 1");
+    open(reader.cursor());
+    readUpTo(3);
+    assertThat(changes).extracting(it -> it.at("/after/v").asInt()).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -344,11 +400,13 @@ class ChangeSourceTest {
     assertThat(changes).extracting(it -> it.at("/after/v").asInt()).containsExactly(1, 2, 3, 4);
   }
 
-  @Test
-  void aDatabaseThatHasAChangeWhereNoneWasReadIsRefused() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE # SET v = 2", "TRUNCATE #"})
+  void aDatabaseThatHasAChangeWhereNoneWasReadIsRefused(String change) throws Exception {
     followOneRow();
     var read = ChangePosition.of(reader.cursor());
-    String end = sql("UPDATE # SET v = 2; SELECT pg_current_wal_flush_lsn() - '0/0'").getFirst();
+    String end = sql(change + "; SELECT pg_current_wal_flush_lsn() - '0/0'").getFirst();
+    sql("INSERT INTO # VALUES (2, 2)");
     open(read.at(Long.parseLong(end)).cursor());
     assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("has lost changes");
   }
