@@ -24,7 +24,12 @@ import java.util.function.Consumer;
 /** One file of a rolling folder, which grows on the node's disk and then becomes a draft. */
 final class DraftFile implements RollingFiles.OpenFile {
   /** Where the files of the commit that starts with an epoch go. */
-  record Place(Store folder, CommitLog log, String pipeline, long epoch) {}
+  record Place(Store folder, CommitLog log, String pipeline, long epoch) {
+    /** A name that no other file has, without folders or an extension. */
+    String newName() {
+      return pipeline + "-" + CommitLog.sortable(epoch) + "-" + UUID.randomUUID();
+    }
+  }
 
   final FileFormat.Writer writer;
 
@@ -35,21 +40,13 @@ final class DraftFile implements RollingFiles.OpenFile {
 
   DraftFile(
       Place place,
-      String partition,
-      String extension,
+      String name,
       RollingFiles.Maker<OutputStream, FileFormat.Writer> format,
       Consumer<Draft> done)
       throws IOException {
     this.place = place;
     this.done = done;
-    name =
-        "%s%s-%s-%s%s"
-            .formatted(
-                partition,
-                place.pipeline,
-                CommitLog.sortable(place.epoch),
-                UUID.randomUUID(),
-                extension);
+    this.name = name;
     // It loses its name at once, so a node that is killed leaves nothing behind.
     file =
         FileChannel.open(Files.createTempFile("reprise-", ".draft"), READ, WRITE, DELETE_ON_CLOSE);

@@ -84,8 +84,7 @@ final class DraftWriter {
         values ->
             new DraftFile(
                 place,
-                PartitionPath.of(options.partitionBy(), values),
-                extension,
+                PartitionPath.of(options.partitionBy(), values, place.newName()) + extension,
                 writer,
                 drafts::add));
   }

@@ -9,40 +9,58 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Folders such as {@code day=2027-01-31/depot=LDS/}, as Hive, Spark and Flink spell them. */
+/**
+ * Folders such as {@code day=2027-01-31/depot=LDS/}, as Hive, Spark and Flink spell them. They put
+ * an empty text in the folder for nulls, and Spark refuses a table that has {@code depot=/}. So the
+ * file's own name tells the two apart: {@code .empty-1-3.} says that the first and third folders
+ * above it stand for empty texts.
+ */
 public final class PartitionPath {
-  /** Stands for a null, and for an empty text. */
   private static final String DEFAULT = "__HIVE_DEFAULT_PARTITION__";
 
   private static final String ESCAPED = "\"#%'*/:=?\\\u007F{[]^";
   private static final Pattern ESCAPE = Pattern.compile("%([0-7]\\p{XDigit})");
+  private static final String EMPTY = ".empty";
+  private static final Pattern EMPTY_LEVELS =
+      Pattern.compile(Pattern.quote(EMPTY) + "((?:-[0-9]+)+)(?:\\.\\w+)*$");
   private static final int LONGEST_NAME_BYTES = 255;
 
   private PartitionPath() {}
 
-  /** The folders for these values, each with its slash. */
-  static String of(List<String> columns, List<? extends @Nullable Object> values) {
+  /** The path of a file whose rows have these values, without its extension. */
+  static String of(List<String> columns, List<? extends @Nullable Object> values, String file) {
     var path = new StringBuilder();
+    var emptyLevels = new StringJoiner("-", EMPTY + "-", "").setEmptyValue("");
     for (int i = 0; i < columns.size(); i++) {
-      String text = text(values.get(i));
-      String folder = escape(columns.get(i)) + "=" + (text.isEmpty() ? DEFAULT : escape(text));
+      String folder = folder(columns.get(i), values.get(i));
       if (folder.getBytes(UTF_8).length > LONGEST_NAME_BYTES) {
         throw new IllegalArgumentException(
             "a value of '%s' is too long for a folder's name; redirect the output to a folder that is not partitioned by it"
                 .formatted(columns.get(i)));
       }
       path.append(folder).append('/');
+      if ("".equals(values.get(i))) {
+        emptyLevels.add(Integer.toString(columns.size() - i));
+      }
     }
-    return path.toString();
+    return path + file + emptyLevels;
   }
 
-  private static String text(@Nullable Object value) {
+  private static String folder(String column, @Nullable Object value) {
+    if (value == null || value.equals("")) {
+      return escape(column) + "=" + DEFAULT;
+    }
+    String text = escape(text(value));
+    return escape(column) + "=" + (text.equals(DEFAULT) ? "%5F" + text.substring(1) : text);
+  }
+
+  private static String text(Object value) {
     return switch (value) {
-      case null -> "";
       case BigDecimal number -> number.toPlainString();
       case LocalDateTime time ->
           DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
@@ -53,10 +71,15 @@ public final class PartitionPath {
   /** The columns and values in the folders of a file's path. */
   public static Map<String, @Nullable String> valuesIn(String file) {
     Map<String, @Nullable String> values = new LinkedHashMap<>();
-    for (String folder : file.substring(0, file.lastIndexOf('/') + 1).split("/", -1)) {
-      String[] pair = folder.split("=", 2);
+    String[] names = file.split("/", -1);
+    int last = names.length - 1;
+    Matcher note = EMPTY_LEVELS.matcher(names[last]);
+    List<String> emptyLevels = note.find() ? List.of(note.group(1).split("-", -1)) : List.of();
+    for (int i = 0; i < last; i++) {
+      String[] pair = names[i].split("=", 2);
       if (pair.length == 2) {
-        values.put(unescape(pair[0]), pair[1].equals(DEFAULT) ? null : unescape(pair[1]));
+        String ofDefault = emptyLevels.contains(Integer.toString(last - i)) ? "" : null;
+        values.put(unescape(pair[0]), pair[1].equals(DEFAULT) ? ofDefault : unescape(pair[1]));
       }
     }
     return values;

@@ -7,6 +7,8 @@ import dev.reprise.fixtures.NeedsMinio;
 import dev.reprise.fixtures.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -57,5 +59,42 @@ class TypesIT {
                 + " 23:59:59.999999|[a, NULL]|{x=1, y=NULL}|[{'depot': LDS, 'stops': [1, 2]}, NULL,"
                 + " {'depot': NULL, 'stops': []}]|2027-01-31|../north: 100%|1801364400125",
             "2|null|null|null|null|null|null|null|null|[]|{}|[]|2027-02-01|süd|null");
+  }
+
+  @Test
+  void aPartitionsValueComesBackAsItWasWritten(@TempDir Path dir) throws Exception {
+    List<String> values =
+        List.of(
+            "null",
+            "\"\"",
+            "\" \"",
+            "\"null\"",
+            "\"__HIVE_DEFAULT_PARTITION__\"",
+            "\"%5F_HIVE_DEFAULT_PARTITION__\"");
+    List<String> rows = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (String a : values) {
+      for (String b : values) {
+        expected.addAll(Collections.nCopies(3, "[%d, %s, %s]".formatted(rows.size(), a, b)));
+        rows.add("{\"id\":%d,\"a\":%s,\"b\":%s}".formatted(rows.size(), a, b));
+      }
+    }
+    Files.write(Files.createDirectory(dir.resolve("given")).resolve("rows.jsonl"), rows);
+    String script =
+        """
+        CREATE TABLE given (id INT, a STRING, b STRING) WITH ('connector' = 'filesystem', 'path' = 'given', 'format' = 'json');
+        CREATE TABLE p PARTITIONED BY (a, b) WITH ('path' = 'p', 'format' = 'parquet') LIKE given;
+        CREATE TABLE c PARTITIONED BY (a, b) WITH ('path' = 'c', 'format' = 'csv') LIKE given;
+        CREATE TABLE j PARTITIONED BY (a, b) WITH ('path' = 'j') LIKE given;
+        EXECUTE STATEMENT SET BEGIN
+          INSERT INTO p SELECT * FROM given;
+          INSERT INTO c SELECT * FROM given;
+          INSERT INTO j SELECT * FROM given;
+        END;
+        SELECT id, '"' || a || '"', '"' || b || '"' FROM (SELECT * FROM p UNION ALL SELECT * FROM c UNION ALL SELECT * FROM j)
+        """;
+
+    assertThat(new Command(dir).ok("sql", "--final", "-e", script))
+        .containsExactlyInAnyOrderElementsOf(expected);
   }
 }
