@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.model.Credentials;
 
@@ -118,17 +119,30 @@ class BucketAccessIT {
         .build();
   }
 
-  private static void assertEverythingIsEncrypted(URI endpoint) {
+  /**
+   * The node collects garbage meanwhile. Any object in the clear fails at once, and the check is
+   * over only when it has seen every object of one listing.
+   */
+  private static void assertEverythingIsEncrypted(URI endpoint) throws Exception {
     try (var s3 = client(endpoint)) {
-      var objects = s3.listObjectsV2(list -> list.bucket(Minio.BUCKET)).contents();
-      assertThat(objects)
-          .anyMatch(it -> it.key().startsWith("out/") && it.size() > 1 << 20)
-          .allSatisfy(it ->
-              assertThat(
-                      s3.headObject(head -> head.bucket(Minio.BUCKET).key(it.key()))
-                          .serverSideEncryptionAsString())
-                  .as(it.key())
-                  .isEqualTo("aws:kms"));
+      Outputs.eventually(
+          "a listing whose objects all stay",
+          () -> {
+            var objects = s3.listObjectsV2(list -> list.bucket(Minio.BUCKET)).contents();
+            assertThat(objects).anyMatch(it -> it.key().startsWith("out/") && it.size() > 1 << 20);
+            boolean whole = true;
+            for (var object : objects) {
+              try {
+                var head = s3.headObject(it -> it.bucket(Minio.BUCKET).key(object.key()));
+                assertThat(head.serverSideEncryptionAsString())
+                    .as(object.key())
+                    .isEqualTo("aws:kms");
+              } catch (NoSuchKeyException _) {
+                whole = false;
+              }
+            }
+            return whole;
+          });
     }
   }
 
