@@ -79,7 +79,7 @@ final class GroupWriter implements CursorWriter {
         }
         Map<TopicPartition, OffsetAndMetadata> offsets = offsets(cursors, places);
         if (last) {
-          dropOvertaken(offsets);
+          dropOvertaken(offsets, leadership.mayHaveGoneBack());
         }
         if (!offsets.isEmpty()) {
           member.commit(offsets);
@@ -133,15 +133,19 @@ final class GroupWriter implements CursorWriter {
     return offsets;
   }
 
-  /** Another pipeline, such as a fork, may have carried on in the group since this one ended. */
-  private void dropOvertaken(Map<TopicPartition, OffsetAndMetadata> offsets) throws IOException {
+  /**
+   * Another pipeline, such as a fork or a namesake in another store, may have carried on in the
+   * group since this one ended.
+   */
+  private void dropOvertaken(
+      Map<TopicPartition, OffsetAndMetadata> offsets, boolean mayHaveGoneBack) throws IOException {
     Map<TopicPartition, OffsetAndMetadata> known = topics.offsetsOf(group);
     offsets
         .entrySet()
         .removeIf(own -> {
           OffsetAndMetadata had = known.get(own.getKey());
           return had != null
-              && !had.metadata().equals(pipeline)
+              && !(mayHaveGoneBack && had.metadata().equals(pipeline))
               && had.offset() > own.getValue().offset();
         });
   }

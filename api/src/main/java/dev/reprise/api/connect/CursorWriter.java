@@ -18,6 +18,14 @@ public interface CursorWriter extends Closeable {
   interface Leadership {
     /** Reads the pipeline's manifest, and throws if the call is out of date. */
     void check() throws IOException;
+
+    /**
+     * Whether the pipeline has been upgraded or restored, either of which can take it back. If not,
+     * a cursor beyond its own is somebody else's.
+     */
+    default boolean mayHaveGoneBack() {
+      return false;
+    }
   }
 
   /**

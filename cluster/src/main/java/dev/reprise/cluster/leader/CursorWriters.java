@@ -51,7 +51,7 @@ final class CursorWriters {
   void committed(History history) {
     for (String input : inputs(history)) {
       try {
-        writer(history, input).committed(cursors(history, input), () -> checkCurrent(history));
+        writer(history, input).committed(cursors(history, input), leadership(history));
         failing.remove(input);
       } catch (IOException | IllegalArgumentException e) {
         if (failing.add(input)) {
@@ -73,12 +73,26 @@ final class CursorWriters {
       for (String input : inputs(history)) {
         Map<String, Cursor> cursors = cursors(history, input);
         if (!cursors.isEmpty()) {
-          writer(history, input).settle(cursors, () -> checkCurrent(history));
+          writer(history, input).settle(cursors, leadership(history));
         }
       }
     } finally {
       close();
     }
+  }
+
+  private CursorWriter.Leadership leadership(History told) {
+    return new CursorWriter.Leadership() {
+      @Override
+      public void check() throws IOException {
+        checkCurrent(told);
+      }
+
+      @Override
+      public boolean mayHaveGoneBack() {
+        return told.replacedAttempt() > 0;
+      }
+    };
   }
 
   /** A call is also out of date once its own leader has come to rest, or has started again. */

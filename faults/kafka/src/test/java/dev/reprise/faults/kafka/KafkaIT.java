@@ -255,6 +255,40 @@ class KafkaIT {
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void onlyTheCurrentLeaderSettlesAPipelineThatHasGoneBack() throws Exception {
+    record GoneBack(boolean deposed) implements CursorWriter.Leadership {
+      @Override
+      public void check() throws IOException {
+        if (deposed) {
+          throw new IOException("replaced");
+        }
+      }
+
+      @Override
+      public boolean mayHaveGoneBack() {
+        return true;
+      }
+    }
+    rig.topics("back", 1);
+    var address =
+        new Address(rig.broker.address() + "/back-in", Map.of("group", "back"), "test", "in");
+    for (int stale : new int[] {5, 12}) {
+      try (var paused = new KafkaConnector().cursorWriter(address)) {
+        paused.committed(Map.of("back-in-0", new Cursor(3, "")), () -> {});
+        Rig.settle(address, Map.of("back-in-0", new Cursor(9, "")));
+        var cursors = Map.of("back-in-0", new Cursor(stale, ""));
+        assertThatThrownBy(() -> paused.settle(cursors, new GoneBack(true))).hasMessage("replaced");
+      }
+      assertThat(offsetOf("back", "back-in")).isEqualTo(9);
+    }
+    try (var current = new KafkaConnector().cursorWriter(address)) {
+      current.settle(Map.of("back-in-0", new Cursor(4, "")), new GoneBack(false));
+    }
+    assertThat(offsetOf("back", "back-in")).isEqualTo(4);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void twoInputsCanShareAGroup() throws Exception {
     rig.topics("pair", 1);
     var connector = new KafkaConnector();
@@ -365,13 +399,14 @@ class KafkaIT {
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void settlingUndoesNoOtherPipelinesProgressAndFailsOnlyIfKafkaIsAway() throws Exception {
+  void settlingMovesAGroupOnlyOnAndFailsOnlyIfKafkaIsAway() throws Exception {
     rig.topics("settled", 1);
     rig.send("settled", 0, 0, 9);
     var options = Map.of("group", "settled");
     var address = new Address(rig.broker.address() + "/settled-in", options, "test", "in");
     Rig.settle(address, Map.of("settled-in-0", new Cursor(5, "")));
     assertThat(offsetOf("settled", "settled-in")).isEqualTo(5);
+    Rig.settle(address, Map.of("settled-in-0", new Cursor(3, "")));
     var parent = new Address(address.place(), options, "parent", "in");
     Rig.settle(parent, Map.of("settled-in-0", new Cursor(3, "")));
     Rig.settle(address, Map.of("settled-in-0", new Cursor(7, "another-topics-id")));
