@@ -9,7 +9,7 @@ note had been swept. A fourth showed a fetch quota stopping an output for good, 
 ## The decision
 
 A lane stores an intent before each commit. It names the producer and, for each partition, the records that are already held, those that are open, and the offset after them.
-No intent proves that nothing was committed. For the last intent, the producer's first commit or abort after that offset decides. A commit counts even after a hole in the log,
+We took the lack of an intent as proof that nothing was committed, [which was wrong](bugs/late-commit-marker.md), so a transaction now has another before its first record. For the last intent, the producer's first commit or abort after that offset decides. A commit counts even after a hole in the log,
 since no later commit was asked for. An abort after a hole may be a later fence's, so the output asks. The successor stores its verdict as a further intent, so an epoch that
 waits for days behind another output needs Kafka's memory only once.
 
@@ -71,4 +71,5 @@ It found three faults, which `OneTopicIT` now holds.
 - **A second fork that said `127.0.0.1` for `localhost` was not refused,** and 12,975 records were repeated. Places were compared by their URLs alone. A topic that has a relative's mark now counts as that relative's place.
 - **A redirect to the same topic under another `prefix` repeated 500 records.** It now needs `--republish`. Sharing the intents between prefixes was not built: the new producer can't fence the old one, and a lane's name decides where records with no key go, so the old counts would skip the wrong records.
 
-The rewritten tests are as strict as the old ones, given the contract. One check has gone with its promise: a pipeline's last offsets may now lower its own group, as they must after a step back.
+It judged the rewritten tests as strict as the old ones, but a later comparison found two that were weaker. One hid [a wrong answer](bugs/late-commit-marker.md). The other let a pipeline's last offsets lower any that bore its name,
+though a namesake in another store may have written those. They now do so only after an upgrade or a restore, where a step back needs it.

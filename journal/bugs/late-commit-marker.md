@@ -1,10 +1,26 @@
-# A late copy of a commit marker doubled records
+# A commit marker in the middle of a transaction doubled records
 
 - **How it showed.** A model compared `TornIT` with the test that it had replaced when [intents](../kafka-intents.md) came. The old one committed one partition in the middle of a transaction, and the new one only after
-  the intent was stored. Given the old fault again, the sink published 4,343 records for 4,000, whether or not its node then died.
-- **Cause.** A takeover assumes that nothing commits without an intent. But a coordinator sends a marker again if it gets no answer, and the first copy may still arrive. A lane used one producer epoch for all its
-  transactions, so that copy committed whatever the next one had written so far. We staged this with a marker of our own, and have not seen a broker do it.
-- **Fix.** After each confirmed commit, the lane asks for the next producer epoch, and names its present one, so that a fenced lane gets none. A partition refuses an older epoch's marker once it has a record of the newer.
-  It costs one request to the coordinator for each transaction, after the records are visible. It has run only on Kafka 4.4.0. One run there crossed to the new producer id that comes after 32,767 epochs, with every record once, but no test does.
-- **Not built.** A takeover could count the producer's records in the log, from the last intent to the fence. A lane that had been quiet would then read hours of the other lanes' records.
-- **What remains.** The old test forged a commit marker for a producer epoch that had never asked for one, and 0.4.0 survived that. This release still doubles those records. We know of no way for Kafka to write such a marker.
+  the intent was stored. Given the old fault again, the sink published 4,343 records for 4,000, whether or not its node then died. Release 0.4.0 had survived it.
+- **Cause.** A takeover assumed that nothing commits without an intent. But a partition commits whatever a producer has open when any commit marker of that producer epoch reaches it, such as the late copy of one
+  that a coordinator sent twice. We staged this with a marker of our own, and have not seen a broker do it.
+- **The first fix, which was too narrow.** After each confirmed commit, the lane takes the next producer epoch, so a partition refuses the last transaction's marker once it has a record of the next. That stays, since it spares a recovery.
+  One run on Kafka 4.4.0 crossed to the new producer id that comes after 32,767 epochs, with every record once, but no test does. A marker of the current epoch still doubled records, and the manual assumed that away.
+- **The fix.** A lane stores an intent before a transaction's first record too. It has the offset at which each partition ended. A successor counts the producer's committed records from there to its fence, by their sequence numbers,
+  as it already did after a marker of 0.4.0. The intent before the commit stays, because it lets a successor skip the transaction's own records, which compaction may have thinned. The note that an epoch had been begun is no longer needed.
+- **What it costs.** Each transaction takes one more request for offsets, one more offset commit and one more write to the store before its records go out.
+
+| Option | Verdict |
+|---|---|
+| Count from the previous transaction's intent | Not built. A lane that had been quiet would read hours of the other lanes' records, and that intent is swept with its epoch. |
+| Keep the first intent only in the lane's group | Not built. A group that has expired looks like a lane that never began, which is the bug that intents fixed. |
+| An intent in the store, with its copy in the group | Built |
+
+## What can't be known
+
+If a node dies in the middle of a transaction, and its records are deleted before any node looks, two histories leave the same log: a hole, and then the fence's abort. In one, the records were aborted. In the other,
+a stray marker committed them, consumers read them, and retention or compaction later removed both them and the marker. So the output stops and asks.
+
+Release 0.4.0 asked too after retention. After compaction it went on if its own clock said that `delete.retention.ms` had not passed, and so repeated records when a broker's clock ran ahead.
+`TornIT`'s compaction case therefore expects a question after a death in the middle, and every record once after the answer. Kafka's index of aborted transactions might tell the two histories apart
+for as long as it keeps the entry. We have not tried that.

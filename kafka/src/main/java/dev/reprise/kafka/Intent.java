@@ -14,9 +14,9 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says how much of an epoch a lane has committed, and which open transaction it is about to commit.
- * It is kept in Reprise's store. The lane's consumer group has a copy, for a store that is restored
- * from a backup.
+ * Says how much of an epoch a lane has committed, and which transaction it is about to begin or to
+ * commit. It is kept in Reprise's store. The lane's consumer group has a copy, for a store that is
+ * restored from a backup.
  *
  * @param committed when the epoch committed; null in a marker of release 0.2.0
  * @param number counts the lane's intents in the epoch from 1. A marker that release 0.4.0 or an
@@ -40,15 +40,21 @@ record Intent(
    *
    * @param held how many of the epoch's records are known to be committed
    * @param open how many more the transaction has, or {@link #UNCOUNTED}
-   * @param offset where the rest of the evidence starts, which is just after the open records
+   * @param offset where the rest of the evidence starts, which is just after the open records if
+   *     they are counted
    * @param sequence the number of the producer's next record, if they are uncounted
    */
   record Progress(long held, long open, long offset, int sequence) {
-    /** A marker was written before its records, so any number of transactions may follow it. */
+    /** The records were yet to be sent, so only the log can count them. */
     static final long UNCOUNTED = -1;
 
     /** Stands for an offset that was deleted from the group. No log reaches that far. */
     static final Progress UNKNOWN = new Progress(0, UNCOUNTED, Long.MAX_VALUE, 0);
+
+    /** Each transaction has a producer epoch of its own, which numbers its records from 0. */
+    static Progress beginning(long held, long offset) {
+      return new Progress(held, UNCOUNTED, offset, 0);
+    }
 
     static Progress settled(long held) {
       return new Progress(held, 0, 0, 0);

@@ -84,15 +84,6 @@ final class IntentLog {
     part.recordIntent(questions(), nextNumber(), String.valueOf(nextNumber()));
   }
 
-  /** Whether an earlier try may have sent records. Only the size of transactions depends on it. */
-  boolean wasTried() throws IOException {
-    return last != null || part.wasBegun(place);
-  }
-
-  void noteTried() throws IOException {
-    part.noteBegun(place);
-  }
-
   private long nextNumber() {
     return last == null ? 1 : last.number() + 1;
   }

@@ -1,6 +1,7 @@
 package dev.reprise.kafka;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
 import dev.reprise.api.connect.Sink;
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Publishes a sequence of records exactly once, whoever else tries to and whatever fails.
  *
- * <p>It commits no transaction before the store has an {@link Intent} that names it. From the last
- * intent a successor finds how much of the epoch each partition holds ({@link Takeover}), and sends
- * the rest. An epoch is finished only when each partition has been seen to commit it. An aborted
+ * <p>It sends no record before the store has an {@link Intent} that says where the transaction
+ * begins, and asks for no commit before another says where it ends. From the last intent a
+ * successor finds how much of the epoch each partition holds ({@link Takeover}), and sends the
+ * rest. An epoch is finished only when each partition has been seen to commit it. An aborted
  * transaction loses nothing: the records are still in the store.
  *
  * <p>After any failure, the lane must be closed.
@@ -101,14 +103,8 @@ final class Lane implements AutoCloseable {
     incumbent = null;
     if (known == null || output.epoch() <= finished) {
       takeOver(output, intents, places);
-      return;
-    }
-    try {
-      new Sending(known, output, intents, new long[places.size()], places, false).send();
-    } finally {
-      if (!known.written().isEmpty()) {
-        intents.noteTried();
-      }
+    } else {
+      new Sending(known, output, intents, new long[places.size()], places).send();
     }
   }
 
@@ -129,11 +125,7 @@ final class Lane implements AutoCloseable {
               options.compression);
       var outcome = new Takeover(producer, topics, readBack, intents, output, partitions).run();
       if (outcome instanceof Takeover.Held(long[] held)) {
-        boolean again = intents.wasTried();
-        if (!again) {
-          intents.noteTried();
-        }
-        new Sending(producer, output, intents, held, places, again).send();
+        new Sending(producer, output, intents, held, places).send();
       }
       if (!(outcome instanceof Takeover.FenceAgain)) {
         return;
@@ -152,11 +144,8 @@ final class Lane implements AutoCloseable {
     private final long[] held;
     private final Map<TopicPartition, Topics.Place> places;
 
-    /**
-     * In each partition, an offset that all of this producer's earlier transactions lie before. It
-     * is empty unless a transaction may start before its first record.
-     */
-    private final Map<TopicPartition, Long> floors = new HashMap<>();
+    /** Where each partition ended just before the open transaction. */
+    private Map<TopicPartition, Long> floors = Map.of();
 
     private int roundBytes;
     private long roundMillis = System.currentTimeMillis();
@@ -178,9 +167,8 @@ final class Lane implements AutoCloseable {
         Sink.Output output,
         IntentLog intents,
         long[] held,
-        Map<TopicPartition, Topics.Place> places,
-        boolean again) {
-      mostBatches = again ? 1 : Long.MAX_VALUE;
+        Map<TopicPartition, Topics.Place> places) {
+      mostBatches = intents.last() == null ? Long.MAX_VALUE : 1;
       this.producer = producer;
       this.output = output;
       this.intents = intents;
@@ -196,9 +184,6 @@ final class Lane implements AutoCloseable {
           part.readInto((_, _) -> {});
         }
         return;
-      }
-      if (topics.opensTransactionsWithABatch()) {
-        floors.putAll(topics.offsets(places.keySet(), OffsetSpec.latest(), READ_UNCOMMITTED));
       }
       while (batches.size() < held.length) {
         batches.add(new ProducerBatch(2 * ROUND_BYTES / held.length));
@@ -270,12 +255,38 @@ final class Lane implements AutoCloseable {
 
     private void sendBatches(Map<Integer, ProducerBatch> filled) throws IOException {
       if (!filled.isEmpty()) {
-        openedAt = open ? openedAt : System.nanoTime();
-        open = true;
+        if (!open) {
+          begin(filled.keySet());
+        }
         openBatches += filled.size();
         throttled |= producer.send(filled, places);
         filled.clear();
       }
+    }
+
+    /**
+     * A stray marker can commit a record as soon as it is sent, so a successor must know where to
+     * look for it. See journal/bugs/late-commit-marker.md.
+     */
+    private void begin(Set<Integer> firstWritten) throws IOException {
+      List<TopicPartition> partitions = List.copyOf(places.keySet()).subList(0, held.length);
+      floors = topics.offsets(partitions, OffsetSpec.latest(), READ_UNCOMMITTED);
+      // A producer that has been fenced fails here, before it overwrites its successor's copy.
+      producer.join(firstWritten.stream().map(partitions::get).toList());
+      announce(
+          partitions.stream()
+              .map(it -> Progress.beginning(held[it.partition()], requireNonNull(floors.get(it))))
+              .toList());
+      open = true;
+      openedAt = System.nanoTime();
+    }
+
+    private Intent announce(List<Progress> progress) throws IOException {
+      Intent intent = intents.next(producer, progress);
+      // The copy goes first, which fails if the takeover read the group from a deposed coordinator.
+      producer.setOffsets(intent.toOffsets());
+      intents.record(intent);
+      return intent;
     }
 
     private void commit() throws IOException {
@@ -287,10 +298,7 @@ final class Lane implements AutoCloseable {
         int number = partition.partition();
         progress.set(number, new Progress(held[number], span.records(), span.end(), 0));
       });
-      Intent intent = intents.next(producer, progress);
-      // The copy goes first, which fails if the takeover read the group from a deposed coordinator.
-      producer.setOffsets(intent.toOffsets());
-      intents.record(intent);
+      Intent intent = announce(progress);
       producer.commit();
       var readBack = new ReadBack(readingClient, places);
       checkCommitted(intent, written.keySet(), readBack);
@@ -318,10 +326,13 @@ final class Lane implements AutoCloseable {
         ProducerState state = states.get(each.getKey());
         long start = state == null ? -1 : state.currentTransactionStartOffset().orElse(-1);
         long first = each.getValue().first();
-        if (start > first || start < floors.getOrDefault(each.getKey(), first)) {
+        long floor =
+            topics.opensTransactionsWithABatch()
+                ? requireNonNull(floors.get(each.getKey()))
+                : first;
+        if (start > first || start < floor) {
           throw torn(each.getKey());
         }
-        floors.replace(each.getKey(), each.getValue().end());
       }
     }
 

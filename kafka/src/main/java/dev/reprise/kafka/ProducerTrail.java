@@ -11,8 +11,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * since the producer's last intent names the last commit that it asked for. An abort does not, as
  * it may be a later fence's, and what is missing may have held the commit.
  *
- * <p>The marker of an earlier release does not count its records, so they are counted by the
- * sequence numbers in the log, up to the producer's fence.
+ * <p>An intent that begins a transaction does not count its records, nor does the marker of an
+ * earlier release. They are counted by the sequence numbers in the log, through any number of
+ * commits, up to the producer's fence.
  */
 final class ProducerTrail implements ReadBack.Reader {
   private final long producerId;
@@ -66,7 +67,7 @@ final class ProducerTrail implements ReadBack.Reader {
   }
 
   private void end(RecordBatch batch) {
-    boolean fence = batch.producerEpoch() != producerEpoch;
+    boolean fence = batch.producerEpoch() > producerEpoch;
     var records = batch.iterator();
     if (!records.hasNext()) {
       gap = true; // Compaction has emptied it, so nothing says which way it went.

@@ -16,7 +16,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Finds out, for a producer that has just fenced a lane's earlier ones, how much of an epoch they
- * got into each partition. None of them committed without an {@link Intent}, so only the last
+ * got into each partition. None of them sent a record without an {@link Intent}, so only the last
  * intent is in question. Each partition answers for itself, since Kafka can commit a transaction in
  * some, and abort it or leave it open in the others.
  */

@@ -6,10 +6,12 @@ import static org.apache.kafka.common.requests.FindCoordinatorRequest.Coordinato
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Node;
@@ -73,6 +75,7 @@ final class Transactions {
   /** Those of the open transaction. */
   private final Map<TopicPartition, Span> written = new HashMap<>();
 
+  private final Set<TopicPartition> joined = new HashSet<>();
   private final Map<Integer, Integer> sequences = new HashMap<>();
 
   /** Fences every earlier producer with this id, and returns once its transaction has ended. */
@@ -95,8 +98,8 @@ final class Transactions {
   }
 
   /**
-   * Follows a commit that every partition is known to have. A late copy of its marker would commit
-   * a part of the next transaction, which no intent names, unless that has a higher producer epoch.
+   * Follows a commit that every partition is known to have. A late copy of its marker would tear
+   * the next transaction, unless that has a higher producer epoch.
    */
   void raiseEpoch() throws IOException {
     long idBefore = producerId;
@@ -130,7 +133,7 @@ final class Transactions {
 
   /** Makes the transaction's end, whichever it is, reach these partitions. */
   void join(List<TopicPartition> partitions) throws IOException {
-    if (!partitions.isEmpty()) {
+    if (joined.addAll(partitions)) {
       brokerClient.call(
           coordinator,
           AddPartitionsToTxnRequest.Builder.forClient(id, producerId, producerEpoch, partitions));
@@ -156,11 +159,7 @@ final class Transactions {
    */
   boolean send(Map<Integer, ProducerBatch> batches, Map<TopicPartition, Topics.Place> places)
       throws IOException {
-    join(
-        batches.keySet().stream()
-            .map(number -> new TopicPartition(topic, number))
-            .filter(partition -> !written.containsKey(partition))
-            .toList());
+    join(batches.keySet().stream().map(number -> new TopicPartition(topic, number)).toList());
     Map<Integer, Integer> counts = new HashMap<>();
     Map<Integer, Integer> sizes = new HashMap<>();
     Map<Node, TopicProduceData> byLeader = new HashMap<>();
@@ -263,6 +262,7 @@ final class Transactions {
     // The first answer says that it is decided. The second waits until consumers can see it.
     brokerClient.call(coordinator, new EndTxnRequest.Builder(end, false));
     written.clear();
+    joined.clear();
   }
 
   /** An error's code says only that a record is not valid. The broker's words say why. */

@@ -91,6 +91,47 @@ class ProducerTrailTest {
   }
 
   @Test
+  void whereverMarkersFallInATransactionItsCountIsRightOrUnsure() {
+    for (long seed = 0; seed < 5_000; seed++) {
+      var random = new Random(seed * 0x9E3779B97F4A7C15L);
+      List<RecordBatch> log = new ArrayList<>();
+      List<Integer> open = new ArrayList<>();
+      List<Integer> visible = new ArrayList<>();
+      int sent = 0;
+      long offset = 0;
+      for (int steps = random.nextInt(12); steps > 0; steps--) {
+        switch (random.nextInt(8)) {
+          case 0 -> log.add(end(offset, sent == 0 ? OWN : STRANGER, EPOCH - 1, COMMIT));
+          case 1 -> {
+            log.add(end(offset, OWN, EPOCH, ABORT));
+            open.clear();
+          }
+          case 2, 3 -> {
+            log.add(commit(offset));
+            visible.addAll(open);
+            open.clear();
+          }
+          default -> {
+            log.add(records(offset, 10 * sent));
+            open.add(sent++);
+          }
+        }
+        offset = log.getLast().nextOffset();
+      }
+      boolean deleted = random.nextBoolean() && log.removeIf(_ -> random.nextInt(4) == 0);
+      log.add(fence(offset));
+      boolean prefix = visible.isEmpty() || visible.getLast() == visible.size() - 1;
+
+      ProducerTrail trail = follow(Progress.beginning(0, 0), OWN, log);
+      assertThat(trail.ended()).as("seed %d", seed).isTrue();
+      assertThat(trail.unsure()).as("seed %d", seed).isEqualTo(deleted || !prefix);
+      if (!trail.unsure()) {
+        assertThat(trail.committed()).as("seed %d", seed).isEqualTo(10L * visible.size());
+      }
+    }
+  }
+
+  @Test
   void aMarkersCountSurvivesLostBatchesAndASequenceThatWraps() {
     ProducerTrail trail =
         afterMarker(Integer.MAX_VALUE - 14, records(20, 5), commit(30), fence(31));

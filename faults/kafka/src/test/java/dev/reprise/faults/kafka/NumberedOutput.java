@@ -52,6 +52,14 @@ final class NumberedOutput {
     void run() throws Exception;
   }
 
+  /** When in a transaction a step is taken. */
+  enum Moment {
+    /** Some of its records are in Kafka, and more are to come. */
+    MIDWAY,
+    /** All are, and the sink is about to ask for the commit. */
+    AT_COMMIT
+  }
+
   private record Place(int epoch, String name) {}
 
   private final Brokers brokers;
@@ -90,7 +98,10 @@ final class NumberedOutput {
     }
   }
 
-  /** {@code atCommit} is taken after each transaction's intent is stored, and before its commit. */
+  /**
+   * {@code atCommit} is taken after each transaction's last intent is stored, and before its
+   * commit.
+   */
   Sink.Output epoch(int epoch, Step midway, Step atCommit) {
     var part =
         new Sink.Part() {
@@ -100,7 +111,7 @@ final class NumberedOutput {
               throw new IOException("overtaken");
             }
             take(() -> {
-              if (hasOpenTransaction()) {
+              if (hasOpenRecords()) {
                 atCommit.run();
               }
             });
@@ -167,9 +178,13 @@ final class NumberedOutput {
     return new Sink.Output("test", epoch, committed, List.of(part), commits);
   }
 
-  private boolean hasOpenTransaction() throws Exception {
-    return kafka.admin().describeTransactions(List.of(id)).description(id).get().state()
-        == TransactionState.ONGOING;
+  boolean hasOpenRecords() throws Exception {
+    var own = kafka.admin().describeTransactions(List.of(id)).description(id).get();
+    return own.state() == TransactionState.ONGOING
+        && kafka.admin().describeProducers(own.topicPartitions()).all().get().values().stream()
+            .flatMap(partition -> partition.activeProducers().stream())
+            .filter(state -> state.producerId() == own.producerId())
+            .anyMatch(state -> state.currentTransactionStartOffset().isPresent());
   }
 
   /**
@@ -222,11 +237,11 @@ final class NumberedOutput {
   }
 
   ParallelSink open() throws IOException {
+    // A sink commits after a tenth of the timeout, which must not come before a test's step.
+    var options = Map.of("batch.size", "16000", "transaction.timeout.ms", "900000");
     return (ParallelSink)
         new KafkaConnector()
-            .sink(
-                new Address(
-                    brokers.address() + "/" + topic, Map.of("batch.size", "16000"), "p", topic));
+            .sink(new Address(brokers.address() + "/" + topic, options, "p", topic));
   }
 
   private static void take(Step step) throws IOException {
@@ -250,19 +265,25 @@ final class NumberedOutput {
 
   /** The node dies as it asks for its first commit, of which Kafka does only the step. */
   void dieIn(int epoch, Step step) throws IOException {
+    dieIn(epoch, Moment.AT_COMMIT, step);
+  }
+
+  /** The node dies after the step. */
+  void dieIn(int epoch, Moment moment, Step step) throws IOException {
     Step last =
         () -> {
           step.run();
           Step.DIE.run();
         };
+    Sink.Output output =
+        moment == Moment.MIDWAY ? epoch(epoch, last, Step.NONE) : epoch(epoch, Step.NONE, last);
     try (Sink sink = open()) {
-      assertThatThrownBy(() -> sink.publish(epoch(epoch, Step.NONE, last)))
-          .hasRootCauseMessage("killed");
+      assertThatThrownBy(() -> sink.publish(output)).hasRootCauseMessage("killed");
     }
   }
 
-  void dieMidway(int epoch) {
-    assertThatThrownBy(() -> publish(epoch, Step.DIE)).hasRootCauseMessage("killed");
+  void dieMidway(int epoch) throws IOException {
+    dieIn(epoch, Moment.MIDWAY, Step.NONE);
   }
 
   Meddler meddler() throws Exception {

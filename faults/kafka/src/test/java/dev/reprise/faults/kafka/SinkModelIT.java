@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Holds the sink to a plain model through seeded faults on a real broker. A consumer that reads all
- * along gets each number once. The sink may ask only if records were deleted after a commit whose
- * outcome no try has yet learned. Set {@code sink.seeds} for a longer run.
+ * along gets each number once. The sink may ask only if records were deleted after a transaction
+ * whose outcome no try has yet learned. Set {@code sink.seeds} for a longer run.
  */
 @Timeout(300)
 @Execution(ExecutionMode.CONCURRENT)
@@ -112,7 +112,20 @@ class SinkModelIT {
             Step.DIE.run();
           }
         };
-    Step midway = fate == 3 ? Step.DIE : Step.NONE;
+    boolean stray = out.stepAt % 3 > 0;
+    Step midway =
+        () -> {
+          if (fate == 3) {
+            if (out.hasOpenRecords()) {
+              commitInDoubt = true;
+              evidenceDeleted = false;
+              if (stray) {
+                out.end(torn, COMMIT);
+              }
+            }
+            Step.DIE.run();
+          }
+        };
     return catchIOException(() -> sink.publishShares(out.epoch(epoch, midway, atCommit)));
   }
 

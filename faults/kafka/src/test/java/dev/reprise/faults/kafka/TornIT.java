@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.reprise.api.connect.Sink;
+import dev.reprise.faults.kafka.NumberedOutput.Moment;
 import dev.reprise.faults.kafka.NumberedOutput.Step;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,6 +45,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceAccessMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The sink, when real brokers end a transaction differently in different partitions. */
 @Timeout(300)
@@ -78,35 +81,54 @@ class TornIT {
     return new NumberedOutput(brokers, kafka, topic, TornIT::key);
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void whatOnlySomePartitionsCommittedIsNotSentAgain() throws Exception {
+  void whatOnlySomePartitionsCommittedIsNotSentAgain(Moment moment) throws Exception {
     for (var out :
-        List.of(keyed("keyed"), new NumberedOutput(brokers, kafka, "keyless", _ -> null))) {
+        List.of(
+            keyed("keyed" + moment),
+            new NumberedOutput(brokers, kafka, "keyless" + moment, _ -> null))) {
       out.publish(1);
-      out.dieIn(2, () -> out.end(0, COMMIT));
+      out.dieIn(2, moment, () -> out.end(0, COMMIT));
       out.fence();
       assertThat(out.numbers().size()).isGreaterThan(RECORDS);
       kafka.admin().createPartitions(Map.of(out.topic, NewPartitions.increaseTo(5))).all().get();
-      out.dieIn(2, () -> out.end(1, COMMIT));
+      out.dieIn(2, moment, () -> out.end(1, COMMIT));
       out.publish(2);
       out.publishInTime(3);
       out.assertHolds(3);
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void whatOnePartitionAbortedIsSentAgainThoughTheCoordinatorWouldCommit() throws Exception {
-    var out = keyed("aborted");
+  void whatOnePartitionAbortedIsSentAgainThoughTheCoordinatorWouldCommit(Moment moment)
+      throws Exception {
+    var out = keyed("aborted" + moment);
     var _ = catchIOException(() -> out.publish(1, () -> out.end(1, ABORT)));
     out.publish(1);
     out.dieIn(
         2,
+        moment,
         () -> {
           out.end(2, ABORT);
           out.meddler().commit();
         });
+    out.publish(2);
+    out.assertHolds(2);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void whatAStrayMarkerCommitsUnderALiveSinkIsNotSentAgain() throws Exception {
+    var out = keyed("stray");
+    try (Sink sink = out.open()) {
+      sink.publish(out.epoch(1, Step.NONE, Step.NONE));
+      assertThatThrownBy(() -> sink.publish(out.epoch(2, () -> out.end(0, COMMIT), Step.NONE)))
+          .hasStackTraceContaining("did not commit in stray-0");
+    }
     out.publish(2);
     out.assertHolds(2);
   }
@@ -126,15 +148,18 @@ class TornIT {
     out.assertHolds(2);
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void otherWritersAreNeitherCountedNorWaitedFor() throws Exception {
-    var out = keyed("shared");
-    try (var other = kafka.producer(Map.of("transactional.id", "other"))) {
+  void otherWritersAreNeitherCountedNorWaitedFor(Moment moment) throws Exception {
+    var out = keyed("shared" + moment);
+    try (var other =
+        kafka.producer(
+            Map.of("transactional.id", "other" + moment, "transaction.timeout.ms", 900_000))) {
       Step write =
           () -> {
             for (int partition = 0; partition < 3; partition++) {
-              other.send(new ProducerRecord<>("shared", partition, "k", "x".repeat(90_000))).get();
+              other.send(new ProducerRecord<>(out.topic, partition, "k", "x".repeat(90_000))).get();
             }
           };
       other.initTransactions();
@@ -143,6 +168,7 @@ class TornIT {
       out.publish(1, write);
       out.dieIn(
           2,
+          moment,
           () -> {
             write.run();
             out.end(1, COMMIT);
@@ -156,33 +182,39 @@ class TornIT {
     out.assertHolds(2);
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void whatCompactionHasRemovedSinceIsNotSentAgain() throws Exception {
-    var out = keyed("compact");
-    out.dieIn(1, () -> out.end(0, COMMIT));
+  void whatCompactionHasRemovedSinceIsNotSentAgain(Moment moment) throws Exception {
+    var out = keyed("compact" + moment);
+    out.dieIn(1, moment, () -> out.end(0, COMMIT));
     out.fence();
     List<Integer> seen = new ArrayList<>(out.numbers());
     configure(
-        "compact",
+        out.topic,
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
     try (var other = kafka.producer(Map.of())) {
       // Until the aborted records are gone, and all but the last committed one of each key.
       eventually(() -> {
         for (int partition = 0; partition < 3; partition++) {
-          var _ = other.send(new ProducerRecord<>("compact", partition, "roll", ""));
+          var _ = other.send(new ProducerRecord<>(out.topic, partition, "roll", ""));
         }
         List<String> left = new ArrayList<>();
-        kafka.read("compact", false, record -> left.add(new String(record.key(), UTF_8)));
+        kafka.read(out.topic, false, record -> left.add(new String(record.key(), UTF_8)));
         left.removeIf("roll"::equals);
         return left.size() == seen.stream().map(TornIT::key).distinct().count();
       });
     }
-    configure("compact", Map.of("cleanup.policy", "delete", "segment.ms", "1000000"));
+    configure(out.topic, Map.of("cleanup.policy", "delete", "segment.ms", "1000000"));
     List<Integer> compacted = out.numbers();
     seen.removeAll(compacted);
     assertThat(seen).isNotEmpty();
 
+    if (moment == Moment.MIDWAY) {
+      // Aborted records leave the same hole as records that were committed and then compacted.
+      out.assertRefuses(1, "has deleted what would show it");
+      out.reset();
+    }
     out.publish(1);
     seen.addAll(out.numbers());
     assertThat(seen.stream().sorted()).isEqualTo(IntStream.range(0, RECORDS).boxed().toList());
@@ -222,17 +254,18 @@ class TornIT {
     out.assertHolds(1);
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void anEpochIsNotRepeatedThoughItsGroupsAreGoneWhateverItsTime() throws Exception {
+  void anEpochIsNotRepeatedThoughItsGroupsAreGoneWhateverItsTime(Moment moment) throws Exception {
     for (int days : new int[] {-8, 1}) {
-      var out = keyed("days" + days);
+      var out = keyed("days" + days + moment);
       out.committed = Instant.now().plus(Duration.ofDays(days));
       writeAsAnother(out.topic, "x");
       out.publish(1);
       out.deleteGroups();
       out.publish(1);
-      out.dieIn(2, () -> out.end(0, COMMIT));
+      out.dieIn(2, moment, () -> out.end(0, COMMIT));
       out.deleteGroups();
       out.publish(2);
       out.assertHolds(2);
@@ -250,11 +283,12 @@ class TornIT {
     out.assertHolds(1);
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void aRestoredStoreFindsTheIntentsThatItLacksInKafka() throws Exception {
-    var out = keyed("restored");
-    out.dieIn(1, () -> out.end(0, COMMIT));
+  void aRestoredStoreFindsTheIntentsThatItLacksInKafka(Moment moment) throws Exception {
+    var out = keyed("restored" + moment);
+    out.dieIn(1, moment, () -> out.end(0, COMMIT));
     out.forgetIntents(1);
     out.publish(1);
     out.assertHolds(1);
@@ -296,16 +330,17 @@ class TornIT {
     kafka.admin().incrementalAlterConfigs(Map.of(owner, changes)).all().get();
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void retentionStopsOnlyAnEpochThatItHasMadeUnknowable() throws Exception {
-    var out = keyed("short");
+  void retentionStopsOnlyAnEpochThatItHasMadeUnknowable(Moment moment) throws Exception {
+    var out = keyed("short" + moment);
     out.publish(1);
     out.deleteRecords();
     out.publish(1);
     assertThat(out.numbers()).isEmpty();
 
-    out.dieIn(2, () -> out.end(0, COMMIT));
+    out.dieIn(2, moment, () -> out.end(0, COMMIT));
     out.fence();
     out.deleteRecords();
     out.reset(); // It answers no question that has yet to be asked.
@@ -316,6 +351,8 @@ class TornIT {
     assertThat(out.numbers()).hasSize(RECORDS);
 
     out.dieMidway(3);
+    out.stepAt = 0;
+    out.dieMidway(3); // It has seen how the first try ended, and has sent nothing itself.
     out.fence();
     out.deleteRecords();
     out.publish(3);
