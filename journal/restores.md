@@ -92,6 +92,10 @@ In run A a file comes, its epoch commits, a cleaner deletes it, and the store an
 `upgrade --redirect` is how the manual of 0.4.0 ends a restore, and it has no way to give that word. It still goes by the folder's notes, and now warns. To close that too, drop `notesSuffice` from `RestoreCheck`.
 Then `.left` and `ReadByAnother.namesAll` can go, but every script that restores by a redirect, such as the check of promises, needs the new command. A fork from an earlier epoch of a store that waits would need the option too.
 
+We then claimed that no system could get this case right and still keep refused output and pass the promise check's scenario `restored`, which redirects with no further word. A model that had not written the code disagreed, and it is right.
+Holding each commit until its note is written would do both, at the cost in the table. It advised asking for `--inputs-whole` on a redirect, since that is one loud flag in a rare step.
+We left the bug open for 0.5.0, because the release must pass that scenario as it stands. The fix and the scenario's new flag should land together.
+
 ## A rollback in place that leaves no trace
 
 In run A a cluster is switched off. In run B it runs on, and then its volume is rolled back to that instant. If no output keeps marks and the nodes come back with empty disks, every read gets the same reply in both.
