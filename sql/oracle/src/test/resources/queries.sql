@@ -336,3 +336,9 @@ SELECT a.k, id FROM (SELECT DISTINCT k FROM t) a JOIN (SELECT *, ROW_NUMBER() OV
 
 -- lateral-with-aggregate
 SELECT id, most FROM t, LATERAL (SELECT s, MAX(n) AS most FROM c WHERE c.k = t.k GROUP BY s)
+
+-- json-of-totals
+SELECT JSON_OBJECT('k' VALUE k, 'total' VALUE SUM(n), 'range' VALUE JSON_ARRAY(MIN(n), MAX(n))) FROM c GROUP BY k
+
+-- json-of-a-subquerys-json
+SELECT JSON_OBJECT('inner' VALUE o) FROM (SELECT JSON_OBJECT('k' VALUE k) AS o FROM t)

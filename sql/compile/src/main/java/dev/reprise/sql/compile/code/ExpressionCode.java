@@ -29,6 +29,7 @@ public final class ExpressionCode {
   private final CastCode casts;
   private final CallCode calls;
   private final ArithmeticCode arithmetic;
+  private final JsonCode json;
   private final List<JavaValue> columns;
 
   public ExpressionCode(JavaSource source, ZoneId zone, List<JavaValue> columns) {
@@ -36,6 +37,7 @@ public final class ExpressionCode {
     this.casts = new CastCode(source, zone);
     this.calls = new CallCode(source, casts);
     this.arithmetic = new ArithmeticCode(source, casts);
+    this.json = new JsonCode(source, casts, calls);
     this.columns = columns;
   }
 
@@ -186,6 +188,13 @@ public final class ExpressionCode {
       case FlinkOperators.CURRENT_WATERMARK ->
           throw SqlRefused.unsupported(Place.UNKNOWN, name + " outside a SELECT list or a WHERE");
       case "SIMILAR TO" -> calls.builtIn("SIMILAR_TO", values, type);
+      case "JSON_VALUE" -> json.value(values, type);
+      case "JSON_QUERY" -> json.query(values, type);
+      case "JSON_OBJECT" -> json.object(call.getOperands(), values, type);
+      case "JSON_ARRAY" -> json.array(call.getOperands(), values, type);
+      case "JSON_STRING" -> json.text(values.getFirst());
+      case "IS NOT JSON VALUE", "IS NOT JSON OBJECT", "IS NOT JSON ARRAY", "IS NOT JSON SCALAR" ->
+          JavaValue.ofBoolean("(!" + calls.builtIn(name.replace("NOT ", ""), values, type) + ")");
       case "COALESCE" -> firstPresent(values, type);
       case "||" -> calls.builtIn("CONCAT", values, type);
       case "CARDINALITY" ->

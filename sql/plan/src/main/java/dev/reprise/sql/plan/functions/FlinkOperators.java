@@ -69,6 +69,8 @@ public final class FlinkOperators implements SqlOperatorTable {
               "ROUND", FlinkOperators::rounded, OperandTypes.NUMERIC_OPTIONAL_INTEGER),
           SqlBasicFunction.create(
               "TRUNCATE", FlinkOperators::rounded, OperandTypes.NUMERIC_OPTIONAL_INTEGER),
+          SqlBasicFunction.create(
+              "JSON_STRING", ReturnTypes.explicit(SqlTypes.nullable(STRING)), OperandTypes.ANY),
           aggregate("FIRST_VALUE", ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY),
           aggregate("LAST_VALUE", ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY),
           aggregate(

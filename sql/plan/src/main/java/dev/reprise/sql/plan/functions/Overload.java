@@ -32,6 +32,9 @@ public record Overload(String name, List<String> parameters, String result, Meth
   private static final Pattern GENERIC = Pattern.compile("(ARRAY|MAP)<(.*)>");
   private static final int UNFIT = 1000;
 
+  /** The type variable that stands only for types whose values are {@link Comparable}. */
+  private static final String ORDERED = "O";
+
   static Overload parse(String signature, Method method) {
     Matcher parts = SIGNATURE.matcher(signature);
     if (!parts.matches()) {
@@ -85,7 +88,10 @@ public record Overload(String name, List<String> parameters, String result, Meth
   private static int cost(
       String parameter, RelDataType argument, Map<String, RelDataType> variables) {
     Matcher generic = GENERIC.matcher(parameter);
-    if (parameter.length() == 1) {
+    if (parameter.equals(ORDERED)
+        && (!SqlTypes.parts(argument).isEmpty() || SqlTypeUtil.isBinary(argument))) {
+      return UNFIT;
+    } else if (parameter.length() == 1) {
       RelDataType common =
           SqlTypes.FACTORY.leastRestrictive(
               List.of(variables.getOrDefault(parameter, argument), argument));

@@ -55,6 +55,7 @@ final class QueryConverter extends SqlToRelConverter {
         config()
             .withInSubQueryThreshold(Integer.MAX_VALUE)
             .withExpand(false)
+            .withAddJsonTypeOperatorEnabled(false)
             .withHintStrategyTable(OriginHints.STRATEGIES)
             .withRelBuilderConfigTransform(_ -> AS_WRITTEN));
     this.windows = windows;

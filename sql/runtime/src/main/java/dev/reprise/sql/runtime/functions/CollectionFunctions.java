@@ -2,8 +2,10 @@ package dev.reprise.sql.runtime.functions;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.sql.runtime.values.NestedValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,50 @@ public final class CollectionFunctions {
     return CollectionFunctions.<T>distinct(CollectionFunctions.<T>concat(first, second));
   }
 
+  @SqlFunction("ARRAY_EXCEPT(ARRAY<T>, ARRAY<T>) ARRAY<T>")
+  public static <T> List<@Nullable T> except(List<@Nullable T> first, List<@Nullable T> second) {
+    List<@Nullable T> result = CollectionFunctions.<T>distinct(first);
+    result.removeIf(element -> indexOf(second, element) >= 0);
+    return result;
+  }
+
+  @SqlFunction("ARRAY_INTERSECT(ARRAY<T>, ARRAY<T>) ARRAY<T>")
+  public static <T> List<@Nullable T> intersect(List<@Nullable T> first, List<@Nullable T> second) {
+    List<@Nullable T> result = CollectionFunctions.<T>distinct(first);
+    result.removeIf(element -> indexOf(second, element) < 0);
+    return result;
+  }
+
+  @SqlFunction("ARRAY_MIN(ARRAY<O>) O")
+  public static <T extends Comparable<T>> @Nullable T min(List<@Nullable T> array) {
+    return array.stream().filter(Objects::nonNull).min(CollectionFunctions::compare).orElse(null);
+  }
+
+  @SqlFunction("ARRAY_MAX(ARRAY<O>) O")
+  public static <T extends Comparable<T>> @Nullable T max(List<@Nullable T> array) {
+    return array.stream().filter(Objects::nonNull).max(CollectionFunctions::compare).orElse(null);
+  }
+
+  @SqlFunction("ARRAY_SORT(ARRAY<O>) ARRAY<O>")
+  public static <T extends Comparable<T>> List<@Nullable T> sort(List<@Nullable T> array) {
+    return CollectionFunctions.<T>sort(array, true);
+  }
+
+  @SqlFunction("ARRAY_SORT(ARRAY<O>, BOOLEAN) ARRAY<O>")
+  public static <T extends Comparable<T>> List<@Nullable T> sort(
+      List<@Nullable T> array, boolean ascending) {
+    return CollectionFunctions.<T>sort(array, ascending, ascending);
+  }
+
+  @SqlFunction("ARRAY_SORT(ARRAY<O>, BOOLEAN, BOOLEAN) ARRAY<O>")
+  public static <T extends Comparable<T>> List<@Nullable T> sort(
+      List<@Nullable T> array, boolean ascending, boolean nullsFirst) {
+    Comparator<T> order = (a, b) -> ascending ? compare(a, b) : compare(b, a);
+    List<@Nullable T> result = new ArrayList<>(array);
+    result.sort(nullsFirst ? Comparator.nullsFirst(order) : Comparator.nullsLast(order));
+    return result;
+  }
+
   @SqlFunction("ARRAY_REMOVE(ARRAY<T>, T) ARRAY<T>")
   public static <T> List<@Nullable T> remove(List<@Nullable T> array, @Nullable T unwanted) {
     List<@Nullable T> result = new ArrayList<>(array);
@@ -107,6 +153,22 @@ public final class CollectionFunctions {
   @SqlFunction("MAP_VALUES(MAP<K, V>) ARRAY<V>")
   public static <K, V> List<@Nullable V> values(Map<K, @Nullable V> map) {
     return new ArrayList<>(map.values());
+  }
+
+  @SqlFunction("MAP_FROM_ARRAYS(ARRAY<K>, ARRAY<V>) MAP<K, V>")
+  public static <K, V> Map<K, @Nullable V> fromArrays(
+      List<@Nullable K> keys, List<@Nullable V> values) {
+    if (keys.size() != values.size()) {
+      throw new IllegalArgumentException(
+          "MAP_FROM_ARRAYS got " + keys.size() + " keys and " + values.size() + " values");
+    }
+    return NestedValues.<K, V>map(keys, values);
+  }
+
+  private static <T extends Comparable<T>> int compare(T a, T b) {
+    return a instanceof String first && b instanceof String second
+        ? StringFunctions.compare(first, second)
+        : a.compareTo(b);
   }
 
   private static int indexOf(List<? extends @Nullable Object> array, @Nullable Object sought) {

@@ -75,7 +75,12 @@ public final class EncodingFunctions {
 
   @SqlFunction("TO_BASE64(STRING) STRING")
   public static String toBase64(String text) {
-    return Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
+    return toBase64(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("TO_BASE64(BYTES) STRING")
+  public static String toBase64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   @SqlFunction("FROM_BASE64(STRING) STRING")

@@ -9,14 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A path of members and indexes into JSON, such as {@code $.stops[0]['hops left']}. */
 public final class JsonPath {
-  private static final Pattern ROOT = Pattern.compile("(?i)\\s*(?:(?:lax|strict)\\s+)?\\$");
+  private static final Pattern ROOT = Pattern.compile("(?i)\\s*(?:(?:(lax)|strict)\\s+)?\\$");
   private static final Pattern STEP =
       Pattern.compile("\\.([^.\\[*(\\s]+)|\\.?\\['([^'\\\\]*)']|\\.?\\[(\\d{1,9})]");
 
   /** A member's name is a String, and an index is an Integer. */
   private final List<Object> steps;
 
-  private JsonPath(List<Object> steps) {
+  private final boolean lax;
+
+  private JsonPath(List<Object> steps, boolean lax) {
+    this.lax = lax;
     this.steps = steps;
   }
 
@@ -24,6 +27,7 @@ public final class JsonPath {
     List<Object> steps = new ArrayList<>();
     Matcher matcher = ROOT.matcher(path);
     boolean valid = matcher.lookingAt();
+    boolean lax = valid && matcher.group(1) != null;
     while (valid && matcher.end() < path.length()) {
       valid = matcher.region(matcher.end(), path.length()).usePattern(STEP).lookingAt();
       if (valid) {
@@ -37,7 +41,11 @@ public final class JsonPath {
       throw new IllegalArgumentException(
           "the JSON path '" + path + "' may only have .name, ['name'] and [index] after its $");
     }
-    return new JsonPath(List.copyOf(steps));
+    return new JsonPath(List.copyOf(steps), lax);
+  }
+
+  boolean isLax() {
+    return lax;
   }
 
   /**
@@ -46,7 +54,7 @@ public final class JsonPath {
   @Nullable Object find(String text) {
     Object value;
     try {
-      value = JsonTree.parse(text);
+      value = JsonTree.parseFirst(text);
     } catch (IllegalArgumentException notJson) {
       return null;
     }

@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.functions;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -24,6 +25,11 @@ public final class JsonTree {
     public boolean isFraction() {
       return text.charAt(0) <= '9' && text.chars().anyMatch(it -> it == '.' || it > '9');
     }
+
+    /** The text, with a number spelled as {@link BigDecimal} spells it. */
+    String canonical() {
+      return Character.isLetter(text.charAt(0)) ? text : new BigDecimal(text).toString();
+    }
   }
 
   private final String text;
@@ -40,10 +46,23 @@ public final class JsonTree {
    */
   public static @Nullable Object parse(String text) {
     var in = new JsonTree(text);
+    Object value = in.root();
+    check(text.substring(in.at).isBlank());
+    return value;
+  }
+
+  /** As {@link #parse}, but like Flink's functions it ignores what follows the value. */
+  static @Nullable Object parseFirst(String text) {
+    var in = new JsonTree(text);
+    Object value = in.root();
+    boolean closed = value != null && !(value instanceof Atom);
+    check(closed || in.at == text.length() || Character.isWhitespace(text.charAt(in.at)));
+    return value;
+  }
+
+  private @Nullable Object root() {
     try {
-      Object value = in.value(0);
-      check(text.substring(in.at).isBlank());
-      return value;
+      return value(0);
     } catch (IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("not JSON", e);
     }
