@@ -65,7 +65,7 @@ public final class Backup {
           }
         }
       }
-      copy.seal();
+      copy.seal(Term.levelOf(store));
     }
   }
 

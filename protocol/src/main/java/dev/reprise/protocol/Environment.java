@@ -57,6 +57,9 @@ public interface Environment {
   /** The feature levels at which this node's release can run. */
   FeatureLevel.Supported levels();
 
+  /** The feature level of the first term, should this node find that the store has none. */
+  int firstLevel();
+
   /** The shared store. Call it only from {@link Work}. */
   Store store();
 

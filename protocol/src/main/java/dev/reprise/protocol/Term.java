@@ -2,6 +2,7 @@ package dev.reprise.protocol;
 
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
+import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.VersionedJson;
@@ -39,6 +40,17 @@ public record Term(
   /** Whether its level is too low for this release to run at. */
   public boolean comesFromAnEarlierRelease() {
     return level < FeatureLevel.Supported.BY_THIS_RELEASE.oldest();
+  }
+
+  /**
+   * The feature level of a store's cluster. A copy has its original's before it has any term, and a
+   * new store has this release's highest.
+   */
+  public static int levelOf(Store store) throws IOException {
+    var supported = FeatureLevel.Supported.BY_THIS_RELEASE;
+    Term term = current(store).orElse(null);
+    int level = term != null ? term.level : StoreCopy.level(store).orElse(supported.newest());
+    return Math.max(level, supported.oldest());
   }
 
   /** The newest term, if any node has ever started. Its controller may have died since. */

@@ -311,9 +311,8 @@ final class Election {
         || still > (closed ? 3 * PULSE_MILLIS : lost() ? SILENCE_MILLIS : STORELESS_MILLIS);
   }
 
-  /** A new cluster has no earlier release to go back to. */
   private void claim() {
-    claim(term == null ? context.level.supported().newest() : context.level.get());
+    claim(term == null ? context.env.firstLevel() : context.level.get());
   }
 
   /**

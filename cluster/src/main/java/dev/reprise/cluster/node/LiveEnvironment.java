@@ -14,6 +14,7 @@ import dev.reprise.protocol.Farewell;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Sampling;
+import dev.reprise.protocol.Term;
 import dev.reprise.protocol.access.Caller;
 import dev.reprise.protocol.access.Keyring;
 import dev.reprise.protocol.access.Need;
@@ -68,6 +69,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private static final int QUERY_WAIT_SECONDS = 5;
 
   private final Store store;
+  private final int firstLevel;
   private final CheckedClock clock;
   private final Sampling sampling;
   private final Worker worker;
@@ -104,6 +106,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       Consumer<Throwable> onCrash)
       throws IOException {
     this.store = store;
+    this.firstLevel = Term.levelOf(store);
     this.clock = new CheckedClock(store, System::currentTimeMillis, this::monotonicMillis, threads);
     this.sampling = sampling;
     this.worker = worker;
@@ -275,6 +278,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public void quit(String why) {
     throw new Node.Unwanted(why);
+  }
+
+  @Override
+  public int firstLevel() {
+    return firstLevel;
   }
 
   @Override

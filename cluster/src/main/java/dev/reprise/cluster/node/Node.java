@@ -189,7 +189,7 @@ public final class Node implements AutoCloseable {
 
   private static void refuseIfTooOld(Store store) throws IOException {
     var level = new FeatureLevel(FeatureLevel.Supported.BY_THIS_RELEASE);
-    int found = Term.current(store).map(Term::level).orElse(0);
+    int found = Term.levelOf(store);
     if (!level.reach(found)) {
       throw new IOException(level.refusalToRun(found));
     }

@@ -10,10 +10,13 @@ import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.client.RestoreChoice;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
+import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
@@ -91,6 +94,23 @@ class BackupTest {
           .hasSizeGreaterThan(2_000)
           .hasSameElementsAs(TestCluster.counts(2_000));
     }
+  }
+
+  @Test
+  void aRestoredBackupHasItsClustersFeatureLevel() throws Exception {
+    int later = FeatureLevel.Supported.BY_THIS_RELEASE.newest() + 1;
+    var original = new DirectoryStore(dir.resolve("original"));
+    var backup = new DirectoryStore(dir.resolve("backup"));
+    var restored = new DirectoryStore(dir.resolve("restored"));
+    var _ = Secret.readOrCreate(original);
+    StoreCopy.begin(original, backup).seal(later);
+
+    Backup.take(backup, restored, _ -> {});
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> Node.start(Node.Options.local(restored.url(), dir.resolve("node"))).close())
+        .withMessageContaining("the cluster is at feature level " + later);
   }
 
   @Test

@@ -124,6 +124,11 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
+  public int firstLevel() {
+    return levels().newest();
+  }
+
+  @Override
   public FeatureLevel.Supported levels() {
     return levels;
   }

@@ -14,12 +14,14 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -38,6 +40,9 @@ import java.util.stream.Collectors;
 public final class StoreCopy {
   private static final String BEGUN = "copy/begun";
   private static final String SEALED = "copy/sealed";
+
+  /** The feature level of the cluster that was copied, for the first node on the copy. */
+  private static final String LEVEL = "cluster/level";
 
   /** No store has this home, so the copy's pipelines wait wherever it is put. */
   private static final String NO_HOME = "backup";
@@ -163,8 +168,18 @@ public final class StoreCopy {
     return history.after(new Change(history.change() + 1, history.fence(), 0, entries));
   }
 
-  /** Call it once every pipeline has been copied. */
-  public void seal() throws IOException {
+  /** The feature level that a copy was sealed with. Any other store has none. */
+  public static Optional<Integer> level(Store copy) throws IOException {
+    try {
+      return Optional.of(VersionedJson.open(LEVEL, copy.read(LEVEL), Integer.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Call it once every pipeline has been copied, with the source's feature level by then. */
+  public void seal(int level) throws IOException {
+    target.put(LEVEL, ByteBuffer.wrap(VersionedJson.seal(level)));
     for (String prefix : LASTING) {
       Parallel.forEach(
           Thread::startVirtualThread, source.list(prefix, ""), it -> copyIfThere(it.name()));
