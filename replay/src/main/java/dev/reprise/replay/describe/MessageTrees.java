@@ -1,5 +1,6 @@
 package dev.reprise.replay.describe;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -13,6 +14,7 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.store.Json;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,12 @@ public final class MessageTrees {
 
   /** Null if the line is no message. Bytes that are not text appear as Base64. */
   static @Nullable JsonNode of(String line) {
-    return of(line, MessageTrees::of);
+    return of(line, bytes -> part(bytes, MessageTrees::isReadable));
+  }
+
+  /** The same as approved files have it, where text with a tab or a line end is Base64 too. */
+  static @Nullable JsonNode forApproval(String line) {
+    return of(line, bytes -> part(bytes, MessageTrees::isText));
   }
 
   /** Any line as a tree, in which a message's text is read even if it has control characters. */
@@ -74,11 +81,11 @@ public final class MessageTrees {
     return tree.set("value", part.apply(message.value()));
   }
 
-  private static JsonNode of(byte @Nullable [] bytes) {
+  private static JsonNode part(byte @Nullable [] bytes, Predicate<byte[]> isShownAsText) {
     if (bytes == null) {
       return Json.MAPPER.nullNode();
     }
-    return isText(bytes)
+    return isShownAsText.test(bytes)
         ? Trees.of(Bytes.of(bytes))
         : Json.MAPPER.createObjectNode().put("base64", bytes);
   }
@@ -110,6 +117,11 @@ public final class MessageTrees {
               + " pseudonyms, or from a bundle that starts after the source");
     }
     return bytes == null ? null : change.apply(Bytes.of(bytes)).toArray();
+  }
+
+  /** Whether it is text whose only control characters are tabs and line ends. */
+  private static boolean isReadable(byte[] bytes) {
+    return isText(new String(bytes, ISO_8859_1).replaceAll("[\t\r\n]", " ").getBytes(ISO_8859_1));
   }
 
   private static boolean isText(byte[] bytes) {

@@ -97,6 +97,9 @@ public final class Trees {
       return line;
     }
     JsonNode tree = of(line);
+    if (tree.isObject()) {
+      tree = Objects.requireNonNullElse(MessageTrees.forApproval(line), tree);
+    }
     return line.equals(tree.textValue()) || tree.isObject() ? printForApproval(tree) : line;
   }
 

@@ -1,0 +1,33 @@
+package dev.reprise.replay.describe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Message;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.record.MessageLines;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TreesTest {
+  @Test
+  void aRowOfSeveralLinesIsShownAsTextButApprovedFilesKeepItsBase64() {
+    String row = message("1,\"é\r\nb\"".getBytes(UTF_8));
+
+    assertThat(Trees.of(row).get("value").textValue()).isEqualTo("1,\"é\r\nb\"");
+    assertThat(Trees.asJson(row)).isEqualTo("{\"value\":{\"base64\":\"MSwiw6kNCmIi\"}}");
+  }
+
+  @Test
+  void otherBytesAreShownAsBase64() {
+    assertThat(Trees.of(message(new byte[] {'\n', 1})).get("value").has("base64")).isTrue();
+    assertThat(Trees.of(message(new byte[] {'\n', -1})).get("value").has("base64")).isTrue();
+  }
+
+  private static String message(byte[] value) {
+    var line = new ByteWriter();
+    MessageLines.write(
+        MessageLines.NO_OFFSET, new Message(null, value, List.of(), Message.NO_TIMESTAMP), line);
+    return new String(line.toArray(), UTF_8);
+  }
+}
