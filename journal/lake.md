@@ -18,7 +18,7 @@ Earlier, one new dependency had downgraded libraries in the main jar and broken 
 | Upserts | The leader reduces by key, and starts another snapshot of the same transaction at 128 MB | Preparing on each node was written, and taken out: a key that two tasks write would be doubled. |
 | Fencing in a folder | Create-if-absent on a name made from the epoch before. No commit is deleted. | Each scheme for deleting old ones freed a name for a paused leader. |
 | An empty string as a partition | Hive's folder for nulls, with a note in the file's name. A value that equals that folder's name has its first character escaped. | `depot=/` is plainer, but Spark asserts that no value is empty, so one such row would make the whole table unreadable there. |
-| A million files | Up to 256 ranges of names, each with a digest | A position for each file would be in every commit. |
+| A million files | Up to 256 ranges of names, each with a digest | A position for each file would be in every commit. A range's files may overlap in time, so it holds the watermark unless `ordered=true` says that they don't. |
 
 A first version of the folder took a missing draft for one that had been shown. On nodes that did not share the folder, that would have lost rows in silence. A commit now checks that it can see its files.
 

@@ -52,6 +52,11 @@ public record FolderUrl(String folder, boolean follow) {
     return takeChoices(new Options(inputUrl), formats);
   }
 
+  /**
+   * {@code ordered=true} lets windows close while a very large folder is read. It is off because
+   * files that overlap in time would give late records. Turn it on if the files' names follow time
+   * (journal/lake.md).
+   */
   private static FileChoices takeChoices(Options options, FileFormats formats) {
     String columns = options.take("columns", ".+", "columns' names, with commas between");
     return new FileChoices(
@@ -99,7 +104,11 @@ public record FolderUrl(String folder, boolean follow) {
     return takeLost(new Options(inputUrl));
   }
 
-  /** {@code repeats=new}, and {@code answered=}, which {@code reprise answer} writes. */
+  /**
+   * {@code answered=}, which {@code reprise answer} writes, and {@code repeats=new}, which spares a
+   * feed those questions. That is off because a file that is put back would be read twice. Turn it
+   * on if names are used again for new batches (journal/file-ledger.md).
+   */
   public static FileAnswers answers(String inputUrl) {
     return takeAnswers(new Options(inputUrl));
   }

@@ -2,7 +2,11 @@ package dev.reprise.store.manifest;
 
 import org.jspecify.annotations.Nullable;
 
-/** The bounds within which a pipeline chooses its own parallelism. */
+/**
+ * The bounds within which a pipeline chooses its own parallelism, so that it keeps up with no
+ * operator. It is off by default because each change pauses output, and processor time misjudges
+ * tasks that wait for lookups. Turn it on for a load that varies severalfold (journal/heirs.md).
+ */
 public record Scaling(int least, int most) {
   public static final int UNBOUNDED = Integer.MAX_VALUE;
 

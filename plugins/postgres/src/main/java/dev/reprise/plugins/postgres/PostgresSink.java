@@ -39,7 +39,13 @@ final class PostgresSink implements BatchSink, Sink.Marks {
 
   private final Address address;
   private final TableUrl url;
+
+  /**
+   * Keeps the output going past a row that the server refuses. It is off because the table then
+   * lacks that row. Turn it on if someone watches {@code reprise_refused} (journal/typed-sinks.md).
+   */
   private final boolean setsAside;
+
   private @Nullable Connection connection;
   private @Nullable OwnTables ownTables;
 
