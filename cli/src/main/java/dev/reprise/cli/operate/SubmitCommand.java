@@ -96,8 +96,7 @@ public final class SubmitCommand implements Callable<Integer> {
       names = "--capture",
       paramLabel = "all|none|OP,OP",
       description =
-          "The operators to record. Default: all, but on S3 not the sources while they are far"
-              + " behind.")
+          "The operators to record. Default: all.")
   @Nullable String capture;
 
   @Option(

@@ -60,7 +60,8 @@ public final class Keys {
 
   private static IllegalArgumentException tooLong(int bytes) {
     return new IllegalArgumentException(
-        "a key takes " + bytes + " bytes, and the limit is " + MAX_BYTES);
+        "a key takes %d bytes, and the limit is %d; group by a digest of the long value, or order by its start"
+            .formatted(bytes, MAX_BYTES));
   }
 
   private static long finish(long head, long tail, int length) {
