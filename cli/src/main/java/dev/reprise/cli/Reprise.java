@@ -39,6 +39,7 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cli.terminal.Units;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.TimeParser;
+import dev.reprise.store.NotPermitted;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -205,6 +206,7 @@ public final class Reprise {
     return switch (failure) {
       case UncheckedIOException e when e.getCause() != null -> report(e.getCause());
       case IllegalArgumentException e -> complain(e.getMessage(), Exit.USAGE);
+      case Exception e when NotPermitted.caused(e) -> complain(e.getMessage(), Exit.USAGE);
       case CannotVerify e -> complain(e.getMessage(), Exit.CANNOT_VERIFY);
       // Without a reason, its message is only the file's name.
       case FileSystemException e when e.getReason() == null ->

@@ -8,6 +8,7 @@ import dev.reprise.fixtures.PipelineJar;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,7 @@ class TeamsIT {
 
     assertThat(ci.run("apply", "--dry-run", "team").exitedWith(1).out())
         .contains("would be submitted");
-    assertThat(reviewer.run("apply", "team").exitedWith(4).out())
+    assertThat(reviewer.run("apply", "team").exitedWith(2).out())
         .contains("needs the role deploy over ours-sums");
     ci.ok("apply", "team");
     JsonNode status;
@@ -79,6 +80,11 @@ class TeamsIT {
         .contains("parallelism: 1 -> 2", "retention: 72h -> 5h", "state: stopped -> running");
     ci.ok("apply", "--dry-run", "team");
     reviewer.ok("audit", "ours-sums");
+    Shell operator = holder("operator", "operate:ours-");
+    for (String command : List.of("audit", "find --match 1", "state scan")) {
+      assertThat(operator.run((Object[]) (command + " ours-sums").split(" ")).exitedWith(2).err())
+          .contains("needs the role captures");
+    }
 
     ci.ok("cancel", "ours-sums");
     assertThat(ci.run("apply", "team").exitedWith(2).out()).contains("it has ended");

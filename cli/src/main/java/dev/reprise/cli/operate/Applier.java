@@ -17,6 +17,7 @@ import dev.reprise.history.EpochRange;
 import dev.reprise.history.Trial;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.History;
@@ -132,7 +133,8 @@ final class Applier {
           null,
           trial);
     } catch (CannotVerify | IllegalArgumentException e) {
-      return new Applied(name, Action.UNVERIFIED, false, compared.differences, e.getMessage());
+      Action action = NotPermitted.caused(e) ? Action.REFUSED : Action.UNVERIFIED;
+      return new Applied(name, action, false, compared.differences, e.getMessage());
     }
   }
 
@@ -172,7 +174,8 @@ final class Applier {
     } catch (IllegalArgumentException e) {
       return new Applied(name, Action.REFUSED, false, differences, e.getMessage());
     } catch (IOException | UncheckedIOException e) {
-      return new Applied(name, Action.FAILED, false, differences, e.getMessage());
+      Action action = NotPermitted.caused(e) ? Action.REFUSED : Action.FAILED;
+      return new Applied(name, action, false, differences, e.getMessage());
     }
   }
 

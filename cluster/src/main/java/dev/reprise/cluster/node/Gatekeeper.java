@@ -5,9 +5,9 @@ import dev.reprise.protocol.access.Caller;
 import dev.reprise.protocol.access.Keyring;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.net.Visitor;
+import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -37,9 +37,8 @@ final class Gatekeeper {
   }
 
   /**
-   * Returns who the client is, or throws {@link AccessDeniedException}. For a token it blocks,
-   * since nothing is done until the log has it. The secret's holder never waits, and so can purge a
-   * full store.
+   * Returns who the client is, or throws {@link NotPermitted}. For a token it blocks, since nothing
+   * is done until the log has it. The secret's holder never waits, and so can purge a full store.
    */
   Caller admit(Visitor client, List<Need> needs) throws IOException {
     Caller caller = keyring.holderOf(client.token());
@@ -55,7 +54,7 @@ final class Gatekeeper {
         }
       }
       if (!allowed) {
-        throw new AccessDeniedException(null, null, caller.refusal(need));
+        throw new NotPermitted(caller.refusal(need));
       }
     }
     return caller;

@@ -8,6 +8,7 @@ import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.BackgroundRead;
+import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import java.io.IOException;
@@ -149,6 +150,8 @@ public final class Auditor {
       Capture capture = Capture.read(archive, epoch);
       var _ = jars.of(capture); // A missing jar is one failure, and not one for each task.
       return new EpochAudit(archive, capture, jars, scratch, cores).run();
+    } catch (NotPermitted e) {
+      throw e;
     } catch (NoSuchFileException e) {
       failure = archive.explain(e, epoch.number(), epoch.operators().getFirst());
     } catch (IOException | RuntimeException e) {

@@ -6,11 +6,11 @@ import dev.reprise.host.Threads;
 import dev.reprise.protocol.net.Credential;
 import dev.reprise.protocol.net.Credentials;
 import dev.reprise.protocol.net.Secret;
+import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -57,8 +57,7 @@ public final class Keyring implements Credentials {
           .findAny()
           .orElseThrow(() ->
               new CompletionException(
-                  new AccessDeniedException(
-                      null, null, "the token has been revoked, or is of another cluster")));
+                  new NotPermitted("the token has been revoked, or is of another cluster")));
     }
   }
 

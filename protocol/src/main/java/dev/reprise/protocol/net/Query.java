@@ -1,8 +1,8 @@
 package dev.reprise.protocol.net;
 
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.store.NotPermitted;
 import java.io.OutputStream;
-import java.nio.file.AccessDeniedException;
 import java.util.Objects;
 
 /**
@@ -55,7 +55,7 @@ public final class Query {
         reply.finish();
       } catch (Exception | Error e) {
         reply.fail(
-            e instanceof AccessDeniedException ? DENIED : FAILED,
+            e instanceof NotPermitted ? DENIED : FAILED,
             Objects.requireNonNullElse(e.getMessage(), e.toString()));
       }
       credit.awaitEnd();

@@ -6,11 +6,11 @@ import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.store.NotPermitted;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.AccessDeniedException;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -64,7 +64,7 @@ final class ReplyInput extends InputStream {
       writer.grant(Query.MORE, 0, 0, 0);
     }
     if (piece.meaning == Query.DENIED) {
-      throw new AccessDeniedException(null, null, UTF_8.decode(piece.bytes.duplicate()).toString());
+      throw new NotPermitted(UTF_8.decode(piece.bytes.duplicate()).toString());
     } else if (piece.meaning == Query.FAILED) {
       throw new IOException(UTF_8.decode(piece.bytes.duplicate()).toString());
     }
