@@ -92,7 +92,7 @@ The whole check of promises, `faults/run pressure` and all 321 scripts were not 
 
 Landing 3 was made in two parts, since the machine of the first was shut down. The first ends at d623b9bf, and its results come from notes.
 
-**Not run then:** the whole of `faults/run`, `faults/run pressure`, the other lanes of scripts, Flink, and the check of promises on the mended code.
+**Not run then:** the whole of `faults/run`, `faults/run pressure`, the other sets of scripts, Flink, and the check of promises on the mended code.
 
 ## Checks of landing 2
 

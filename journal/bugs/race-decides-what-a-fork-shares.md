@@ -1,6 +1,6 @@
 # A race decided what the branches of a fork shared
 
-**Found by** the lead, a model, from the limits of [an earlier fix](shared-lru-cache-crashes-a-fork.md). Tests that stage the race showed it. A tester of operators, a model, found it too, with `own-part-beside-a-cache-is-shared.sh`, and with `torn-copy-of-a-locked-cache.sh`, in which a memo that was copied without its lock gave another question's answer.
+**Found by** a developer, a model, from the limits of [an earlier fix](shared-lru-cache-crashes-a-fork.md). Tests that stage the race showed it. A tester of operators, a model, found it too, with `own-part-beside-a-cache-is-shared.sh`, and with `torn-copy-of-a-locked-cache.sh`, in which a memo that was copied without its lock gave another question's answer.
 
 **How it showed.** A record's own parcel pointed to a cache that tasks share. If another task changed the cache during the copy, three branches counted 1, 2 and 3 stamps on the parcel. Otherwise, and so in a replay, each counted 1.
 Also, a later branch got a clone of a synchronized cache after a miss, and the cache itself after a hit.

@@ -95,8 +95,7 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--capture",
       paramLabel = "all|none|OP,OP",
-      description =
-          "The operators to record. Default: all.")
+      description = "The operators to record. Default: all.")
   @Nullable String capture;
 
   @Option(

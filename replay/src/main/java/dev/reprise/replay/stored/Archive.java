@@ -24,7 +24,10 @@ public record Archive(Store store, String pipeline, Manifest manifest, History h
     if (history.state() == History.State.ABSENT) {
       throw new IllegalArgumentException(
           "no pipeline is called '%s' in %s; it has %s"
-              .formatted(pipeline, store.url(), Manifest.pipelines(store).stream().filter(it -> !it.equals(pipeline)).toList()));
+              .formatted(
+                  pipeline,
+                  store.url(),
+                  Manifest.pipelines(store).stream().filter(it -> !it.equals(pipeline)).toList()));
     }
     return new Archive(store, pipeline, manifest, history);
   }
