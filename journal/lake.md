@@ -46,5 +46,4 @@ A folder of 1,000,000 files of two lines, in 1,000 partitions, gave the right su
 2. Encode flat columns a page at a time from arrays, in place of the library's call for each value.
 3. Compact upserted tables and expire snapshots. Prepare upserts on each node, by sharing keys out by hash.
 4. Follow a table's appends, with a coordinator that names each next snapshot. Follow a folder of Parquet, whose ledger would have to count rows.
-5. Give a row that no column can hold a way past, as PostgreSQL's sink has.
-6. Put a followed folder's ledger behind the public interface. It needs a way for a source to keep state in runs and to hold a barrier.
+5. Put a followed folder's ledger behind the public interface. It needs a way for a source to keep state in runs and to hold a barrier.

@@ -45,5 +45,5 @@ The tests now put a real server back from a copy of its disk, with the reader ha
 - It has not been timed, alone or beside Flink CDC.
 - One task reads the rows. Ranges of keys could each be a partition with its own snapshots, if the coordinator joined their lists.
 - A barrier may split a transaction.
-- `cancel` does not drop the slot, since `Connector.settle` can't tell it from `stop`.
+- `cancel` does not drop the slot, since a fork may carry on from it. It prints the statement that does.
 - Each table has its own slot, so the server decodes its log once for each.

@@ -17,6 +17,19 @@ The price is that each row is printed and parsed again. That was about a quarter
 Folders still don't go through `Sink`. Their early copies are made before the commit, from a task's buffers, and their marks vouch for other sinks. To port them, `PreparingSink.prepare` would have to be callable before the commit,
 and `Marks` would have to carry what was read of followed files. Kafka uses the interface, but three checks of outputs still test for its scheme: `NodeOutputs.fetch`, `KafkaRedirect` and `OutputTables`.
 
+## Rows that can never be written
+
+One decimal that was too large stopped a Parquet or Iceberg output after its epoch had committed, where no fix to the code could reach it. So did a time out of range, and a partition's value that was too long for a name.
+
+| Option | Verdict |
+|---|---|
+| Each task opens the sink and has it try each row | Not built. Tasks could not start while a catalog or a database was away, and each row would be parsed twice. |
+| Set such rows aside, as PostgreSQL's sink can | Not built. The row is then missing, and a folder has no place for it. |
+| The sink states its limits at submit, and the plan keeps them | Chosen. A crash then replays with no sink. The price is that a widened column needs an `upgrade`. |
+
+Replays of captures, `try` and `repair` don't enforce the limits, since a fix may be meant for a wider column. Code that catches the failure would then replay differently, so the task throws it again at the barrier.
+A scan of the row's JSON passes values that are far from any limit, and only the others are decoded. Iceberg needed no limit on partitions: a file whose folder's name would be too long just goes in none.
+
 ## Fencing
 
 The marker of the last epoch is compared and set in the transaction that writes the rows. That is safe, but a leader that is paused inside its transaction holds the lock, and its successor would wait for ever.

@@ -384,6 +384,18 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Cancel(name));
   }
 
+  /** What a pipeline's inputs still hold on their servers once it is cancelled, a line for each. */
+  public List<String> leftBehindBy(String name) throws IOException {
+    var connectors = new Connectors(name, Connectors.class.getClassLoader());
+    List<String> lines = new ArrayList<>();
+    new TreeMap<>(new Manifest(store, name).read().version().submission().inputs())
+        .forEach((input, url) ->
+            connectors
+                .leftBehind(input, url)
+                .ifPresent(it -> lines.add("input '" + input + "': " + it)));
+    return lines;
+  }
+
   /** Waits until the pipeline has finished or been cancelled, even if every node is restarted. */
   public PipelineStatus await(String name) throws IOException {
     Job.checkName(name);
@@ -574,21 +586,28 @@ public final class ClusterClient implements AutoCloseable {
                           ? Planner.partitions(here, name, url, awaited.contains(name))
                           : EndpointSurvey.ofInput(
                                   job.name(), jar.get(), name, url, awaited.contains(name))
-                              .ask(this));
+                              .ask(this)
+                              .partitions());
+      Map<String, String> limits = new TreeMap<>();
       for (var output : job.outputs().entrySet()) {
         if (!Connectors.isFolder(output.getValue())) {
-          new EndpointSurvey(
-                  job.name(),
-                  jar.get(),
-                  false,
-                  output.getKey(),
-                  output.getValue(),
-                  plan.rowsOf(output.getKey()),
-                  false)
-              .ask(this);
+          String own =
+              new EndpointSurvey(
+                      job.name(),
+                      jar.get(),
+                      false,
+                      output.getKey(),
+                      output.getValue(),
+                      plan.rowsOf(output.getKey()),
+                      false)
+                  .ask(this)
+                  .limits();
+          if (own != null) {
+            limits.put(output.getKey(), own);
+          }
         }
       }
-      return plan;
+      return plan.withLimits(limits);
     }
   }
 

@@ -27,8 +27,9 @@ public record EndpointSurvey(
   /** No other kind of query starts with it. */
   private static final byte MARK = '?';
 
-  /** An input's partitions, or why the URL can't be used. */
-  public record Answer(List<Plan.Partition> partitions, @Nullable String refusal) {}
+  /** An input's partitions, an output's {@link Plan.Port#limits}, or why the URL can't be used. */
+  public record Answer(
+      List<Plan.Partition> partitions, @Nullable String limits, @Nullable String refusal) {}
 
   static EndpointSurvey ofInput(
       String pipeline, StoredObject jar, String name, String url, boolean awaited) {
@@ -42,12 +43,12 @@ public record EndpointSurvey(
         : null;
   }
 
-  List<Plan.Partition> ask(ClusterClient cluster) throws IOException {
+  Answer ask(ClusterClient cluster) throws IOException {
     Answer answer = Surveys.ask(cluster, MARK, this, Answer.class);
     if (answer.refusal != null) {
       throw new IllegalArgumentException(
           "%s '%s': %s".formatted(input ? "input" : "output", name, answer.refusal));
     }
-    return answer.partitions;
+    return answer;
   }
 }

@@ -9,6 +9,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.OutgoingValues;
+import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
@@ -155,6 +156,7 @@ public final class LastValues {
     final List<StagedPart> parts = new ArrayList<>();
     private final int number;
     private final Consumer<Message> trial;
+    private final @Nullable LimitCheck limits;
     private final ByteWriter lines = new ByteWriter();
     private long count;
 
@@ -163,6 +165,8 @@ public final class LastValues {
       this.number = number;
       this.port = port;
       trial = OutgoingValues.trial(port);
+      limits =
+          port.limits() == null ? null : new LimitCheck(port.target(), port.rows(), port.limits());
     }
 
     void add(Message message) throws IOException {
@@ -173,6 +177,9 @@ public final class LastValues {
             port.target(),
             "a key's earlier line does not fit the fix's records (%s). Change their fields in a later upgrade"
                 .formatted(e.getMessage()));
+      }
+      if (limits != null) {
+        limits.check(message);
       }
       MessageLines.write(MessageLines.NO_OFFSET, message, lines);
       count++;

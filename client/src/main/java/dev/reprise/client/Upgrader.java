@@ -417,7 +417,10 @@ final class Upgrader {
               is,
               input.getValue().stream().map(SourceIntake::forSource).toList(),
               url ->
-                  EndpointSurvey.ofInput(name, code, of, url, false).ask(client).stream()
+                  EndpointSurvey.ofInput(name, code, of, url, false)
+                      .ask(client)
+                      .partitions()
+                      .stream()
                       .map(SourceIntake::forSource)
                       .toList());
     }

@@ -24,6 +24,7 @@ import java.net.URLDecoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one pipeline's sources and sinks by URL. */
@@ -50,14 +51,25 @@ public final class Connectors {
     if (isFolder(url)) {
       return new FolderInputRules();
     }
+    Connector found = installed(url);
+    return found == null ? InputRules.USUAL : found.inputRules();
+  }
+
+  /** As {@link Connector#leftBehind}. */
+  public Optional<String> leftBehind(String input, String url) {
+    Connector found = isFolder(url) ? null : installed(url);
+    return found == null
+        ? Optional.empty()
+        : found.leftBehind(unresolved(input, InputUrl.parse(url).url()));
+  }
+
+  private static @Nullable Connector installed(String url) {
     try {
-      Connector found =
-          Plugins.installed()
-              .find(
-                  Connector.class,
-                  Connectors.class.getClassLoader(),
-                  it -> url.startsWith(it.scheme() + ":"));
-      return found == null ? InputRules.USUAL : found.inputRules();
+      return Plugins.installed()
+          .find(
+              Connector.class,
+              Connectors.class.getClassLoader(),
+              it -> url.startsWith(it.scheme() + ":"));
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -142,6 +154,17 @@ public final class Connectors {
 
   /** Secrets go in last, so that no character of theirs is taken for part of the URL's syntax. */
   private Address address(String name, String url) throws IOException {
+    Address written = unresolved(name, url);
+    Map<String, String> options = new LinkedHashMap<>();
+    for (var option : written.options().entrySet()) {
+      String value = option.getValue();
+      boolean jaas = option.getKey().endsWith("jaas.config");
+      options.put(option.getKey(), jaas ? Secrets.resolveInQuotes(value) : Secrets.resolve(value));
+    }
+    return new Address(Secrets.resolve(written.place()), options, pipeline, name);
+  }
+
+  private Address unresolved(String name, String url) {
     Url parts = Url.parse(url);
     if (parts == null) {
       throw new IllegalArgumentException(url + " is not a URL");
@@ -152,10 +175,8 @@ public final class Connectors {
       if (pair.length < 2) {
         throw new IllegalArgumentException("the option '" + option + "' needs a value");
       }
-      String value = URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8);
-      boolean jaas = pair[0].endsWith("jaas.config");
-      options.put(pair[0], jaas ? Secrets.resolveInQuotes(value) : Secrets.resolve(value));
+      options.put(pair[0], URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8));
     }
-    return new Address(Secrets.resolve(parts.place()), options, pipeline, name);
+    return new Address(parts.place(), options, pipeline, name);
   }
 }

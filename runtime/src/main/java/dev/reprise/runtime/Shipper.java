@@ -92,6 +92,7 @@ final class Shipper {
     int edges = exits.size() - sinks.size();
     this.lingerNanos = Math.clamp(edges * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
     int edgeBytes = Math.clamp(room * allEdgesBytes() / (edges + 1), 2 << 10, BATCH_BYTES);
+    outbox.enforceLimits(operator.ports(), plan);
     outbox.keepStamps();
     outbox.whenFull(edgeBytes, BATCH_BYTES, this::empty);
     if (task instanceof SourceTask source) {
@@ -303,6 +304,7 @@ final class Shipper {
 
   /** Sends the barrier on every channel, and returns the epoch's output once it is durable. */
   CompletableFuture<List<StagedPart>> endEpoch(Barrier barrier) {
+    outbox.rethrowRefusal();
     sendWaiting(_ -> true, true);
     say(barrier);
     for (Sink sink : sinks) {

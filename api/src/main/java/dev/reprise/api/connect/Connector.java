@@ -2,6 +2,7 @@ package dev.reprise.api.connect;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Opens the inputs and outputs whose URLs have one scheme. To add your own, name its class in
@@ -38,6 +39,14 @@ public interface Connector {
    */
   default CursorWriter cursorWriter(Address address) throws IOException {
     return (cursors, _) -> settle(address, cursors);
+  }
+
+  /**
+   * Says what an input still holds on its server once its pipeline is cancelled, and how to free
+   * it. The command asks an installed connector, with secrets unresolved. It must not block.
+   */
+  default Optional<String> leftBehind(Address input) {
+    return Optional.empty();
   }
 
   default Sink sink(Address address) throws IOException {

@@ -223,6 +223,15 @@ public interface Sink extends Closeable {
   }
 
   /**
+   * What each record must keep to, if this sink is ever to write it. It is asked after {@link
+   * #check(RowSchema)}, and the answer holds until the next upgrade. A record that does not fit
+   * fails its task before its epoch commits, where new code can still put it right.
+   */
+  default List<ColumnLimit> limits(@Nullable RowSchema schema) throws IOException {
+    return List.of();
+  }
+
+  /**
    * Returns once the output is durable. Epochs come in order, but after a failure one may come
    * again, even later than its successors and while another node is publishing too. So it is
    * exactly once only if the sink skips or overwrites what it already has. An overwrite must be

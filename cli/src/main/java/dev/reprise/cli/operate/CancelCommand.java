@@ -25,6 +25,7 @@ public final class CancelCommand extends ControlCommand {
           "%s is cancelled, but has yet to tell its input how far it read; `reprise wait %s` waits for that"
               .formatted(name, name));
     }
+    client.leftBehindBy(name).forEach(Terminal::note);
     return status;
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.cluster.node.Node;
@@ -77,6 +78,7 @@ final class EmbeddedNode implements AutoCloseable {
       while (status.state() != PipelineStatus.State.FINISHED) {
         if (cancelled || (status.problem() != null && !status.delayed())) {
           Crash crash = client.cancel(name).crash();
+          client.leftBehindBy(name).forEach(Terminal::note);
           // A reader such as head closes the pipe once it has seen enough.
           if (cancelled || String.valueOf(status.problem()).endsWith("IOException: Broken pipe")) {
             return;

@@ -166,18 +166,20 @@ final class Endpoints {
       Connectors connectors = connectors(loan, survey.pipeline());
       if (survey.input()) {
         return new EndpointSurvey.Answer(
-            Planner.partitions(connectors, survey.name(), survey.url(), survey.awaited()), null);
+            Planner.partitions(connectors, survey.name(), survey.url(), survey.awaited()),
+            null,
+            null);
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
-        ConnectorSink.check(sink, survey.rows());
+        String limits = ConnectorSink.check(sink, survey.rows());
         if (OutputUrl.parse(survey.url()).atOnce()) {
           sink.writer();
         }
+        return new EndpointSurvey.Answer(List.of(), limits, null);
       }
-      return new EndpointSurvey.Answer(List.of(), null);
     } catch (IOException | IllegalArgumentException e) {
       return new EndpointSurvey.Answer(
-          List.of(), e.getMessage() == null ? e.toString() : e.getMessage());
+          List.of(), null, e.getMessage() == null ? e.toString() : e.getMessage());
     }
   }
 }

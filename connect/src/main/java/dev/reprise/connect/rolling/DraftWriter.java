@@ -10,6 +10,7 @@ import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.rolling.CommitLog.Draft;
+import dev.reprise.formats.table.PartitionPath;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.OutputStream;

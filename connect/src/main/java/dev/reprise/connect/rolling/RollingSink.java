@@ -2,6 +2,7 @@ package dev.reprise.connect.rolling;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.RollingFiles;
@@ -48,6 +49,16 @@ final class RollingSink implements PreparingSink, Sink.Marks {
     DraftWriter.check(options, format, schema);
     Stores.probeCreate(
         folder, CommitLog.HIDDEN + "probe-" + UUID.randomUUID(), "output could be doubled");
+  }
+
+  @Override
+  public List<ColumnLimit> limits(@Nullable RowSchema schema) {
+    List<ColumnLimit> limits = new ArrayList<>();
+    options.partitionBy().forEach(column -> limits.add(ColumnLimit.folderName(column)));
+    if (format != null && schema != null) {
+      limits.addAll(format.limits(new RowSplitter(schema, options).stored));
+    }
+    return limits;
   }
 
   @Override

@@ -7,8 +7,10 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Footprint;
@@ -65,9 +67,11 @@ public final class ConnectorSink implements PartSink {
     return footprints(marks, family);
   }
 
-  /** Has a sink refuse an output that it could not publish. */
-  public static void check(Sink sink, @Nullable OutputRows rows) throws IOException {
-    sink.check(StagedRows.schemaOf(rows));
+  /** Has a sink refuse an output that it could not publish, and returns its limits for the plan. */
+  public static @Nullable String check(Sink sink, @Nullable OutputRows rows) throws IOException {
+    RowSchema schema = StagedRows.schemaOf(rows);
+    sink.check(schema);
+    return LimitCheck.toStore(sink.limits(schema));
   }
 
   /** What a connector's marks say, if it has any. */

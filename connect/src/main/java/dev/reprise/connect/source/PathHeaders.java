@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Source;
-import dev.reprise.connect.rolling.PartitionPath;
+import dev.reprise.formats.table.PartitionPath;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
-import dev.reprise.connect.rolling.PartitionPath;
+import dev.reprise.formats.table.PartitionPath;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

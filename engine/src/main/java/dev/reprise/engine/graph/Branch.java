@@ -90,7 +90,8 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
             output,
             encoding,
             encoding != null && format instanceof Format.Enveloped,
-            Formats.rows(format, type));
+            Formats.rows(format, type),
+            null);
     for (Point point : points) {
       point.add(new FusedStep.ToSink<>(point.stage.addPort(port), type, format));
     }

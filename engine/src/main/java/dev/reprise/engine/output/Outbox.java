@@ -8,6 +8,7 @@ import dev.reprise.data.batch.RowPacker;
 import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -53,6 +54,8 @@ public final class Outbox {
   private IntConsumer onFull = route -> {};
 
   private final @Nullable Runnable[] onLine;
+  private final @Nullable LimitCheck[] limits;
+  private @Nullable RuntimeException refusal;
   private @Nullable Thread handler;
   private volatile boolean strayed;
 
@@ -67,6 +70,7 @@ public final class Outbox {
     this.routes = routes;
     this.waiting = new Waiting[routes.size()];
     this.onLine = new Runnable[routes.size()];
+    this.limits = new LimitCheck[routes.size()];
     this.outputs = new long[routes.size()];
     this.buffers = new ByteWriter[routes.size()];
   }
@@ -182,6 +186,41 @@ public final class Outbox {
   /** Has an action follow each line on a sink's route, before the route can be emptied. */
   public void afterEachLine(int route, Runnable action) {
     onLine[route] = action;
+  }
+
+  /**
+   * Has an event fail on a line that is beyond the limits which a plan has for its output. Only
+   * production and the replay of a crash do this: no committed epoch has such a line, and a fix may
+   * be meant for a wider column.
+   *
+   * @param ports those of the code that is running
+   */
+  public void enforceLimits(List<Plan.Port> ports, Plan plan) {
+    for (int route = 0; route < routes.size(); route++) {
+      Plan.Port port = ports.get(routes.get(route).port());
+      String stored = port.sink() ? plan.limitsOf(port.target()) : null;
+      limits[route] = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
+    }
+  }
+
+  /** Holds the line that starts there, and ends the route's buffer, to its limits. */
+  void checkLine(int route, int start) {
+    LimitCheck check = limits[route];
+    if (check != null) {
+      try {
+        check.check(buffer(route), start);
+      } catch (RuntimeException e) {
+        refusal = e;
+        throw e;
+      }
+    }
+  }
+
+  /** Throws a line's refusal again, since code that caught it would go another way in a replay. */
+  public void rethrowRefusal() {
+    if (refusal != null) {
+      throw refusal;
+    }
   }
 
   /** Resets the counts and the digest, and says whether to trace from here on. */

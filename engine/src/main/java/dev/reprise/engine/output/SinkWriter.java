@@ -24,6 +24,7 @@ final class SinkWriter<T> implements Emitter<T> {
     int start = out.size();
     try {
       writer.write(record, out);
+      outbox.checkLine(route, start);
     } catch (RuntimeException | Error e) {
       out.size(start); // The caller may catch this and carry on.
       throw e;

@@ -277,6 +277,18 @@ public final class Player {
         failure);
   }
 
+  /** Has a crash's event meet the refusals that production's did. */
+  void refuseAsRecorded() throws CannotVerify {
+    if (task instanceof SourceTask source) {
+      source.refuseAsRecorded();
+    }
+    try {
+      task.outbox().enforceLimits(replay.operator().ports(), opening.plan());
+    } catch (IllegalArgumentException e) {
+      throw new CannotVerify(String.valueOf(e.getMessage()));
+    }
+  }
+
   private @Nullable EventFailed apply(LogEntry.Cause cause) {
     Thread thread = Thread.currentThread();
     ClassLoader own = thread.getContextClassLoader();

@@ -5,7 +5,6 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.task.EventFailed;
-import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Scratch;
@@ -202,8 +201,8 @@ public final class Verifier implements AutoCloseable {
     }
     Player before = player;
     player = new Player(code, opening, state, before);
-    if (contents.crash() != null && player.task() instanceof SourceTask source) {
-      source.refuseAsRecorded();
+    if (contents.crash() != null) {
+      player.refuseAsRecorded();
     }
     UnaryOperator<Cell> upgrade = before == null ? null : player.upgradeFrom(before);
     if (upgrade != null) {

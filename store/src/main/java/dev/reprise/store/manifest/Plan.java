@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -96,6 +97,21 @@ public record Plan(int keyGroups, List<Operator> operators) {
       this(
           name, kind, parallelism, inputSchema, keySchema, stateSchema, ports, partitions, null, 0);
     }
+
+    private Operator with(int tasks, List<Port> itsPorts, List<Partition> itsPartitions) {
+      return new Operator(
+          name,
+          kind,
+          tasks,
+          inputSchema,
+          keySchema,
+          stateSchema,
+          itsPorts,
+          itsPartitions,
+          encoding,
+          rules,
+          unsigned);
+    }
   }
 
   /**
@@ -104,15 +120,21 @@ public record Plan(int keyGroups, List<Operator> operators) {
    * @param encoding an output's, unless it is JSON
    * @param enveloped whether its records have keys or tombstones that files in that encoding lack
    * @param rows an output's, if its records are rows and a release after 0.4.0 planned it
+   * @param limits what an output's sink said that it can write, as JSON, if it can't write all
    */
   public record Port(
       boolean sink,
       String target,
       @Nullable Encoding encoding,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean enveloped,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OutputRows rows) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OutputRows rows,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String limits) {
     public Port(boolean sink, String target) {
-      this(sink, target, null, false, null);
+      this(sink, target, null, false, null, null);
+    }
+
+    private Port limitedBy(Map<String, String> byOutput) {
+      return sink ? new Port(true, target, encoding, enveloped, rows, byOutput.get(target)) : this;
     }
   }
 
@@ -165,6 +187,29 @@ public record Plan(int keyGroups, List<Operator> operators) {
         .filter(port -> port.sink && port.target.equals(output))
         .forEach(port -> found.add(port.rows));
     return found.size() == 1 ? found.iterator().next() : null;
+  }
+
+  /** An output's {@link Port#limits}. */
+  public @Nullable String limitsOf(String output) {
+    return operators.stream()
+        .flatMap(it -> it.ports.stream())
+        .filter(port -> port.sink && port.target.equals(output))
+        .findFirst()
+        .map(Port::limits)
+        .orElse(null);
+  }
+
+  /** The same graph, with these outputs' {@link Port#limits}. */
+  public Plan withLimits(Map<String, String> byOutput) {
+    return new Plan(
+        keyGroups,
+        operators.stream()
+            .map(it ->
+                it.with(
+                    it.parallelism,
+                    it.ports.stream().map(port -> port.limitedBy(byOutput)).toList(),
+                    it.partitions))
+            .toList());
   }
 
   /** The operators that send to this one. */
@@ -227,19 +272,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
     return new Plan(
         keyGroups,
         operators.stream()
-            .map(it ->
-                new Operator(
-                    it.name,
-                    it.kind,
-                    parallelism,
-                    it.inputSchema,
-                    it.keySchema,
-                    it.stateSchema,
-                    it.ports,
-                    partitions.apply(it),
-                    it.encoding,
-                    it.rules,
-                    it.unsigned))
+            .map(it -> it.with(parallelism, it.ports, partitions.apply(it)))
             .toList());
   }
 

@@ -27,16 +27,7 @@ class HistoryThenLiveIT {
     var reprise = new Command(dir);
     String files = "'" + dir + "/sales/*/*.parquet'";
 
-    Process node =
-        reprise
-            .builder("node", "--listen", "127.0.0.1:0", "--dir", "node")
-            .redirectErrorStream(true)
-            .redirectOutput(dir.resolve("node.log").toFile())
-            .start();
-    try {
-      while (reprise.builder("nodes").start().waitFor() != 0) {
-        assertThat(node.isAlive()).isTrue();
-      }
+    try (var _ = reprise.startNode()) {
       reprise.ok("submit", "sales.sql", "--name", "sales", "--parallelism", "2", "--epoch", "1s");
       while (DuckDb.run("FROM glob(" + files + ")").isEmpty()
           || DuckDb.run("SELECT count(*) >= 6000 FROM " + files).equals(List.of("false"))) {
@@ -51,16 +42,8 @@ class HistoryThenLiveIT {
                       + files))
           .containsExactly("6000|6000|7500.00|true");
       String record = DuckDb.run("SELECT record FROM " + files + " WHERE id = 4321").getFirst();
-      while (reprise
-              .builder("fetch", "sales", "--chain", record, "-o", "row.bundle")
-              .start()
-              .waitFor()
-          != 0) {
-        assertThat(node.isAlive())
-            .isTrue(); // The epoch's capture is listed a moment after its commit.
-      }
-    } finally {
-      node.destroyForcibly().waitFor();
+      // The epoch's capture is listed a moment after its commit.
+      reprise.untilOk("fetch", "sales", "--chain", record, "-o", "row.bundle");
     }
     Files.move(dir.resolve("archive"), dir.resolve("gone"));
     assertThat(String.join("\n", reprise.ok("replay", "row.bundle")))

@@ -42,7 +42,8 @@ final class ChangeSource implements Source {
 
   ChangeSource(Address address) {
     url = new TableUrl(address, "slot", "publication", "snapshot", "truncate", "altered");
-    slot = ReplicationSlot.of(address, url);
+    slot = ReplicationSlot.of(address);
+    slot.checkNames();
     copies = url.oneOf("snapshot", "true", "false").equals("true");
     ignored =
         new ChangeLog.Ignored(

@@ -3,6 +3,7 @@ package dev.reprise.plugins.postgres;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Source;
+import java.util.Optional;
 
 /** Opens {@code postgres-cdc://HOST:PORT/DATABASE/TABLE}: a table's rows, and then its changes. */
 public final class PostgresCdcConnector implements Connector {
@@ -14,5 +15,14 @@ public final class PostgresCdcConnector implements Connector {
   @Override
   public Source source(Address address) {
     return new ChangeSource(address);
+  }
+
+  /** It is not dropped, since a fork may yet carry on from it. */
+  @Override
+  public Optional<String> leftBehind(Address input) {
+    var slot = ReplicationSlot.of(input);
+    return Optional.of(
+        "its replication slot keeps the server's log for ever, and can fill its disk. Unless a fork is to carry on from it, run: SELECT pg_drop_replication_slot('%s'); and, if nothing else uses it, DROP PUBLICATION %s;"
+            .formatted(slot.name(), Sql.quote(slot.publication())));
   }
 }

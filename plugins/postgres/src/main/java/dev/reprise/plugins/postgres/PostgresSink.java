@@ -2,6 +2,7 @@ package dev.reprise.plugins.postgres;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.BatchSink;
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
@@ -95,6 +96,18 @@ final class PostgresSink implements BatchSink, Sink.Marks {
       commit(own.connection());
       return true;
     });
+  }
+
+  /** A row that is to be set aside must get as far as the server. */
+  @Override
+  public List<ColumnLimit> limits(@Nullable RowSchema schema) throws IOException {
+    return setsAside
+        ? List.of()
+        : use(own ->
+            TableLimits.of(
+                own.connection(),
+                own.table(),
+                ColumnFit.of(own.table(), schema, url.option("id-column"))));
   }
 
   /** The table may have been altered since the last call. */

@@ -1,7 +1,5 @@
 package dev.reprise.plugins.postgres;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.reprise.api.connect.Address;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -26,13 +24,17 @@ record ReplicationSlot(String name, String publication) {
           + ADVICE;
   private static final Duration PAUSE = Duration.ofMillis(10);
 
-  static ReplicationSlot of(Address address, TableUrl url) {
+  static ReplicationSlot of(Address address) {
     String usual =
         ("reprise_" + address.pipeline() + "_" + address.name())
             .toLowerCase(Locale.ROOT)
             .replaceAll("\\W", "_");
-    String name = requireNonNullElse(url.option("slot"), usual);
-    String publication = requireNonNullElse(url.option("publication"), name);
+    String name = address.options().getOrDefault("slot", usual);
+    String publication = address.options().getOrDefault("publication", name);
+    return new ReplicationSlot(name, publication);
+  }
+
+  void checkNames() {
     for (String each : List.of(name, publication)) {
       if (!each.matches("[a-z0-9_]{1,63}")) {
         throw new IllegalArgumentException(
@@ -40,7 +42,6 @@ record ReplicationSlot(String name, String publication) {
                 + each);
       }
     }
-    return new ReplicationSlot(name, publication);
   }
 
   /** Refuses a table whose changes could not be read. It leaves nothing in the database. */

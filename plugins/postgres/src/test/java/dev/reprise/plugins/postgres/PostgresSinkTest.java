@@ -3,7 +3,9 @@ package dev.reprise.plugins.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.connect.Address;
@@ -15,8 +17,10 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.fixtures.PostgresServer;
 import dev.reprise.formats.Formats;
+import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.junit.connectors.SinkKit;
+import dev.reprise.store.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -25,9 +29,12 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +45,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(PostgresServer.INSTALLED)
@@ -222,6 +230,78 @@ class PostgresSinkTest {
     assertThat(server.sql("SELECT id, record FROM reprise_refused ORDER BY id"))
         .hasSize(5)
         .contains("e2.2|{\"id\":3,\"name\":null}");
+  }
+
+  record Cell(
+      @Nullable Long whole,
+      @Nullable BigDecimal exact,
+      @Nullable Double real,
+      @Nullable String text,
+      @Nullable Instant instant,
+      @Nullable LocalDate day,
+      @Nullable List<String> texts) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          whole   | smallint NOT NULL | 32767; 32768; -32768; -32769; null
+          exact   | numeric(4,2)      | 99.994; 99.995; -99.995; 1E+2; 1E-9; null
+          real    | numeric(4,2)      | 99.99; 100.0; 1e300; "NaN"; "Infinity"
+          text    | varchar(2)        | "é😀"; "abc"; "ab  "; "\\u0000"; "\\ud800"; "\\u0001"
+          instant | timestamptz       | "0001-01-01T00:00:00Z"; "0000-12-31T23:59:59Z"; "+294276-12-31T23:59:59Z"; "+294277-01-01T00:00:00Z"
+          day     | date              | "0001-01-01"; "0000-12-31"; "9999-12-31"; "+10000-01-01"
+          texts   | varchar(2)[]      | []; ["ab"]; ["ab", "abc"]
+          texts   | jsonb             | ["abc"]; ["\\u0000"]
+          """)
+  void theLimitsRefuseJustWhatTheServerWould(String column, String type, String values)
+      throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (whole text, exact text, real text, text text, instant text, day text, texts text);
+        ALTER TABLE t DROP %s, ADD %1$s %s\
+        """
+            .formatted(column, type));
+    var rows = Formats.rows(Format.json(), Cell.class);
+    LimitCheck limits;
+    try (Sink sink = sink("t");
+        Sink lenient = sink("t", "refused", "set-aside")) {
+      limits =
+          new LimitCheck("out", rows, LimitCheck.toStore(sink.limits(StagedRows.schemaOf(rows))));
+      assertThat(lenient.limits(StagedRows.schemaOf(rows))).isEmpty();
+    }
+    Set<Boolean> verdicts = new HashSet<>();
+    for (String value : values.split("; ", -1)) {
+      Cell cell = cell(column, Json.MAPPER.readTree(value));
+      var line = new ByteWriter();
+      Formats.writer(Format.json(), Cell.class).write(cell, line);
+      Throwable byServer =
+          catchThrowable(() -> publish(sink("t"), Format.json(), Cell.class, List.of(cell)));
+      if (byServer == null) {
+        limits.check(line, 0);
+      } else {
+        assertThat(byServer).hasMessageContaining("refuses the row");
+        assertThatIllegalArgumentException()
+            .as(value)
+            .isThrownBy(() -> limits.check(line, 0))
+            .withMessageContaining("column '" + column);
+      }
+      verdicts.add(byServer == null);
+    }
+    assertThat(verdicts).hasSize(2);
+  }
+
+  private static Cell cell(String column, JsonNode value) {
+    Predicate<String> is = name -> name.equals(column) && !value.isNull();
+    return new Cell(
+        is.test("whole") ? value.asLong() : null,
+        is.test("exact") ? new BigDecimal(value.asText()) : null,
+        is.test("real") ? Double.valueOf(value.asText()) : null,
+        is.test("text") ? value.asText() : null,
+        is.test("instant") ? Instant.parse(value.asText()) : null,
+        is.test("day") ? LocalDate.parse(value.asText()) : null,
+        is.test("texts") ? List.of(Json.MAPPER.convertValue(value, String[].class)) : null);
   }
 
   record Price(BigDecimal amount, boolean gone) {}

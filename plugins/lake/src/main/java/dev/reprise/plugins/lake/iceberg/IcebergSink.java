@@ -1,10 +1,12 @@
 package dev.reprise.plugins.lake.iceberg;
 
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
+import dev.reprise.plugins.lake.parquet.ParquetLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,8 +18,11 @@ import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +71,14 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
     var _ =
         new ColumnMapping(rows.columns(), TableMaker.widening(table, rows).apply().asStruct(), "");
     UpsertChecks.checkUpserts(table, rows);
+  }
+
+  @Override
+  public List<ColumnLimit> limits(@Nullable RowSchema schema) {
+    RowSchema rows = withId(schema);
+    Schema columns = TableMaker.widening(place.load(), rows).apply();
+    return ParquetLimits.of(
+        rows, ParquetSchemaUtil.convert(columns, "table"), AvroSchemaUtil::makeCompatibleName);
   }
 
   private RowSchema withId(@Nullable RowSchema schema) {

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * deleted.
  */
 final class TableFiles implements Closeable {
+  private static final int LONGEST_PATH = 255;
+
   private final Table table;
   private final PartitionSpec spec;
   private final Schema columns;
@@ -102,8 +104,9 @@ final class TableFiles implements Closeable {
         partition.set(i, values.get(i));
       }
       String name = UUID.randomUUID() + (deletes ? "-deletes.parquet" : ".parquet");
+      // The table's manifests say which partition a file has, so it needs no folder of that name.
       location =
-          spec.isUnpartitioned()
+          spec.isUnpartitioned() || spec.partitionToPath(partition).length() > LONGEST_PATH
               ? table.locationProvider().newDataLocation(name)
               : table.locationProvider().newDataLocation(spec, partition, name);
       out = table.io().newOutputFile(location).createOrOverwrite();

@@ -1,39 +1,20 @@
 package dev.reprise.plugins.lake.parquet;
 
-import java.io.IOException;
 import java.io.OutputStream;
+import org.apache.commons.io.output.CountingOutputStream;
+import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 
 /** A stream, as the new file that Parquet's library writes. */
-final class StreamOutput extends PositionOutputStream implements OutputFile {
-  private final OutputStream out;
-  private long position;
-
+final class StreamOutput extends DelegatingPositionOutputStream implements OutputFile {
   StreamOutput(OutputStream out) {
-    this.out = out;
+    super(new CountingOutputStream(out));
   }
 
   @Override
   public long getPos() {
-    return position;
-  }
-
-  @Override
-  public void write(int value) throws IOException {
-    out.write(value);
-    position++;
-  }
-
-  @Override
-  public void write(byte[] bytes, int from, int length) throws IOException {
-    out.write(bytes, from, length);
-    position += length;
-  }
-
-  @Override
-  public void close() throws IOException {
-    out.close();
+    return ((CountingOutputStream) getStream()).getByteCount();
   }
 
   @Override

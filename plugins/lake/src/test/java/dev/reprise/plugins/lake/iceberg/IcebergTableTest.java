@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Message;
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.api.connect.RowSchema.TypeName;
@@ -122,6 +123,41 @@ class IcebergTableTest {
 
     assertThatThrownBy(() -> write("&partition-by=size", schema, List.of()))
         .hasMessageContaining("must be in the key");
+  }
+
+  @Test
+  void theLimitsAreThoseOfTheTablesOwnColumns() throws IOException {
+    var declared = new RowSchema.Type(TypeName.DECIMAL, 5, 2, List.of());
+    write("", new RowSchema(List.of(prices(declared)), List.of()), List.of());
+    var later =
+        new RowSchema(
+            List.of(prices(RowSchema.Type.of(TypeName.DECIMAL)), column("tax", TypeName.DECIMAL)),
+            List.of());
+
+    try (Sink sink = connectors.sink("out", url)) {
+      assertThat(sink.limits(later))
+          .containsExactly(
+              ColumnLimit.digits(List.of("net prices", "element"), 5, 2),
+              ColumnLimit.digits(List.of("tax"), 38, 18));
+    }
+  }
+
+  private static Field prices(RowSchema.Type type) {
+    return new Field(
+        "net prices",
+        new RowSchema.Type(TypeName.LIST, 0, 0, List.of(new Field("element", type, false))),
+        false);
+  }
+
+  @Test
+  void anyTextMayBeAPartition() throws IOException {
+    write(
+        "&partition-by=name",
+        new RowSchema(List.of(ID, column("name", TypeName.STRING)), List.of()),
+        List.of(List.of(1L, "é".repeat(100)), List.of(2L, "")));
+
+    assertThat(idsWhere(Expressions.equal("name", "é".repeat(100)))).containsExactly(1L);
+    assertThat(idsWhere(Expressions.equal("name", ""))).containsExactly(2L);
   }
 
   private static Field column(String name, TypeName type) {

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -16,7 +15,6 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
-import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /**
  * The formats {@code avro} and {@code avro-confluent}, with the schema that Flink derives from the
@@ -65,9 +63,7 @@ final class AvroTableFormat implements TableFormat {
 
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
-    return SqlTypeUtil.isDecimal(scalar)
-        ? CastCode.fitted(wire, scalar)
-        : JavaTimes.convert(source, wire, scalar);
+    return new RowTableFormat(source).decode(wire, scalar);
   }
 
   @Override

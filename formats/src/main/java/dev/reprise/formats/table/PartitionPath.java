@@ -1,4 +1,4 @@
-package dev.reprise.connect.rolling;
+package dev.reprise.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -33,7 +33,8 @@ public final class PartitionPath {
   private PartitionPath() {}
 
   /** The path of a file whose rows have these values, without its extension. */
-  static String of(List<String> columns, List<? extends @Nullable Object> values, String file) {
+  public static String of(
+      List<String> columns, List<? extends @Nullable Object> values, String file) {
     var path = new StringBuilder();
     var emptyLevels = new StringJoiner("-", EMPTY + "-", "").setEmptyValue("");
     for (int i = 0; i < columns.size(); i++) {
@@ -49,6 +50,17 @@ public final class PartitionPath {
       }
     }
     return path + file + emptyLevels;
+  }
+
+  /** Whether a folder's name can have all of the value. */
+  static boolean canName(String column, @Nullable Object value) {
+    return folder(column, value).getBytes(UTF_8).length <= LONGEST_NAME_BYTES
+        && (!(value instanceof String text) || UTF_8.newEncoder().canEncode(text));
+  }
+
+  /** Any value of so many bytes of UTF-8 fits, though each may take three once it is escaped. */
+  static int bytesThatFit(String column) {
+    return (LONGEST_NAME_BYTES - "=".length()) / 3 - column.getBytes(UTF_8).length;
   }
 
   private static String folder(String column, @Nullable Object value) {

@@ -1,0 +1,165 @@
+package dev.reprise.formats.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.JsonName;
+import dev.reprise.api.connect.ColumnLimit;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.Formats;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class LimitCheckTest {
+  record Line(String item, @Nullable BigDecimal price, List<Integer> sizes) {}
+
+  record Order(
+      List<List<String>> notes,
+      @JsonName("the \"shop\"") String shop,
+      List<Line> lines,
+      @Nullable Map<String, BigDecimal> taxes,
+      @Nullable Instant paid,
+      boolean gone) {}
+
+  private static final Instant LAST = Instant.parse("2262-04-11T23:47:16Z");
+  private static final List<ColumnLimit> LIMITS =
+      List.of(
+          ColumnLimit.characters(List.of("the \"shop\""), 3, "varchar(3)"),
+          ColumnLimit.digits(List.of("lines", "element", "price"), 4, 2),
+          ColumnLimit.digits(List.of("taxes", "value"), 4, 2),
+          ColumnLimit.notNull(List.of("paid")),
+          ColumnLimit.times(List.of("paid"), Instant.EPOCH, LAST));
+
+  private static <T> @Nullable Throwable refusal(
+      Format<? super T> format, Class<T> type, List<ColumnLimit> limits, T record) {
+    var lines = new ByteWriter();
+    lines.writeByte('\n');
+    Formats.writer(format, type).write(record, lines);
+    var check = new LimitCheck("out", Formats.rows(format, type), LimitCheck.toStore(limits));
+    return catchThrowable(() -> check.check(lines, 1));
+  }
+
+  @Test
+  void itRefusesJustTheRowsThatAPlainModelDoes() {
+    var random = new Random(1);
+    var keyed = Format.<Order>rows().key("the \"shop\"").deletedIf(Order::gone);
+    int refused = 0;
+    for (int i = 0; i < 1_000; i++) {
+      Order order = draw(random);
+      boolean hasKey = i % 2 == 0;
+      Throwable refusal =
+          refusal(hasKey ? keyed : Format.<Order>rows(), Order.class, LIMITS, order);
+      if (keyFits(order) && ((hasKey && order.gone) || restFits(order))) {
+        assertThat(refusal).as("%s", order).isNull();
+      } else {
+        assertThat(refusal).as("%s", order).hasMessageContaining("can't hold");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(200, 800);
+  }
+
+  private static boolean keyFits(Order order) {
+    return !List.of("abcd", "\0", "\ud800").contains(order.shop);
+  }
+
+  private static boolean restFits(Order order) {
+    return order.paid != null
+        && !order.paid.isBefore(Instant.EPOCH)
+        && !order.paid.isAfter(LAST)
+        && Stream.concat(
+                order.lines.stream().map(Line::price).filter(Objects::nonNull),
+                order.taxes == null ? Stream.empty() : order.taxes.values().stream())
+            .allMatch(it -> it.setScale(2, RoundingMode.HALF_UP).precision() <= 4);
+  }
+
+  private static Order draw(Random random) {
+    return new Order(
+        List.of(List.of(text(random), text(random)), List.of()),
+        text(random),
+        Stream.generate(() ->
+                new Line(
+                    text(random), random.nextInt(4) == 0 ? null : price(random), List.of(1, 2)))
+            .limit(random.nextInt(3))
+            .toList(),
+        random.nextInt(5) == 0 ? Map.of("vat", price(random)) : null,
+        usually(
+            random,
+            Instant.parse("2027-01-31T00:00:00Z"),
+            null,
+            Instant.EPOCH,
+            Instant.EPOCH.minusNanos(1),
+            LAST,
+            LAST.plusNanos(1),
+            Instant.MAX,
+            Instant.MIN),
+        random.nextBoolean());
+  }
+
+  private static String text(Random random) {
+    return usually(random, "ab", "", "abcd", "é😀é", "\"],", "}\\", "\0", "\ud800", "abc  ");
+  }
+
+  private static BigDecimal price(Random random) {
+    return new BigDecimal(
+        usually(
+            random, "1.5", "99.994", "99.995", "-99.995", "-99.99", "100", "1E+2", "1E+2000",
+            "1E-30"));
+  }
+
+  /** The first, or now and then any. */
+  @SafeVarargs
+  private static <T> T usually(Random random, T... choices) {
+    return choices[random.nextInt(3) == 0 ? random.nextInt(choices.length) : 0];
+  }
+
+  private static Order costing(String price) {
+    return new Order(
+        List.of(List.of("\"]")),
+        "ab",
+        List.of(new Line("a", null, List.of()), new Line("b", new BigDecimal(price), List.of(1))),
+        null,
+        Instant.parse("2027-01-31T00:00:00Z"),
+        false);
+  }
+
+  @Test
+  void aRefusalNamesTheColumnAndTheValue() {
+    assertThat(refusal(Format.json(), Order.class, LIMITS, costing("100.5")))
+        .hasMessage(
+            "the output 'out' can't hold 100.5 in its column 'lines.element.price', which is"
+                + " decimal(4,2)");
+  }
+
+  @Test
+  void anOrdinaryRowPassesWithoutBeingDecoded() {
+    var line = new ByteWriter();
+    Formats.writer(Format.json(), Order.class).write(costing("-9.75"), line);
+    var columns = StagedRows.schemaOf(Formats.rows(Format.json(), Order.class)).columns();
+    assertThat(LimitScreen.of(columns, LIMITS).passes(Bytes.of(line))).isTrue();
+  }
+
+  @Test
+  void aPartitionMustFitAFoldersNameWhetherItIsAColumnOrAHeader() {
+    var limits = List.of(ColumnLimit.folderName("item"));
+    for (Format<? super Line> format :
+        List.<Format<? super Line>>of(
+            Format.json(),
+            Format.<Line>envelope(Format.json(), (line, to) -> to.header("item", line.item)))) {
+      assertThat(refusal(format, Line.class, limits, new Line("/".repeat(83), null, List.of())))
+          .isNull();
+      assertThat(refusal(format, Line.class, limits, new Line("/".repeat(84), null, List.of())))
+          .hasMessageContaining("a folder's name");
+    }
+  }
+}
