@@ -22,7 +22,7 @@ public final class PostgresCdcConnector implements Connector {
   public Optional<String> leftBehind(Address input) {
     var slot = ReplicationSlot.of(input);
     return Optional.of(
-        "its replication slot keeps the server's log for ever, and can fill its disk. Unless a fork is to carry on from it, run: SELECT pg_drop_replication_slot('%s'); and, if nothing else uses it, DROP PUBLICATION %s;"
+        "its replication slot keeps the server's log for ever, and can fill its disk. Unless a fork is to carry on from it, drop it, and its publication if nothing else uses that: SELECT pg_drop_replication_slot('%s'); DROP PUBLICATION %s;"
             .formatted(slot.name(), Sql.quote(slot.publication())));
   }
 }

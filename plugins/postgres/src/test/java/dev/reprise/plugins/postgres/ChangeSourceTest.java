@@ -268,6 +268,21 @@ class ChangeSourceTest {
   }
 
   @Test
+  void whatIsSaidToBeLeftBehindDropsTheSlot() throws Exception {
+    makeTwoRowsAndTheSlot();
+    String said =
+        new PostgresCdcConnector().leftBehind(new Address("", Map.of(), "p", table)).orElseThrow();
+    sql(said.substring(said.indexOf("SELECT")));
+    assertThat(
+            sql(
+                """
+                SELECT 1 FROM pg_replication_slots WHERE slot_name = 'reprise_p_#';
+                SELECT 1 FROM pg_publication WHERE pubname = 'reprise_p_#'\
+                """))
+        .isEmpty();
+  }
+
+  @Test
   void itPassesTheKit() throws Exception {
     sql(
         "CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO #"
