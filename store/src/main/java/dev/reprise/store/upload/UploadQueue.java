@@ -35,6 +35,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -76,19 +77,20 @@ public final class UploadQueue implements AutoCloseable {
 
   private final Store store;
   private final BooleanSupplier capturesUrgent;
+  private final LongSupplier clock;
 
   /** Those whose last barrier's epoch has not committed. */
   private final Set<Session> committing = new HashSet<>();
 
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
-  private final Congestion congestion = new Congestion(System.nanoTime());
+  private final Congestion congestion;
 
   /** Platform threads, because a file write would hold a carrier that tasks need. */
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.shared("upload"));
 
-  private long fullAt = System.nanoTime() - FULL_NANOS;
-  private long warnedAt = System.nanoTime() - WARNING_NANOS;
-  private long slowAt = System.nanoTime() - CONTENDED_NANOS;
+  private long fullAt;
+  private long warnedAt;
+  private long slowAt;
 
   /** The pipeline of the last capture, if that showed that the link has room. */
   private @Nullable String brisk;
@@ -103,8 +105,19 @@ public final class UploadQueue implements AutoCloseable {
 
   /** While {@code capturesUrgent}, captures wait for nothing. It must take no lock. */
   public UploadQueue(Store store, BooleanSupplier capturesUrgent) {
+    this(store, capturesUrgent, System::nanoTime);
+  }
+
+  /** {@code clock} gives nanoseconds. */
+  UploadQueue(Store store, BooleanSupplier capturesUrgent, LongSupplier clock) {
     this.store = store;
     this.capturesUrgent = capturesUrgent;
+    this.clock = clock;
+    long now = clock.getAsLong();
+    congestion = new Congestion(now);
+    fullAt = now - FULL_NANOS;
+    warnedAt = now - WARNING_NANOS;
+    slowAt = now - CONTENDED_NANOS;
     for (Priority priority : Priority.values()) {
       lanes.put(priority, new Lane());
     }
@@ -152,7 +165,7 @@ public final class UploadQueue implements AutoCloseable {
       synchronized (UploadQueue.this) {
         slowBefore = slow;
         slow = false;
-        barrierAt = System.nanoTime();
+        barrierAt = clock.getAsLong();
         lateAt = barrierAt + allowedNanos();
         if (!ended) {
           committing.add(this);
@@ -164,7 +177,7 @@ public final class UploadQueue implements AutoCloseable {
     public void committed() {
       synchronized (UploadQueue.this) {
         if (committing.remove(this)) {
-          long took = System.nanoTime() - barrierAt;
+          long took = clock.getAsLong() - barrierAt;
           quickestNanos = quickestNanos == 0 ? took : Math.min(quickestNanos, took);
           if (slow || slowBefore) {
             congestion.restartCaptures();
@@ -218,7 +231,7 @@ public final class UploadQueue implements AutoCloseable {
     final Supplier<StoredObject> object;
     final ByteBuffer[] content;
     final long bytes;
-    final long queuedAt = System.nanoTime();
+    final long queuedAt = clock.getAsLong();
     final CountDownLatch withdrawn = new CountDownLatch(1);
     volatile Abort abort = new Abort();
     long startedAt;
@@ -274,7 +287,7 @@ public final class UploadQueue implements AutoCloseable {
 
   /** Whether the store has just refused a write for lack of space. */
   public synchronized boolean storeFull() {
-    return System.nanoTime() - fullAt < FULL_NANOS;
+    return clock.getAsLong() - fullAt < FULL_NANOS;
   }
 
   @Override
@@ -303,7 +316,7 @@ public final class UploadQueue implements AutoCloseable {
 
   /** Whether a log has lately been slow to land, so that the link may have no room to spare. */
   public synchronized boolean congested() {
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     return congestion.lastCaptureWasAborted()
         || lane(CAPTURE).running.stream().anyMatch(upload -> upload.isSlow(now));
   }
@@ -316,7 +329,7 @@ public final class UploadQueue implements AutoCloseable {
     if (closed) {
       return;
     }
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     // A barrier waits for its epoch's earlier output too, so neither lane holds back the other.
     start(lane(CHECKPOINT), CHECKPOINT_SLOTS, _ -> true);
     start(lane(OUTPUT), CHECKPOINT_SLOTS, _ -> true);
@@ -346,7 +359,7 @@ public final class UploadQueue implements AutoCloseable {
     try {
       while (!closed && hasCaptures()) {
         wait(WATCH_MILLIS);
-        giveWay(System.nanoTime());
+        giveWay(clock.getAsLong());
         dispatch();
       }
     } catch (InterruptedException _) {
@@ -397,7 +410,7 @@ public final class UploadQueue implements AutoCloseable {
       Upload upload = waiting.next();
       if (mayStart.test(upload)) {
         waiting.remove();
-        upload.startedAt = System.nanoTime();
+        upload.startedAt = clock.getAsLong();
         lane.running.add(upload);
         threads.execute(() -> run(upload));
       }
@@ -446,7 +459,7 @@ public final class UploadQueue implements AutoCloseable {
     long retryMillis = 20;
     long pauseNanos = 0;
     while (!upload.withdrawn.await(pauseNanos, NANOSECONDS) && !upload.abort.wanted()) {
-      long start = System.nanoTime();
+      long start = clock.getAsLong();
       try {
         if (upload.priority == CAPTURE) {
           upload.abort.put(store, object, upload.content);
@@ -475,7 +488,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private synchronized void landed(Upload upload, long start) {
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     congestion.landed(upload.bytes, start, now, lane(CAPTURE).running.size());
     if (upload.priority == CAPTURE) {
       congestion.captureLanded();
@@ -492,7 +505,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private synchronized void failed(Upload upload, IOException e) {
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     if (e instanceof StoreFull) {
       fullAt = now;
     }

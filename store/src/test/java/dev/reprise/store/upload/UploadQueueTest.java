@@ -21,11 +21,11 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(30)
 class UploadQueueTest {
   /** A write that has reached the store, and waits there for the test to decide its fate. */
   private record Write(CompletableFuture<Optional<Exception>> fate) {
@@ -40,7 +40,8 @@ class UploadQueueTest {
 
   private final ByteBuffer content = ByteBuffer.wrap(new byte[] {1, 2, 3});
   private final BlockingQueue<Write> writes = new LinkedBlockingQueue<>();
-  private final UploadQueue queue = new UploadQueue(heldStore());
+  private final AtomicLong nanos = new AtomicLong();
+  private final UploadQueue queue = new UploadQueue(heldStore(), () -> false, nanos::get);
   private final UploadQueue.Session session = queue.open();
 
   @AfterEach
@@ -94,7 +95,7 @@ class UploadQueueTest {
     tasks.barrier();
     var state = tasks.put(CHECKPOINT, "state", content);
     Write slow = writes.take();
-    Thread.sleep(1100);
+    pass(1100);
     slow.land();
     state.get();
     var log = queue.open("p").put(CAPTURE, "log", content);
@@ -112,25 +113,23 @@ class UploadQueueTest {
   void capturesThatLandAtOnceGoOnBetweenSlowCommitsThatLeaveNoPause() throws Exception {
     var tasks = queue.open("p");
     var logs = queue.open("p");
-    Write second = null;
+
     tasks.barrier();
-    // A stall of this thread makes a capture slow, so there may be several epochs.
-    for (int epoch = 0; epoch < 3 && second == null; epoch++) {
-      var state = tasks.put(CHECKPOINT, "state", content);
-      Write slow = writes.take();
-      Thread.sleep(1100);
-      slow.land();
-      state.get();
-      while (queue.bytesUnderWay(Long.MAX_VALUE) > 0) {
-        Thread.onSpinWait();
-      }
-      var _ = logs.put(CAPTURE, "first", content);
-      var _ = logs.put(CAPTURE, "second", content);
-      tasks.committed();
-      tasks.barrier();
-      writes.take().land();
-      second = writes.poll(500, TimeUnit.MILLISECONDS);
+
+    var state = tasks.put(CHECKPOINT, "state", content);
+    Write slow = writes.take();
+    pass(1100);
+    slow.land();
+    state.get();
+    while (queue.bytesUnderWay(Long.MAX_VALUE) > 0) {
+      Thread.onSpinWait();
     }
+    var _ = logs.put(CAPTURE, "first", content);
+    var _ = logs.put(CAPTURE, "second", content);
+    tasks.committed();
+    tasks.barrier();
+    writes.take().land();
+    Write second = writes.poll(2, TimeUnit.MINUTES);
 
     assertThat(second).as("a second capture in one epoch").isNotNull();
     second.land();
@@ -142,30 +141,34 @@ class UploadQueueTest {
     Write begun = writes.take();
     var state = queue.open("p", Duration.ofSeconds(1)).put(CHECKPOINT, "state", content);
     Write late = writes.take();
+    pass(1100);
 
     assertThat(begun.fate().get()).as("it was aborted").isPresent();
     late.land();
     state.get();
     assertThat(log).isNotDone();
     assertThat(queue.congested()).isTrue();
+    pass(1100);
     writes.take().land();
     assertThat(log.get().name()).isEqualTo("log");
   }
 
   @Test
   void aCommitIsNotLateWhileItIsNoSlowerThanItsPipelinesQuickest() throws Exception {
-    Duration usual = Duration.ofSeconds(2);
     var distant = queue.open("p", Duration.ofSeconds(1));
     distant.barrier();
-    Thread.sleep(usual);
+    pass(2000);
     distant.committed();
 
     var _ = put(CAPTURE, "neighbour's log");
     Write begun = writes.take();
-    long barrierAt = System.nanoTime();
     distant.barrier();
+    pass(2000);
+    assertThatThrownBy(() -> begun.fate().get(500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+
+    pass(1100);
     assertThat(begun.fate().get()).as("it is aborted in the end").isPresent();
-    assertThat(Duration.ofNanos(System.nanoTime() - barrierAt)).isGreaterThan(usual);
   }
 
   @Test
@@ -196,7 +199,7 @@ class UploadQueueTest {
   void capturesWaitForAnOverdueCheckpoint() throws Exception {
     var state = put(CHECKPOINT, "state");
     Write slow = writes.take();
-    Thread.sleep(1100);
+    pass(1100);
     var log = put(CAPTURE, "log");
     assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
     slow.land();
@@ -221,7 +224,7 @@ class UploadQueueTest {
   void aWithdrawnUploadCompletesOnlyWhenItsBuffersAreFree() throws Exception {
     var running = put(CHECKPOINT, "state");
     Write write = writes.take();
-    Thread.sleep(1100);
+    pass(1100);
     var waiting = put(CAPTURE, "log");
     assertThat(waiting.cancel(false)).isTrue();
     assertThat(running.cancel(false)).isFalse();
@@ -234,6 +237,10 @@ class UploadQueueTest {
     var other = queue.open().put(CHECKPOINT, "other", content);
     writes.take().land();
     assertThat(other.get().name()).isEqualTo("other");
+  }
+
+  private void pass(long millis) {
+    nanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
   private CompletableFuture<StoredObject> put(Priority priority, String name) {
