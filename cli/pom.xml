@@ -213,6 +213,14 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <PATH>${project.basedir}/src/test/bin:${env.PATH}</PATH>
+          </environmentVariables>
+        </configuration>
+      </plugin>
       <!-- Tests named *IT run the packaged command. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
@@ -220,6 +228,7 @@
           <environmentVariables>
             <!-- In other locales, Java garbles the arguments of a command that are not ASCII. -->
             <LC_ALL>C.UTF-8</LC_ALL>
+            <PATH>${project.basedir}/src/test/bin:${env.PATH}</PATH>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -84,10 +84,13 @@ class AnswerIT {
     assertThat(shell.ok("audit", "tills").out()).contains("identical");
   }
 
-  private static void write(List<Path> files) throws Exception {
+  private void write(List<Path> files) throws Exception {
     for (int n = 0; n < files.size(); n++) {
-      Files.writeString(
-          files.get(n), "{\"id\":%d,\"shop\":\"s\",\"amount\":3}\n".formatted(1000 + n));
+      Path draft =
+          Files.writeString(
+              dir.resolve("draft"),
+              "{\"id\":%d,\"shop\":\"s\",\"amount\":3}\n".formatted(1000 + n));
+      Files.move(draft, files.get(n));
     }
   }
 

@@ -60,12 +60,25 @@ class BackupIT {
     awaitMoreOutput();
 
     if (how.equals("command")) {
+      eventually(
+          "a capture",
+          () -> history("cluster/store").epochs().stream().anyMatch(it -> it.listChange() > 0));
       shell.ok("backup", "backup");
       assertThat(shell.ok("audit", "p", "--store", "backup").out()).contains("identical");
     } else if (how.equals("snapshot")) {
+      // A thread stops only once it has had a core, and has left its system call.
       sh(
-          "p=$(cat cluster/node-0/pid)\\ $(cat cluster/node-1/pid); kill -STOP $p; mkdir backup &&"
-              + " cp -a cluster/store/. backup; copied=$?; kill -CONT $p; exit $copied");
+          """
+          p=$(cat cluster/node-0/pid cluster/node-1/pid)
+          kill -STOP $p
+          for each in $p; do
+            while grep -qs '^State:.[RSD]' /proc/$each/task/*/status; do sleep 0.05; done
+          done
+          mkdir backup && cp -a cluster/store/. backup
+          copied=$?
+          kill -CONT $p
+          exit $copied
+          """);
     } else {
       shell.ok("cluster", "down", "--dir", "cluster");
       sh("mkdir backup && cp -a cluster/store/. backup");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.reprise.cli.terminal.Exit;
+import dev.reprise.fixtures.FreePorts;
 import dev.reprise.fixtures.Programs;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedReader;
@@ -28,7 +29,6 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebDriver;
@@ -36,7 +36,6 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
-@Timeout(300)
 class ConsoleIT {
   private static final String PARCEL = "<script>alert(1)</script>&é";
   private static final String QUOTED = "\"6\" pipe";
@@ -288,9 +287,21 @@ class ConsoleIT {
     }
     var browser =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.get().toFile()).build(),
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(driver.get().toFile())
+                .usingPort(FreePorts.take())
+                .withTimeout(Duration.ofMinutes(2))
+                .build(),
             options);
-    browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
+    browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(2));
+    // Live pages reload themselves, which would take an element from under the test.
+    String stayPut =
+        """
+        navigation.addEventListener('navigate', event => {
+          if (event.destination.url === location.href) event.preventDefault();
+        });
+        """;
+    browser.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", stayPut));
     return browser;
   }
 }

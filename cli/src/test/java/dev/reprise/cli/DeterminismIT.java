@@ -49,7 +49,7 @@ class DeterminismIT {
               "--set",
               "token=${secret:token}",
               "--in",
-              "in=in?rate=1000",
+              "in=in?rate=200",
               "--out",
               "out=out");
       assertThat(submit.err()).contains("(Counting.java:", "changes the field calls");
@@ -64,7 +64,16 @@ class DeterminismIT {
       shell.run("cluster", "down", "--dir", "cluster");
     }
 
-    shell.ok("fetch", "p", "--operator", "sound", "--epoch", 2, "--key", 3, "-o", "sound.bundle");
+    long newest =
+        shell
+            .ok("find", "p", "--operator", "sound", "--key", 3, "--json")
+            .json()
+            .getFirst()
+            .get("epoch")
+            .asLong();
+    assertThat(newest).isGreaterThan(1);
+    shell.ok(
+        "fetch", "p", "--operator", "sound", "--epoch", newest, "--key", 3, "-o", "sound.bundle");
     assertThat(shell.ok("replay", "sound.bundle", "--print").out())
         .contains(SECRET.length() + " letters: ", "/ by zero")
         .doesNotContain(SECRET);

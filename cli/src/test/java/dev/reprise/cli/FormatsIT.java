@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import static dev.reprise.cli.Shell.ONE_EPOCH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,7 +79,14 @@ class FormatsIT {
       String url = "http://app:${secret:registry}@127.0.0.1:" + registry.getAddress().getPort();
       List<Object> submit = new ArrayList<>(List.of("submit", PipelineJar.of(dir, Formats.class)));
       submit.addAll(
-          List.of("--name", "formats", "--parallelism", 1, "--set", "registry=" + url + "/old"));
+          List.of(
+              "--name",
+              "formats",
+              "--parallelism",
+              1,
+              ONE_EPOCH,
+              "--set",
+              "registry=" + url + "/old"));
       List.of("csv", "avro", "wire")
           .forEach(name ->
               submit.addAll(
@@ -139,6 +147,7 @@ class FormatsIT {
         "fat",
         "--parallelism",
         1,
+        ONE_EPOCH,
         "--wait",
         "--in",
         "words=words",

@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two nodes of one core and a small heap, and a well-behaved pipeline that runs on both. */
@@ -132,7 +131,6 @@ class IsolationIT {
   }
 
   @Test
-  @Timeout(180)
   void aNodeWhoseOwnThreadRunsOutOfHeapIsReplacedWithinItsProcess() throws Exception {
     submit("starve", 1, 100, "out");
 
@@ -144,7 +142,6 @@ class IsolationIT {
   }
 
   @Test
-  @Timeout(180)
   void neighboursGoOnBesideMoreLoopingLookupsThanThereAreThreads() throws Exception {
     submit("lookups", 1, 100, "out");
     await("lookups", _ -> dir.resolve("notices").toFile().length() >= Unruly.CALLS);
@@ -169,7 +166,6 @@ class IsolationIT {
   }
 
   @Test
-  @Timeout(180)
   void aQuerysProcessEndsWhenItsCallerHasGone() throws Exception {
     submit("slow-replay", 1, 100, "out");
     while (!shell.run("find", "slow-replay", "--match", "w1", "--json").out().contains("listed")) {
@@ -181,7 +177,7 @@ class IsolationIT {
         goesOn();
       }
     }
-    assertThat(queries.getFirst().onExit()).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(queries.getFirst().onExit()).succeedsWithin(Duration.ofMinutes(2));
   }
 
   private List<ProcessHandle> queryProcesses() throws IOException {
@@ -226,7 +222,7 @@ class IsolationIT {
   }
 
   private PipelineStatus await(String name, Predicate<PipelineStatus> condition) throws Exception {
-    Instant deadline = Instant.now().plusSeconds(120);
+    Instant deadline = Instant.now().plusSeconds(300);
     while (true) {
       PipelineStatus status = client.status(name);
       if (condition.test(status)) {

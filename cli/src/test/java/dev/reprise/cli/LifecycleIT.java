@@ -70,20 +70,38 @@ class LifecycleIT {
     Files.writeString(dir.resolve("sales/a.jsonl"), "{\"id\":\"x\"}\n", APPEND);
     sell(30, 5);
     eventually("a crash", () -> !history().crashes().isEmpty());
-    assertThat(shell.ok("status", "tills").out())
+    eventually(
+        "the leader to know of it", () -> shell.ok("status", "tills").out().contains("crash     "));
+    assertThat(whileStuck("status", "tills").exitedWith(0).out())
         .contains("a.jsonl line 901", "field id")
         .doesNotContain("crash     over");
     assertThat(Outputs.lines(dir.resolve("out"))).hasSize(900);
 
-    assertThat(shell.run("dead-letter", "tills").exitedWith(Exit.USAGE).err())
+    assertThat(whileStuck("dead-letter", "tills").exitedWith(Exit.USAGE).err())
         .contains("dead-letters");
-    shell.ok("dead-letter", "tills", "--out", "dead-letters=dead");
+    whileStuck("dead-letter", "tills", "--out", "dead-letters=dead").exitedWith(0);
     expectAllReceipts();
     assertThat(Outputs.await(dir.resolve("dead"), 1))
         .singleElement()
         .asString()
         .contains(
             "\"partition\":\"a.jsonl\",\"position\":901", "\"text\":\"{\\\"id\\\":\\\"x\\\"}\"");
+  }
+
+  /**
+   * An attempt that starts slowly may commit an empty epoch, and the crash is then over until it
+   * recurs. A command may say so only if that has happened while it ran.
+   */
+  private Shell.Result whileStuck(Object... command) throws Exception {
+    while (true) {
+      History before = history();
+      Shell.Result result = shell.run(command);
+      boolean over =
+          result.out().contains("crash     over") || result.err().contains("is not stuck");
+      if (!over || history().lastEpoch() < before.crashes().getLast().epoch()) {
+        return result;
+      }
+    }
   }
 
   private void refusesAnIncompatibleState() throws Exception {
@@ -100,7 +118,6 @@ class LifecycleIT {
   private long upgradesOutOfACrashLoop() throws Exception {
     sell(3, Tills.REFUND);
     eventually("a crash", () -> history().crashes().getLast().operator().equals("till"));
-    long next = history().lastEpoch() + 1;
 
     shell.ok(
         "upgrade",
@@ -115,8 +132,16 @@ class LifecycleIT {
     assertThat(shell.ok("status", "tills").out()).contains("crash     over", "no refunds");
 
     // The epoch's bundle starts from state that the old code wrote; the crash has the old code.
+    History upgraded = history();
+    long next =
+        upgraded.epochs().stream()
+            .filter(it -> it.attempt() >= upgraded.version().firstAttempt())
+            .findFirst()
+            .orElseThrow()
+            .number();
     long epoch = epochOfLastReceipt();
-    eventually("its capture", () -> history().epoch(epoch).orElseThrow().listChange() > 0);
+    eventually(
+        "its captures", () -> history().pending().stream().allMatch(it -> it.number() > epoch));
     shell.ok(
         "fetch",
         "tills",

@@ -22,7 +22,7 @@ class LocalClusterIT {
             dir,
             Files.createSymbolicLink(dir.resolve("link"), Shell.REPOSITORY.resolve("reprise")));
     var node = new LocalNode(dir.toRealPath().resolve("cluster/node-1"));
-    Process stranger = new ProcessBuilder("sleep", "300").start();
+    Process stranger = new ProcessBuilder("sleep", "900").start();
     try {
       shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 2);
       kill(node);

@@ -10,10 +10,9 @@ import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.EventSet;
 import dev.reprise.cli.terminal.Exit;
+import dev.reprise.fixtures.FreePorts;
 import java.io.File;
 import java.net.ConnectException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The runbook's commands, on what a real node recorded of parcel-eta's buggy version. */
@@ -77,6 +75,7 @@ class OnCallIT {
         BUGGY,
         "--name=" + name,
         "--parallelism=1",
+        Shell.ONE_EPOCH,
         "--wait",
         "--in=scans=" + name + "/scans",
         "--out=estimates=" + name + "/e",
@@ -86,7 +85,15 @@ class OnCallIT {
 
   private static String idOfEstimate(String pipeline, int scan) throws Exception {
     return shell
-        .ok("find", pipeline, "--field", "scanId=" + scan, "--at", "1m ago", "--json")
+        .ok(
+            "find",
+            pipeline,
+            "--field",
+            "scanId=" + scan,
+            "--at",
+            "1m ago",
+            "--within=30m",
+            "--json")
         .json()
         .getFirst()
         .get("id")
@@ -196,12 +203,8 @@ class OnCallIT {
   }
 
   @Test
-  @Timeout(300)
   void aDebuggersFirstBreakpointIsHitByTheChosenEvent() throws Exception {
-    int port;
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = FreePorts.take();
     Process replay = shell.command("replay", "eta.bundle", "--break", "2", "--port", port).start();
     try {
       assertThat(

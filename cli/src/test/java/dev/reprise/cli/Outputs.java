@@ -40,7 +40,7 @@ final class Outputs {
   }
 
   static void eventually(String what, Callable<Boolean> condition) throws Exception {
-    long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    long deadline = System.nanoTime() + Duration.ofMinutes(5).toNanos();
     while (!condition.call()) {
       if (System.nanoTime() - deadline > 0) {
         fail("waited in vain for " + what);

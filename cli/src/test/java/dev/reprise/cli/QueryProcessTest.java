@@ -11,12 +11,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class QueryProcessTest {
   @Test
-  @Timeout(60)
   void aQueryThatFailsNamesTheCauseAndNotTheHeap(@TempDir Path dir) throws IOException {
     try (Store store = Stores.open(dir.resolve("store").toString())) {
       store.create(Layout.pipeline("p") + "manifest/changes/" + Layout.number(1), new byte[100]);

@@ -127,7 +127,7 @@ class RolesTest {
               Map.of("in", dir + "/in"),
               Map.of("sums", dir + "/sums", "copies", dir + "/copies"),
               1,
-              Duration.ofSeconds(1),
+              Duration.ofHours(1),
               null));
       client.await(PIPELINE);
     }

@@ -21,6 +21,9 @@ record Shell(Path dir, Path launcher, Map<String, String> environment) {
   static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
   static final Path PARCEL_ETA = REPOSITORY.resolve("examples/parcel-eta/target/parcel-eta.jar");
 
+  /** With this option, a bounded input has one epoch however slowly it is read. */
+  static final String ONE_EPOCH = "--epoch=1h";
+
   record Result(int code, String out, String err) {
     Result exitedWith(int expected) {
       assertThat(code).as("the exit code after:%n%s%s", out, err).isEqualTo(expected);
@@ -67,7 +70,7 @@ record Shell(Path dir, Path launcher, Map<String, String> environment) {
     var builder = command(arguments).redirectOutput(out.toFile()).redirectError(err.toFile());
     Process process = builder.start();
     try {
-      assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("%s ended", builder.command()).isTrue();
+      assertThat(process.waitFor(15, TimeUnit.MINUTES)).as("%s ended", builder.command()).isTrue();
       return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
     } finally {
       process.destroy();

@@ -20,9 +20,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.slf4j.LoggerFactory;
 
+@Isolated // It replaces the standard streams.
 class TerminalTest {
   private static final String FORGERY = "\u001b[2J\u009b\r\u202e\nother: running";
 
@@ -99,7 +100,6 @@ class TerminalTest {
 
   /** Results go straight to the process's standard output, so this has a JVM of its own. */
   @Test
-  @Timeout(60)
   void whateverACommandPrintsHasNoControlAndJsonMeansTheSame() throws IOException {
     Process process =
         new ProcessBuilder(

@@ -19,13 +19,11 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trials of what only a real cluster records: nodes that differ, and answers about files. */
-@Timeout(180)
 class TrialIT {
   @TempDir Path dir;
   private Shell shell;

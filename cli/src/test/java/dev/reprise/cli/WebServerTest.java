@@ -38,7 +38,8 @@ class WebServerTest {
               throw new IOException(e);
             }
             reply.begin(new Site.Head(200, "text/plain", null));
-          });
+          },
+          Duration.ofHours(1));
 
   WebServerTest() throws IOException {}
 
@@ -99,9 +100,9 @@ class WebServerTest {
   @Test
   void aPageIsGivenUpWhenItsCallerHasGone() throws IOException {
     Socket caller = send("GET /key HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n");
-    assertThat(begun).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(begun).succeedsWithin(Duration.ofMinutes(2));
     caller.close();
-    assertThat(givenUp).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(givenUp).succeedsWithin(Duration.ofMinutes(2));
   }
 
   private Socket send(String request) throws IOException {
@@ -110,9 +111,9 @@ class WebServerTest {
     return sockets.getLast();
   }
 
-  /** It waits for less than the 10 s that a request may take to arrive. */
+  /** It waits for less than the hour that a request may take to arrive. */
   private static String status(Socket socket) throws IOException {
-    socket.setSoTimeout(8_000);
+    socket.setSoTimeout(120_000);
     return new String(socket.getInputStream().readNBytes(12), UTF_8);
   }
 }

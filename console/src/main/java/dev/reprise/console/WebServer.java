@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -56,9 +57,10 @@ public final class WebServer implements AutoCloseable {
   /** It has room for a key of 64 KB, each byte of which may be spelt with three. */
   private static final int LONGEST_ADDRESS_BYTES = 200 << 10;
 
-  private static final int REQUEST_SECONDS = 10;
+  private static final Duration REQUEST_TIME = Duration.ofSeconds(10);
 
   private final int port;
+  private final Duration requestTime;
   private final Bearers bearers;
   private final @Nullable Site site;
   private final String token;
@@ -82,16 +84,29 @@ public final class WebServer implements AutoCloseable {
 
   /** Starts serving, with TLS beyond loopback. */
   public WebServer(InetSocketAddress listen, String token, Site site) throws IOException {
-    this(listen, token, site, _ -> CompletableFuture.completedFuture(Optional.empty()));
+    this(listen, token, site, REQUEST_TIME);
+  }
+
+  /** The same, with the time that a request may take to arrive. */
+  public WebServer(InetSocketAddress listen, String token, Site site, Duration requestTime)
+      throws IOException {
+    this(
+        listen, token, site, _ -> CompletableFuture.completedFuture(Optional.empty()), requestTime);
   }
 
   /** The same for programs, which have no cookie, and each of which may see a site of its own. */
   public WebServer(InetSocketAddress listen, Bearers bearers) throws IOException {
-    this(listen, "", null, bearers);
+    this(listen, "", null, bearers, REQUEST_TIME);
   }
 
-  private WebServer(InetSocketAddress listen, String token, @Nullable Site site, Bearers bearers)
+  private WebServer(
+      InetSocketAddress listen,
+      String token,
+      @Nullable Site site,
+      Bearers bearers,
+      Duration requestTime)
       throws IOException {
+    this.requestTime = requestTime;
     this.bearers = bearers;
     this.site = site;
     this.token = token;
@@ -121,7 +136,9 @@ public final class WebServer implements AutoCloseable {
   private void answer(Channel socket, @Nullable SSLContext tls) {
     strangers.arrived(socket);
     Future<?> timeout =
-        socket.eventLoop().schedule(() -> hangUp(socket), REQUEST_SECONDS, TimeUnit.SECONDS);
+        socket
+            .eventLoop()
+            .schedule(() -> hangUp(socket), requestTime.toMillis(), TimeUnit.MILLISECONDS);
     Runnable known =
         () -> {
           strangers.left(socket);
