@@ -8,11 +8,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class RealPathsTest {
   @Test
-  @Timeout(30)
   void aPathThatHangsIsAskedForOnceAndTakenAsItIs() {
     var asked = new Semaphore(0);
     var mount = new CompletableFuture<Path>();

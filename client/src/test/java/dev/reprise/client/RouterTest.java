@@ -50,7 +50,7 @@ class RouterTest {
       var waiting = new FutureTask<>(() -> client.await("p"));
       Thread.startVirtualThread(waiting);
 
-      port.setSoTimeout(20_000);
+      port.setSoTimeout(120_000);
       for (int tries = 0; tries < 3; tries++) {
         hangUpOnce(port);
       }

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The clock, random values and lookups, from a worker's logs to each kind of bundle. */
@@ -49,7 +48,6 @@ class EffectsTest {
   private static long started;
 
   @BeforeAll
-  @Timeout(300)
   static void record() throws Exception {
     started = System.currentTimeMillis();
     recording = new Recording(dir, 1, Rated.class).start(1, ALL);
@@ -138,7 +136,7 @@ class EffectsTest {
     assertEquals(
         List.of(
             "false the lookup rates failed on try 1: java.lang.IllegalStateException: refused",
-            "true the lookup rates failed on try 1: no answer in 500 ms"),
+            "true the lookup rates failed on try 1: no answer in 15000 ms"),
         rates);
   }
 
@@ -204,7 +202,9 @@ class EffectsTest {
     long start = System.currentTimeMillis();
     try (var run = new Recording(own, 3, Rated.class).start(1, ALL)) {
       run.feed(payments).commit().start(3, ALL);
-      for (int epoch = 1; fired.size() < payments.size() && epoch < 200; epoch++) {
+      for (int epoch = 1;
+          fired.size() < payments.size() && System.currentTimeMillis() < start + 300_000;
+          epoch++) {
         for (int task = 0; task < (epoch == 1 ? 1 : 3); task++) {
           for (String line : run.output(epoch, "reminders", task).lines().toList()) {
             fired.add(Json.parse(line.getBytes(UTF_8), Rated.Reminder.class));

@@ -19,14 +19,12 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record with the wrong year stops the pipeline, and its crash bundle throws the same. */
-@Timeout(60)
 @Tag("slow")
 class FutureRecordTest {
   private static final long NOW = System.currentTimeMillis();

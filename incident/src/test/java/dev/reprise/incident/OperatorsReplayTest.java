@@ -144,7 +144,7 @@ class OperatorsReplayTest {
           .hasSize(20)
           .allMatch(it -> it.line().endsWith("\"all_limits\":23}"));
 
-      busy.feed(payments(500_000, 1, "a", 3)).pause();
+      busy.feed(payments(500_000, 1, "a", 3)).awaitEvents(1).pause();
       busy.feed(payments(500_001, 1, "a", Bank.POISON)).awaitCrash();
       assertThat(identical(busy.fetch(new Selection.Crash())).detail()).contains("add up to 2");
     }

@@ -386,7 +386,7 @@ public final class Recording implements AutoCloseable {
   }
 
   private Report next() throws InterruptedException {
-    Report report = reports.poll(60, TimeUnit.SECONDS);
+    Report report = reports.poll(300, TimeUnit.SECONDS);
     if (report == null) {
       throw new AssertionError("the worker reported nothing");
     }

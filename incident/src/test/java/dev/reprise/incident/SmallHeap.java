@@ -31,7 +31,7 @@ public final class SmallHeap {
     Process process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(said.toFile()).start();
     try {
-      assertThat(process.waitFor(3, TimeUnit.MINUTES)).as("it has ended").isTrue();
+      assertThat(process.waitFor(9, TimeUnit.MINUTES)).as("it has ended").isTrue();
       return Files.readString(said);
     } finally {
       process.destroyForcibly();

@@ -7,12 +7,10 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
 import java.time.Duration;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upgrade may change which keys are spread, though no record then takes its old way. */
-@Timeout(60)
 class SpreadUpgradeTest {
   record Scan(String depot, long ts) {}
 

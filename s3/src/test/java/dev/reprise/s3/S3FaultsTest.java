@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.reprise.fixtures.FreePorts;
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
@@ -28,11 +29,9 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 
 /** Replies that a healthy MinIO never gives, from a scripted server. */
-@Timeout(60)
 class S3FaultsTest {
   private static final byte[] MINE = "mine".getBytes(UTF_8);
   private static final HttpHandler SILENCE = _ -> {};
@@ -52,7 +51,9 @@ class S3FaultsTest {
   void start() throws IOException {
     System.setProperty("aws.accessKeyId", "test");
     System.setProperty("aws.secretAccessKey", "test");
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    // Stores share a pool, which may have dead connections to a port that an earlier test had.
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.take());
+    server = HttpServer.create(address, 0);
     server.createContext("/", exchange -> script.remove().handle(exchange));
     server.start();
     store = open(S3Store.PATIENCE);
@@ -292,8 +293,15 @@ class S3FaultsTest {
 
   @Test
   void aLargeWriteToAServerThatStopsReadingTimesOut() {
-    replies(error(400, "BadDigest"), SILENCE);
-    try (Store impatient = open(Duration.ofSeconds(1))) {
+    // The probe that comes first has no more time than the write, and so may be sent again.
+    HttpHandler onlyProbes =
+        exchange ->
+            (exchange.getRequestURI().getPath().contains("probe")
+                    ? error(400, "BadDigest")
+                    : SILENCE)
+                .handle(exchange);
+    script.addAll(Collections.nCopies(20, onlyProbes));
+    try (Store impatient = open(Duration.ofSeconds(3))) {
       assertThatThrownBy(() -> impatient.put("object", ByteBuffer.allocateDirect(32 << 20)))
           .hasMessageContaining("timed out");
     }

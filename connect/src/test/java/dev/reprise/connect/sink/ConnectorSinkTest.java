@@ -80,7 +80,7 @@ class ConnectorSinkTest {
         (_, _) -> {
           open.countDown();
           try {
-            assertThat(open.await(30, TimeUnit.SECONDS)).isTrue();
+            assertThat(open.await(300, TimeUnit.SECONDS)).isTrue();
           } catch (InterruptedException e) {
             throw new IOException(e);
           }

@@ -195,8 +195,8 @@ class LedgerTest {
     bucket.put("a", "1\n");
     run.start(16).barrierCameAt = System.nanoTime();
     run.commit();
-    // Their rounds in the background may add a few.
-    assertThat(bucket.listings).hasValueBetween(1, 8);
+    // A round in the background may have made it.
+    assertThat(bucket.listings).hasValueLessThanOrEqualTo(1);
     assertThat(run.snapshots).flatMap(TaskSnapshot::positions).hasSize(1);
   }
 

@@ -20,6 +20,8 @@ final class TestBucket {
   final Map<String, Long> times = new ConcurrentHashMap<>();
 
   final AtomicInteger requests = new AtomicInteger();
+
+  /** Those that the test's own thread made. Rounds in the background come by the clock. */
   final AtomicInteger listings = new AtomicInteger();
 
   /** Whether equal objects get different versions, as in a bucket that encrypts with KMS. */
@@ -56,7 +58,7 @@ final class TestBucket {
   }
 
   private synchronized List<Store.Versioned> list() throws IOException {
-    listings.incrementAndGet();
+    listings.addAndGet(Thread.currentThread().isVirtual() ? 0 : 1);
     List<Store.Versioned> all = new ArrayList<>();
     for (Store.Listed it : objects.list("", "")) {
       long time = times.getOrDefault(it.name(), 0L);

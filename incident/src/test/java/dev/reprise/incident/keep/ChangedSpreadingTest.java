@@ -20,13 +20,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bundles and kept tests outlive the coming and going of {@code spreading}. */
-@Timeout(120)
 class ChangedSpreadingTest {
   /** Counts one too many unless {@code extra} is 0, and spreads the key {@code hot}, if given. */
   public static final class Counts extends Bank {

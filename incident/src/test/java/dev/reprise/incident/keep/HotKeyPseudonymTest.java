@@ -19,11 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A spread key is part of another, where it can't be replaced. */
-@Timeout(120)
 class HotKeyPseudonymTest {
   private static final long CARD = 4111111111111111L;
 

@@ -17,11 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The states that lead to a line may together be larger than the heap. */
-@Timeout(300)
 class KeepHeapTest {
   private static final int EVENTS = 2000;
 

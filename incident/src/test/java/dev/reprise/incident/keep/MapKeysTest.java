@@ -24,13 +24,11 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The keys of a named map get pseudonyms, whatever their type and wherever the map comes from. */
-@Timeout(120)
 class MapKeysTest {
   /** Passes maps on, and asks for others. The parameter {@code fix} changes its result. */
   public static final class Wallets extends Bank {

@@ -184,7 +184,7 @@ public class Bank implements PipelineDefinition {
 
     @Override
     protected void close(String account, KeyState<Balance> state, Emitter<Posted> out) {
-      LockSupport.parkNanos(50_000);
+      LockSupport.parkNanos(1_000_000);
       super.close(account, state, out);
     }
   }

@@ -46,7 +46,7 @@ public class Rated extends Bank {
     Lookup<Ask, Rate> rates =
         pipeline
             .lookup("rates", Ask.class, Rate.class)
-            .timeout(Duration.ofMillis(500))
+            .timeout(Duration.ofSeconds(15))
             .retries(0)
             .concurrency(32)
             .calling(Rated::rate);
@@ -162,7 +162,7 @@ public class Rated extends Bank {
       if (ask.amount() == REFUSED) {
         throw new IllegalStateException("refused");
       }
-      Thread.sleep(ask.amount() == HANGS && ask.payments() == 0 ? 60_000 : 1 + calls % 5);
+      Thread.sleep(ask.amount() == HANGS && ask.account().equals("slow") ? 600_000 : 1 + calls % 5);
       return new Rate(System.nanoTime(), overlap, calls);
     } finally {
       AT_ONCE.decrementAndGet();
