@@ -56,12 +56,11 @@ final class BrokerClient implements AutoCloseable {
 
   private static final long RETRY_NANOS = 3_000_000;
 
-  /** A broker can be named as a coordinator a little before it has heard so itself. */
-  private static final long NEW_COORDINATOR_NANOS = 10_000_000_000L;
-
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
   final int timeoutMillis;
+
+  /** A broker can be named as a coordinator a little before it has heard so itself. */
   private long coordinatorIsNewUntil = System.nanoTime();
 
   BrokerClient(Settings settings) {
@@ -153,7 +152,7 @@ final class BrokerClient implements AutoCloseable {
     var answer =
         (FindCoordinatorResponse) call(anyBroker, new FindCoordinatorRequest.Builder(question));
     var found = answer.coordinators().getFirst();
-    coordinatorIsNewUntil = System.nanoTime() + NEW_COORDINATOR_NANOS;
+    coordinatorIsNewUntil = System.nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
     return new Node(found.nodeId(), found.host(), found.port());
   }
 

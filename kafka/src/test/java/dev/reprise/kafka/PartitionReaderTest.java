@@ -228,6 +228,7 @@ class PartitionReaderTest {
     final List<String> values = new ArrayList<>();
     final PartitionReader reader;
     private final DecompressionBudget decompression;
+    private final long now = System.nanoTime();
 
     Reading(Uuid topic, Cursor from) {
       this(topic, from, new DecompressionBudget(BufferSupplier.NO_CACHING));
@@ -246,12 +247,11 @@ class PartitionReaderTest {
     }
 
     void answer(PartitionData answer, long secondsAgo) throws IOException {
-      long now = System.nanoTime();
       reader.answered(answer, READ_COMMITTED, now - secondsAgo * 1_000_000_000L, now);
     }
 
     Source.Status status() throws IOException {
-      return reader.read(1, this);
+      return reader.read(1, this, now);
     }
 
     void answer(byte[] batches) throws IOException {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * SCRAM or OAuth. It keeps its ports and data across restarts.
  */
 public final class Brokers implements AutoCloseable {
+  /** A session that outlasts a stall of a busy machine, which would otherwise depose a broker. */
+  public static final Duration PATIENT = Duration.ofSeconds(20);
+
   private static final String STORE_PASSWORD = "broker-store";
   private static final String QUICK = "-XX:TieredStopAtLevel=1";
 
@@ -131,6 +134,7 @@ public final class Brokers implements AutoCloseable {
     controller.listener.names=CONTROLLER
     listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
     broker.session.timeout.ms=%d
+    initial.broker.registration.timeout.ms=180000
     broker.heartbeat.interval.ms=200
     leader.imbalance.check.interval.seconds=5
     """

@@ -2,19 +2,24 @@ package dev.reprise.faults.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.faults.rig.Wait;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionListing;
@@ -23,7 +28,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -38,7 +46,8 @@ public final class Kafka implements AutoCloseable {
     replicas = (short) broker.count();
     settings = Map.of("bootstrap.servers", broker.address(), "enable.metrics.push", false);
     admin = Admin.create(settings);
-    while (admin.describeCluster().nodes().get().size() < replicas) {
+    var patiently = new DescribeClusterOptions().timeoutMs(180_000);
+    while (admin.describeCluster(patiently).nodes().get().size() < replicas) {
       Thread.sleep(20);
     }
   }
@@ -53,21 +62,70 @@ public final class Kafka implements AutoCloseable {
 
   public void create(NewTopic topic) throws ExecutionException, InterruptedException {
     admin.createTopics(List.of(topic)).all().get();
-    // A batch sent before its partition has a leader can be overtaken by the next, and is then
-    // lost.
-    Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
-    for (int partition = 0; partition < topic.numPartitions(); partition++) {
-      ends.put(new TopicPartition(topic.name(), partition), OffsetSpec.latest());
+    awaitLeaders(topic.name(), topic.numPartitions());
+  }
+
+  /** Gives a topic so many partitions in all. */
+  public void grow(String topic, int partitions) throws ExecutionException, InterruptedException {
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions))).all().get();
+    awaitMetadata();
+  }
+
+  /**
+   * Returns once every broker has acted on the changes so far, such as to settings, quotas and
+   * passwords. A broker takes changes in order, but within one batch it acts on topics first. So
+   * this waits for two new topics, the second of which is in a later batch.
+   */
+  public void awaitMetadata() throws ExecutionException, InterruptedException {
+    for (int i = 0; i < 2; i++) {
+      create("barrier-" + UUID.randomUUID(), replicas);
     }
-    while (admin
-        .listOffsets(ends)
-        .all()
-        .toCompletionStage()
-        .handle((_, e) -> e != null)
-        .toCompletableFuture()
-        .get()) {
+  }
+
+  /** Returns once every coordinator answers. Kafka makes their topics when it is first asked. */
+  public void awaitCoordinators() throws IOException, InterruptedException {
+    for (int partition = 0; partition < replicas; partition++) {
+      String id = "probe-" + partition; // Their hash codes are consecutive.
+      if (!Wait.until(
+          Duration.ofMinutes(3),
+          () ->
+              succeeds(admin.fenceProducers(List.of(id)).all())
+                  && succeeds(admin.listConsumerGroupOffsets(id).all()))) {
+        throw new IOException(id + " has no coordinator");
+      }
+    }
+  }
+
+  private static boolean succeeds(KafkaFuture<?> call) throws InterruptedException {
+    try {
+      call.get();
+      return true;
+    } catch (ExecutionException _) {
+      return false;
+    }
+  }
+
+  /**
+   * A batch sent before its partition has a leader can be overtaken by the next, and is then lost.
+   */
+  private void awaitLeaders(String topic, int partitions) throws InterruptedException {
+    Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      ends.put(new TopicPartition(topic, partition), OffsetSpec.latest());
+    }
+    while (!succeeds(admin.listOffsets(ends).all())) {
       Thread.sleep(20);
     }
+  }
+
+  /** Gives a client a quota, such as {@code consumer_byte_rate}. */
+  public void limit(String clientId, String quota, double rate)
+      throws ExecutionException, InterruptedException {
+    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId));
+    var change =
+        new ClientQuotaAlteration(client, List.of(new ClientQuotaAlteration.Op(quota, rate)));
+    admin.alterClientQuotas(List.of(change)).all().get();
+    awaitMetadata();
   }
 
   public Producer<String, String> producer(Map<String, Object> more) {

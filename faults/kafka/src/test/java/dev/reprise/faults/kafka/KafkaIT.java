@@ -34,7 +34,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -46,8 +45,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.quota.ClientQuotaAlteration;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -347,7 +344,9 @@ class KafkaIT {
     rig.topics("open", 1);
     var one = Map.of(partition("open-in"), new OffsetAndMetadata(1));
     rig.kafka.admin().alterConsumerGroupOffsets("open", one).all().get();
-    try (var writer = rig.kafka.producer(Map.of("transactional.id", "open-test"))) {
+    try (var writer =
+        rig.kafka.producer(
+            Map.of("transactional.id", "open-test", "transaction.timeout.ms", 300_000))) {
       writer.initTransactions();
       writer.beginTransaction();
       writer.send(new ProducerRecord<>("open-in", items(0, 1).getFirst())).get();
@@ -362,8 +361,10 @@ class KafkaIT {
           Map.of(partition("open-in"), new OffsetAndMetadata(3)), groupCalled("open"));
       var options = Map.of("start", "group", "group", "open", "request.timeout.ms", "30000");
       var planning = new FutureTask<>(() -> plan("open-in", options));
-      Thread.startVirtualThread(planning);
       rig.submit("open", "copy", "?follow=false", "");
+      // Planning gives the transaction only 15 s, and sleeps between its looks.
+      Thread planner = Thread.ofPlatform().daemon().start(planning);
+      eventually(() -> planner.getState() == Thread.State.TIMED_WAITING || planning.isDone());
       writer.commitTransaction();
       assertThat(planning.get().start().offset()).isEqualTo(3);
     }
@@ -446,16 +447,14 @@ class KafkaIT {
     rig.submit("grow", "count", "?idle=200ms", "");
     assertThat(rig.awaitOutput("grow", 1)).containsExactly("{\"end\":10,\"items\":10}");
 
-    rig.kafka.admin().createPartitions(Map.of("grow-in", NewPartitions.increaseTo(4))).all().get();
-    // The broker may not know of the partition yet, and a producer keeps its answer for minutes.
-    try (var writer = rig.kafka.producer(Map.of("linger.ms", 100, "metadata.max.age.ms", 200))) {
-      eventually(() -> writer.partitionsFor("grow-in").size() == 4);
+    rig.kafka.grow("grow-in", 4);
+    try (var writer = rig.kafka.producer(Map.of("linger.ms", 100))) {
       for (String item : items(15, 25)) {
         var _ = writer.send(new ProducerRecord<>("grow-in", 3, null, item));
       }
     }
     assertThat(rig.awaitOutput("grow", 2)).last().isEqualTo("{\"end\":20,\"items\":10}");
-    rig.client.cancel("grow");
+    rig.client.stop("grow"); // Unlike a cancel, it waits for the captures.
     rig.cluster.cli().run("audit", "grow").orThrow();
   }
 
@@ -488,8 +487,7 @@ class KafkaIT {
     rig.topics("regrown", 1);
     rig.send("regrown", 0, 0, 2);
     Cursor kept = new Tail(place, Map.of(), Cursor.START).end;
-    rig.broker.kill(0);
-    rig.broker.start();
+    rig.restartBroker();
     rig.send("regrown", 0, 2, 6);
     assertThat(new Tail(place, Map.of(), kept).offsets).containsExactly(2L, 3L, 4L, 5L);
 
@@ -625,11 +623,11 @@ class KafkaIT {
     rig.awaitOutput("safe", 5);
     setPassword(passwords.get(1));
     Files.writeString(rig.secrets.resolve("pw"), passwords.get(1));
-    rig.broker.kill(0);
-    rig.broker.start();
+    rig.restartBroker();
     rig.send("safe", 0, 5, 10);
     assertThat(rig.awaitOutput("safe", 10)).isEqualTo(items(0, 10));
 
+    rig.client.stop("safe"); // Unlike a cancel, it waits for the captures.
     rig.client.cancel("safe");
     var cli = rig.cluster.cli();
     String epochs = "" + rig.client.status("safe").epoch();
@@ -654,6 +652,7 @@ class KafkaIT {
     var how = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
     var change = new UserScramCredentialUpsertion("me", how, password);
     rig.kafka.admin().alterUserScramCredentials(List.of(change)).all().get();
+    rig.kafka.awaitMetadata();
   }
 
   /** Items 0 to 999 of an epoch, with something done before one of them. */
@@ -826,27 +825,23 @@ class KafkaIT {
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void aProduceQuotaOnlySlowsTheOutput() throws Exception {
     rig.kafka.create("trickle", 4);
-    rig.kafka.admin().fenceProducers(List.of("reprise-test-trickle-0")).all().get();
-    rig.kafka.admin().listConsumerGroupOffsets("reprise-test-trickle-0").all().get();
-    limit("trickling", "producer_byte_rate", 10_000);
-    var options = Map.of("client.id", "trickling", "transaction.timeout.ms", "20000");
+    rig.kafka.limit("trickling", "producer_byte_rate", 10_000);
+    var options = Map.of("client.id", "trickling", "transaction.timeout.ms", "40000");
     var address = new Address(rig.broker.address() + "/trickle", options, "test", "trickle");
     List<Sink.Part> parts =
-        IntStream.range(1, 15).<Sink.Part>mapToObj(n -> new Part(n, -1, null)).toList();
+        IntStream.range(1, 26).<Sink.Part>mapToObj(n -> new Part(n, -1, null)).toList();
     try (Sink sink = new KafkaConnector().sink(address)) {
       sink.publish(new Sink.Output("test", 1, Instant.now(), parts));
     }
     assertThat(rig.values("trickle").stream().sorted().toList())
-        .isEqualTo(items(1000, 15_000).stream().sorted().toList());
+        .isEqualTo(items(1000, 26_000).stream().sorted().toList());
   }
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void aFetchQuotaOnlySlowsARecovery() throws Exception {
     rig.kafka.create("quota", 1);
-    rig.kafka.admin().fenceProducers(List.of("reprise-test-quota-0")).all().get();
-    rig.kafka.admin().listConsumerGroupOffsets("reprise-test-quota-0").all().get();
-    limit("rationed", "consumer_byte_rate", 4_000);
+    rig.kafka.limit("rationed", "consumer_byte_rate", 4_000);
     var options = Map.of("client.id", "rationed", "batch.size", "2000");
     var address = new Address(rig.broker.address() + "/quota", options, "test", "quota");
     Sink.Part whole = new Part(1, -1, null);
@@ -867,9 +862,7 @@ class KafkaIT {
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void batchesStaySmallEnoughToReadBackUnderAFetchQuota() throws Exception {
     rig.kafka.create("narrow", 1);
-    rig.kafka.admin().fenceProducers(List.of("reprise-test-narrow-0")).all().get();
-    rig.kafka.admin().listConsumerGroupOffsets("reprise-test-narrow-0").all().get();
-    limit("narrowed", "consumer_byte_rate", 4_000);
+    rig.kafka.limit("narrowed", "consumer_byte_rate", 4_000);
     var options = Map.of("client.id", "narrowed");
     var address = new Address(rig.broker.address() + "/narrow", options, "test", "narrow");
     List<Sink.Part> parts =
@@ -882,12 +875,5 @@ class KafkaIT {
       }
     }
     assertThat(rig.values("narrow")).isEqualTo(items(1000, 6000));
-  }
-
-  private static void limit(String clientId, String quota, double rate) throws Exception {
-    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId));
-    var change =
-        new ClientQuotaAlteration(client, List.of(new ClientQuotaAlteration.Op(quota, rate)));
-    rig.kafka.admin().alterClientQuotas(List.of(change)).all().get();
   }
 }

@@ -9,7 +9,7 @@ import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Source.Cursor;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NoGroupsIT {
   @Test
   void aJobOwesNothingToAGroupThatCannotExist(@TempDir Path dir) throws Exception {
-    try (var broker = new Brokers(dir, 1, Brokers.Controller.WITHIN)) {
+    try (var broker = new Brokers(dir, 1, Brokers.Controller.WITHIN, Brokers.PATIENT)) {
       broker.kill(0);
       Files.writeString(
           dir.resolve("broker-0.properties"), "offsets.topic.replication.factor=3\n", APPEND);
@@ -30,10 +30,7 @@ class NoGroupsIT {
         kafka.create("in", 1);
       }
       for (var named : List.of(Map.<String, String>of(), Map.of("group", "nightly"))) {
-        var options = new HashMap<>(named);
-        options.put("request.timeout.ms", "10000");
-        options.put("default.api.timeout.ms", "10000");
-        var address = new Address(broker.address() + "/in", options, "test", "in");
+        var address = new Address(broker.address() + "/in", named, "test", "in");
         assertThatCode(() -> Rig.settle(address, Map.of("in-0", new Cursor(5, ""))))
             .doesNotThrowAnyException();
       }
@@ -42,21 +39,23 @@ class NoGroupsIT {
 
   @Test
   void aGroupThatCannotExistYetIsStillOwedItsOffsets(@TempDir Path dir) throws Exception {
-    try (var broker = new Brokers(dir, 1, Brokers.Controller.APART);
+    try (var broker = new Brokers(dir, 1, Brokers.Controller.APART, Duration.ofMinutes(5));
         var kafka = new Kafka(broker)) {
       kafka.create("in", 1);
       var cursors = Map.of("in-0", new Cursor(5, ""));
-      var brief =
-          Map.of(
-              "group", "nightly", "request.timeout.ms", "10000", "default.api.timeout.ms", "10000");
-      var hasty = new Address(broker.address() + "/in", brief, "test", "in");
+      var hasty = new Address(broker.address() + "/in", Map.of("group", "nightly"), "test", "in");
       broker.signalController("STOP");
       assertThatIOException()
           .isThrownBy(() -> Rig.settle(hasty, cursors))
           .withMessageContaining("nightly");
 
       broker.signalController("CONT");
-      var patient = new Address(hasty.place(), Map.of("group", "nightly"), "test", "in");
+      var patient =
+          new Address(
+              hasty.place(),
+              Map.of("group", "nightly", "request.timeout.ms", "90000"),
+              "test",
+              "in");
       Rig.settle(patient, cursors);
       var offsets =
           kafka.admin().listConsumerGroupOffsets("nightly").partitionsToOffsetAndMetadata();

@@ -50,7 +50,8 @@ class ProtobufIT {
         new Cluster(new Cluster.Shape(2, null, false, List.of(), List.of()), dir.resolve("c"))) {
       cluster.startNodes();
       cli = cluster.cli();
-      try (var broker = new Brokers(dir.resolve("broker"), 1, Brokers.Controller.WITHIN);
+      try (var broker =
+              new Brokers(dir.resolve("broker"), 1, Brokers.Controller.WITHIN, Brokers.PATIENT);
           var kafka = new Kafka(broker)) {
         kafka.create("taps", 2);
         kafka.create("balances", 2);

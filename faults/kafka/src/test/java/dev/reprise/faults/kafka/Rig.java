@@ -37,7 +37,7 @@ final class Rig implements AutoCloseable {
 
   Rig(Path dir) throws Exception {
     secrets = Files.createDirectories(dir.resolve("secrets"));
-    broker = new Brokers(dir.resolve("broker"), 1, Brokers.Controller.APART);
+    broker = new Brokers(dir.resolve("broker"), 1, Brokers.Controller.APART, Brokers.PATIENT);
     Path plugins = Files.createDirectories(dir.resolve("plugins"));
     String login = AddedLogin.class.getName().replace('.', '/') + ".class";
     try (var plugin = new JarOutputStream(Files.newOutputStream(plugins.resolve("login.jar")))) {
@@ -53,6 +53,7 @@ final class Rig implements AutoCloseable {
     cluster = new Cluster(new Cluster.Shape(1, null, false, wrapper, List.of()), dir.resolve("c"));
     cluster.startNodes();
     kafka = new Kafka(broker);
+    kafka.awaitCoordinators();
     producer = kafka.producer(Map.of());
     jar = LedgerJar.write(dir.resolve("pipelines.jar"), Pipelines.class);
     awaitNode();
@@ -102,6 +103,12 @@ final class Rig implements AutoCloseable {
 
   void awaitProblem(String name, String text) throws Exception {
     eventually(() -> String.valueOf(client.status(name).problem()).contains(text));
+  }
+
+  void restartBroker() throws IOException, InterruptedException {
+    broker.kill(0);
+    broker.start();
+    kafka.awaitCoordinators();
   }
 
   void restartNode() throws IOException, InterruptedException {

@@ -15,8 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 class SinkKitIT {
   @Test
   void appendsOnceThroughFaults(@TempDir Path dir) throws Exception {
-    try (var broker = new Brokers(dir, 1, Brokers.Controller.APART);
+    try (var broker = new Brokers(dir, 1, Brokers.Controller.APART, Brokers.PATIENT);
         var kafka = new Kafka(broker)) {
+      kafka.awaitCoordinators();
       kafka.create("kit", 2);
       var address = new Address(broker.address() + "/kit", Map.of(), "p", "out");
       SinkKit.assertAppendsOnce(

@@ -49,10 +49,9 @@ class SinkModelIT {
 
   @BeforeAll
   static void start() throws Exception {
-    brokers = new Brokers(dir, 1, Brokers.Controller.WITHIN);
+    brokers = new Brokers(dir, 1, Brokers.Controller.WITHIN, Brokers.PATIENT);
     kafka = new Kafka(brokers);
-    kafka.admin().fenceProducers(List.of("first")).all().get();
-    kafka.admin().listConsumerGroupOffsets("first").all().get();
+    kafka.awaitCoordinators();
   }
 
   @AfterAll
