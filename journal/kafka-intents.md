@@ -9,8 +9,8 @@ note had been swept. A fourth showed a fetch quota stopping an output for good, 
 ## The decision
 
 A lane stores an intent before each commit. It names the producer and, for each partition, the records that are already held, those that are open, and the offset after them.
-We took the lack of an intent as proof that nothing was committed, [which was wrong](bugs/late-commit-marker.md), so a transaction now has another before its first record. For the last intent, the producer's first commit or abort after that offset decides. A commit counts even after a hole in the log,
-since no later commit was asked for. An abort after a hole may be a later fence's, so the output asks. The successor stores its verdict as a further intent, so an epoch that
+We took the lack of an intent as proof that nothing was committed, [which was wrong](bugs/late-commit-marker.md), so a transaction now has another before its first record. For the last intent, the producer's first commit or abort after that offset decides. After a hole in the log,
+which may have held an earlier one, the output asks. The successor stores its verdict as a further intent, so an epoch that
 waits for days behind another output needs Kafka's memory only once.
 
 | Option | Verdict |
@@ -34,6 +34,7 @@ the share's ids, and goes on if it finds none. Otherwise it asks. Release 0.4.0'
 
 If a quota holds back the read after a commit, the lane asks every in-sync replica for its producer's state. A commit closes the transaction in the same producer epoch, while
 a fence or a timeout raises it. A recovery does not use this: `kafka-transactions.sh abort` also keeps the epoch, and is the usual cure for a transaction that has hung.
+[That took a stray abort for a commit](bugs/late-commit-marker.md#the-same-kind-with-an-abort), so the lane now fetches its own last batch instead.
 Reads now have their own connection, because a throttled fetch held up the next transaction's writes.
 
 ## On a full store

@@ -24,3 +24,12 @@ a stray marker committed them, consumers read them, and retention or compaction 
 Release 0.4.0 asked too after retention. After compaction it went on if its own clock said that `delete.retention.ms` had not passed, and so repeated records when a broker's clock ran ahead.
 `TornIT`'s compaction case therefore expects a question after a death in the middle, and every record once after the answer. Kafka's index of aborted transactions might tell the two histories apart
 for as long as it keeps the entry. We have not tried that.
+
+## The same kind, with an abort
+
+Reading the code for the opposite fault found two ways to lose records, if a stray abort reached a partition just before the coordinator's commit. `kafka-transactions.sh abort` writes such a marker. `TornIT` now has both.
+
+- **Under a fetch quota,** the lane took a transaction that had ended in its own producer epoch as committed. It now fetches its own last batch as a `read_committed` consumer does, and the answer lists the transaction if it was aborted.
+  That costs one batch of the quota for each partition, and waits for any earlier open transaction there, as consumers do.
+- **A takeover counted a commit after a hole,** which may have held the abort. It now asks. The lane that has just committed still accepts such a commit, as in 0.4.0: compaction may thin other writers' records
+  at any moment, but removes a marker only in a third pass, `delete.retention.ms` after the second.

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -345,13 +346,21 @@ final class Lane implements AutoCloseable {
       readBack.read(
           Map.copyOf(trails),
           unread -> {
-            var committed =
-                topics.committedOnEveryReplica(producer.producerId, producer.producerEpoch, unread);
+            var own = new ReadBack(brokerClient, places);
+            Set<TopicPartition> committed = new HashSet<>();
+            for (TopicPartition partition : unread) {
+              long last = intent.partitions().get(partition.partition()).offset() - 1;
+              switch (own.fate(partition, producer.producerId, last)) {
+                case COMMITTED -> committed.add(partition);
+                case ABORTED -> throw torn(partition);
+                case UNKNOWN -> {}
+              }
+            }
             trails.keySet().removeAll(committed);
             return committed;
           });
       for (var each : trails.entrySet()) {
-        if (each.getValue().committed() == 0) {
+        if (!each.getValue().showsCommit()) {
           throw torn(each.getKey());
         }
       }

@@ -7,9 +7,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /**
  * Works out from a partition's batches how many of an {@link Intent}'s records are committed there.
  *
- * <p>The first commit or abort of the producer decides. A commit counts even after missing offsets,
- * since the producer's last intent names the last commit that it asked for. An abort does not, as
- * it may be a later fence's, and what is missing may have held the commit.
+ * <p>The first commit or abort of the producer decides. After missing offsets it proves nothing,
+ * since they may have held an earlier one.
  *
  * <p>An intent that begins a transaction does not count its records, nor does the marker of an
  * earlier release. They are counted by the sequence numbers in the log, through any number of
@@ -87,13 +86,18 @@ final class ProducerTrail implements ReadBack.Reader {
     return ended;
   }
 
+  /** Whether the first marker that is left after the records is a commit. */
+  boolean showsCommit() {
+    return committed > 0;
+  }
+
   /** How many records are known to be committed. */
   long committed() {
-    return committed;
+    return gap && !counting ? 0 : committed;
   }
 
   /** Whether more may have been committed than the log now shows. */
   boolean unsure() {
-    return gap && (counting || committed == 0);
+    return gap;
   }
 }

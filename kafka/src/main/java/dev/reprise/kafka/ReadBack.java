@@ -1,5 +1,8 @@
 package dev.reprise.kafka;
 
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -7,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -42,10 +46,18 @@ final class ReadBack {
     boolean ended();
   }
 
-  /** Learns without a fetch what a reader would. */
+  /** Learns what a reader would, without reading other writers' batches. */
   interface Fallback {
     /** Returns those of the partitions that need not be read any further. */
     Set<TopicPartition> settle(Set<TopicPartition> partitions) throws IOException;
+  }
+
+  /** What became of a record's transaction. */
+  enum Fate {
+    COMMITTED,
+    ABORTED,
+    /** An earlier transaction is open, a quota held the fetch back, or the record has gone. */
+    UNKNOWN
   }
 
   private record Fetched(Map<TopicPartition, PartitionData> partitions, boolean throttled) {}
@@ -73,7 +85,7 @@ final class ReadBack {
     boolean throttled = isThrottled(left.keySet());
     Map<TopicPartition, Long> stops = new HashMap<>();
     for (int bytes = LEAST_BYTES; !left.isEmpty(); ) {
-      if (throttled) {
+      for (; throttled; throttled = isThrottled(left.keySet())) {
         left.keySet().removeAll(fallback.settle(Set.copyOf(left.keySet())));
         if (left.isEmpty()) {
           return;
@@ -81,17 +93,13 @@ final class ReadBack {
       }
       Map<TopicPartition, Long> positions = new HashMap<>();
       left.forEach((partition, reader) -> positions.put(partition, reader.position()));
-      Fetched fetched = fetch(positions, bytes);
+      Fetched fetched = fetch(positions, bytes, READ_UNCOMMITTED);
       throttled = fetched.throttled;
       boolean moved = false;
       for (var each : fetched.partitions.entrySet()) {
-        Errors error = Errors.forCode(each.getValue().errorCode());
-        if (error != Errors.NONE) {
-          throw new IOException("reading back " + each.getKey(), error.exception());
-        }
         Reader reader = Objects.requireNonNull(left.get(each.getKey()));
         long stop = stops.computeIfAbsent(each.getKey(), _ -> each.getValue().highWatermark());
-        for (RecordBatch batch : FetchResponse.recordsOrFail(each.getValue()).batches()) {
+        for (RecordBatch batch : batchesOf(each.getKey(), each.getValue())) {
           if (!reader.ended()) {
             batch.ensureValid();
             reader.take(batch);
@@ -111,12 +119,41 @@ final class ReadBack {
     }
   }
 
+  /** Fetches only the batch of a producer's record, as a consumer of committed records would. */
+  Fate fate(TopicPartition partition, long producerId, long offset) throws IOException {
+    PartitionData data =
+        fetch(Map.of(partition, offset), 1, READ_COMMITTED).partitions.get(partition);
+    if (data == null) {
+      return Fate.UNKNOWN;
+    }
+    var batches = batchesOf(partition, data).iterator();
+    RecordBatch batch = batches.hasNext() ? batches.next() : null;
+    if (batch == null || batch.baseOffset() > offset || Objects.equals(batch.countOrNull(), 0)) {
+      return Fate.UNKNOWN;
+    }
+    var aborted = data.abortedTransactions();
+    return aborted != null
+            && aborted.stream()
+                .anyMatch(it -> it.producerId() == producerId && it.firstOffset() <= offset)
+        ? Fate.ABORTED
+        : Fate.COMMITTED;
+  }
+
+  private static Iterable<? extends RecordBatch> batchesOf(
+      TopicPartition partition, PartitionData data) throws IOException {
+    Errors error = Errors.forCode(data.errorCode());
+    if (error != Errors.NONE) {
+      throw new IOException("reading back " + partition, error.exception());
+    }
+    return FetchResponse.recordsOrFail(data).batches();
+  }
+
   /** Lets the limit see how much of a transaction one fetch brings, if it wants to. */
   void tryOut(BatchLimit limit, TopicPartition partition, Transactions.Span written)
       throws IOException {
     int bytes = limit.trialBytes(written.bytes());
     if (bytes > 0 && !isThrottled(Set.of(partition))) {
-      Fetched fetched = fetch(Map.of(partition, written.first()), bytes);
+      Fetched fetched = fetch(Map.of(partition, written.first()), bytes, READ_UNCOMMITTED);
       PartitionData data = fetched.partitions.get(partition);
       limit.tried(data == null ? 0 : FetchResponse.recordsSize(data), fetched.throttled);
     }
@@ -131,7 +168,8 @@ final class ReadBack {
     return false;
   }
 
-  private Fetched fetch(Map<TopicPartition, Long> positions, int bytes) throws IOException {
+  private Fetched fetch(Map<TopicPartition, Long> positions, int bytes, IsolationLevel isolation)
+      throws IOException {
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> byLeader = new HashMap<>();
     for (var each : positions.entrySet()) {
       byLeader
@@ -150,6 +188,7 @@ final class ReadBack {
         requests.put(
             leader,
             FetchRequest.Builder.forConsumer(VERSION, WAIT_MILLIS, 1, from)
+                .isolationLevel(isolation)
                 .setMaxBytes(Math.max(bytes, MAX_BYTES))));
     Map<TopicPartition, PartitionData> fetched = new HashMap<>();
     boolean throttled = false;

@@ -6,11 +6,9 @@ import static java.util.stream.Collectors.toSet;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +22,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
-import org.apache.kafka.clients.admin.DescribeProducersResult;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
@@ -106,11 +102,11 @@ final class Topics implements AutoCloseable {
         .collect(toMap(Map.Entry::getKey, each -> each.getValue().offset()));
   }
 
-  /** The groups that this login may see. */
   String brokers() {
     return settings.brokers();
   }
 
+  /** The groups that this login may see. */
   List<String> groups() throws IOException {
     return await(admin.listGroups().all()).stream().map(GroupListing::groupId).toList();
   }
@@ -227,46 +223,8 @@ final class Topics implements AutoCloseable {
   /** What each partition remembers of a producer, if anything. */
   Map<TopicPartition, ProducerState> producer(long id, Collection<TopicPartition> partitions)
       throws IOException {
-    return states(id, admin.describeProducers(partitions));
-  }
-
-  /**
-   * The partitions in which every in-sync replica has ended a producer's transaction without
-   * raising its epoch. Only a commit does that: a fence and a timeout both abort under a higher
-   * epoch.
-   */
-  Set<TopicPartition> committedOnEveryReplica(long id, short epoch, Set<TopicPartition> partitions)
-      throws IOException {
-    Map<Integer, List<TopicPartition>> byReplica = new HashMap<>();
-    Set<TopicPartition> committed = new HashSet<>();
-    for (var topic : await(admin.describeTopics(settings.topics).allTopicNames()).values()) {
-      for (TopicPartitionInfo each : topic.partitions()) {
-        var partition = new TopicPartition(topic.name(), each.partition());
-        for (Node replica : partitions.contains(partition) ? each.isr() : List.<Node>of()) {
-          byReplica.computeIfAbsent(replica.id(), _ -> new ArrayList<>()).add(partition);
-          committed.add(partition);
-        }
-      }
-    }
-    for (var replica : byReplica.entrySet()) {
-      var there = new DescribeProducersOptions().brokerId(replica.getKey());
-      var states = states(id, admin.describeProducers(replica.getValue(), there));
-      for (TopicPartition partition : replica.getValue()) {
-        ProducerState state = states.get(partition);
-        if (state == null
-            || state.producerEpoch() != epoch
-            || state.currentTransactionStartOffset().isPresent()) {
-          committed.remove(partition);
-        }
-      }
-    }
-    return committed;
-  }
-
-  private Map<TopicPartition, ProducerState> states(long id, DescribeProducersResult answer)
-      throws IOException {
     Map<TopicPartition, ProducerState> states = new HashMap<>();
-    await(answer.all())
+    await(admin.describeProducers(partitions).all())
         .forEach((partition, all) ->
             all.activeProducers().stream()
                 .filter(state -> state.producerId() == id)

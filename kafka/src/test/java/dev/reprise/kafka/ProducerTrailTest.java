@@ -69,8 +69,13 @@ class ProducerTrailTest {
       while (random.nextBoolean()) {
         log.add(end(offset++, STRANGER, EPOCH, random.nextBoolean() ? COMMIT : ABORT));
       }
-      log.add(committed ? commit(offset++) : fence(offset++));
-      List<RecordBatch> evidence = committed ? List.of(log.getLast()) : List.copyOf(log);
+      boolean strayAbort = !committed && random.nextBoolean();
+      log.add(
+          committed ? commit(offset++) : end(offset++, OWN, strayAbort ? EPOCH : EPOCH + 1, ABORT));
+      List<RecordBatch> evidence = List.copyOf(log);
+      if (strayAbort) {
+        log.add(commit(offset++));
+      }
       if (committed && random.nextBoolean()) {
         // The next transaction got no intent, and so was never committed.
         log.add(records(offset, 10));

@@ -27,15 +27,13 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.quota.ClientQuotaAlteration;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,11 +58,9 @@ class TornIT {
 
   @BeforeAll
   static void start() throws Exception {
-    brokers = new Brokers(dir, 2, Brokers.Controller.APART);
+    brokers = new Brokers(dir, 2, Brokers.Controller.APART, Brokers.PATIENT);
     kafka = new Kafka(brokers);
-    // Kafka makes its own topics when they are first asked for.
-    kafka.admin().fenceProducers(List.of("first")).all().get();
-    kafka.admin().listConsumerGroupOffsets("first").all().get();
+    kafka.awaitCoordinators();
   }
 
   @AfterAll
@@ -93,7 +89,7 @@ class TornIT {
       out.dieIn(2, moment, () -> out.end(0, COMMIT));
       out.fence();
       assertThat(out.numbers().size()).isGreaterThan(RECORDS);
-      kafka.admin().createPartitions(Map.of(out.topic, NewPartitions.increaseTo(5))).all().get();
+      kafka.grow(out.topic, 5);
       out.dieIn(2, moment, () -> out.end(1, COMMIT));
       out.publish(2);
       out.publishInTime(3);
@@ -298,17 +294,47 @@ class TornIT {
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void anotherWritersBatchThatOutgrowsTheFetchQuotaHoldsNoCommitUp() throws Exception {
     var out = keyed("rationed");
-    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "reprise-p-rationed"));
-    var rate = new ClientQuotaAlteration.Op("consumer_byte_rate", 4_000.0);
-    kafka
-        .admin()
-        .alterClientQuotas(List.of(new ClientQuotaAlteration(client, List.of(rate))))
-        .all()
-        .get();
-    kafka.create("after-the-quota", 2); // Each broker hears of the quota before a later topic.
+    kafka.limit("reprise-p-rationed", "consumer_byte_rate", 4_000);
     try (Sink sink = out.open()) {
       sink.publish(out.epoch(1, Step.NONE, () -> writeAsAnother(out.topic, "x".repeat(900_000))));
     }
+    out.assertHolds(1);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void anAbortBehindSuchABatchIsNotTakenForACommit() throws Exception {
+    var out = keyed("hidden");
+    kafka.limit("reprise-p-hidden", "consumer_byte_rate", 4_000);
+    Step tear =
+        () -> {
+          writeAsAnother(out.topic, "x".repeat(900_000));
+          out.end(1, ABORT);
+        };
+    try (Sink sink = out.open()) {
+      assertThatThrownBy(() -> sink.publish(out.epoch(1, Step.NONE, tear)))
+          .hasStackTraceContaining("did not commit in hidden-1");
+    }
+    kafka.limit("reprise-p-hidden", "consumer_byte_rate", 1e9);
+    out.publish(1);
+    out.assertHolds(1);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aCommitProvesNothingIfAnAbortMayHaveBeenDeletedBeforeIt() throws Exception {
+    var out = keyed("trimmed");
+    out.dieIn(
+        1,
+        () -> {
+          out.end(1, ABORT);
+          var all = Map.of(out.partition(1), RecordsToDelete.beforeOffset(-1));
+          kafka.admin().deleteRecords(all).all().get();
+          out.meddler().commit();
+        });
+    out.assertRefuses(1, "partition 1 has deleted what would show it");
+    out.reset();
+    out.publish(1);
     out.assertHolds(1);
   }
 
@@ -328,6 +354,7 @@ class TornIT {
             .toList();
     var owner = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     kafka.admin().incrementalAlterConfigs(Map.of(owner, changes)).all().get();
+    kafka.awaitMetadata();
   }
 
   @ParameterizedTest
@@ -434,6 +461,7 @@ class TornIT {
     aborted.fence();
     marked.fence();
     brokers.start();
+    kafka.awaitCoordinators();
 
     for (var out : List.of(committed, aborted)) {
       var hung = out.partition(1);
@@ -469,8 +497,8 @@ class TornIT {
         moves.put(partition, Optional.of(new NewPartitionReassignment(List.of(broker)))));
     kafka.admin().alterPartitionReassignments(moves).all().get();
     eventually(() -> answer(kafka.admin().listPartitionReassignments().reassignments()).isEmpty());
-    // Each broker hears of it in its own time, and before it hears of a later topic.
-    kafka.create("moved", 2);
+    kafka.awaitMetadata();
+    kafka.awaitCoordinators();
   }
 
   private static <T> T answer(KafkaFuture<T> question) {
