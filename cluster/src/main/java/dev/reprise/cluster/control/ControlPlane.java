@@ -17,6 +17,7 @@ import dev.reprise.protocol.Roster;
 import dev.reprise.protocol.Term;
 import dev.reprise.store.manifest.Fence;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -153,9 +154,13 @@ public final class ControlPlane {
     }
   }
 
-  /** The live nodes, as this one last heard. */
+  /** The live nodes, as this one last heard. A controller knows some before any roster does. */
   public List<Member> members() {
-    return context.roster().members();
+    Set<Member> known = new LinkedHashSet<>(context.roster().members());
+    if (controller != null) {
+      known.addAll(controller.members());
+    }
+    return List.copyOf(known);
   }
 
   /** Moves this node's work to others, and runs {@code over} once it has gone or can't. */

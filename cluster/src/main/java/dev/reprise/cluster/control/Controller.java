@@ -155,6 +155,10 @@ final class Controller {
     return context.now() < appointingUntil || !vacant.isEmpty();
   }
 
+  List<Member> members() {
+    return List.copyOf(nodes.keySet());
+  }
+
   Reply overview() {
     Map<String, Member> leaders = new TreeMap<>();
     nodes.forEach((member, node) -> node.appointed.keySet().forEach(p -> leaders.put(p, member)));
@@ -167,7 +171,7 @@ final class Controller {
     nodes.forEach((member, node) -> newestLevels.put(member.id(), node.last.newestLevel()));
     return new Reply.Cluster(
         context.self,
-        List.copyOf(nodes.keySet()),
+        members(),
         leaders,
         loads,
         draining(),

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.node;
 
 import dev.reprise.host.Threads;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
  * delay a heartbeat. An exception may have left the control plane's state half changed, so it ends
  * the thread, and the rest of the cluster carries on from the store.
  */
-final class ControlThread implements Executor, AutoCloseable {
+final class ControlThread implements Executor {
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1, Threads.shared("reprise-control"), new ThreadPoolExecutor.DiscardPolicy());
@@ -40,10 +41,9 @@ final class ControlThread implements Executor, AutoCloseable {
   }
 
   /** Waits for {@link #finishWith} or a crash. */
-  @Override
-  public void close() {
+  void awaitEnd(Duration limit) {
     try {
-      if (!executor.awaitTermination(5, TimeUnit.SECONDS)) {
+      if (!executor.awaitTermination(limit.toMillis(), TimeUnit.MILLISECONDS)) {
         executor.shutdownNow();
       }
     } catch (InterruptedException e) {

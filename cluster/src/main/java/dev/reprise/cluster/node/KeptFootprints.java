@@ -19,6 +19,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * run, on its own disk. By them it notices a store that was rolled back in place, which looks like
  * no copy. Nothing waits for the disk, and nothing stops if it fails.
  */
-final class KeptFootprints implements AutoCloseable {
+final class KeptFootprints {
   private static final Logger LOG = LoggerFactory.getLogger(KeptFootprints.class);
 
   /** Ends the name of the note that a node keeps for its tasks, beside any from when it led. */
@@ -159,11 +160,11 @@ final class KeptFootprints implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
+  /** Waits so long for the notes that are still to be written. */
+  void close(Duration limit) {
     writer.shutdown();
     try {
-      var _ = writer.awaitTermination(1, TimeUnit.SECONDS);
+      var _ = writer.awaitTermination(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -43,6 +43,7 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +61,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the control plane on real clocks, threads and sockets. */
-final class LiveEnvironment implements Environment, Transport.Listener, AutoCloseable {
+final class LiveEnvironment implements Environment, Transport.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LiveEnvironment.class);
   private static final int CORES_A_NETWORK_THREAD = 8;
   private static final int QUERIES_AT_ONCE = 4;
@@ -436,8 +437,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         failed);
   }
 
-  @Override
-  public void close() {
+  void close(StopLimits limits) {
     var members = new CompletableFuture<List<Member>>();
     control.finishWith(() -> {
       if (plane != null) {
@@ -445,16 +445,16 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         plane.stop();
       }
     });
-    control.close();
+    control.awaitEnd(limits.calls());
     // Closed connections start an election, which would otherwise race with the farewell.
     if (members.isDone()) {
-      sayFarewell(members.join());
+      sayFarewell(members.join(), limits.notes());
     }
     transport.close();
     deployer.close();
     threads.shutdownNow();
     try {
-      if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {
+      if (!threads.awaitTermination(limits.calls().toMillis(), TimeUnit.MILLISECONDS)) {
         LOG.warn("Stopping although calls to the store are still under way");
       }
     } catch (InterruptedException e) {
@@ -463,14 +463,14 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   /** A store that does not answer at once must not hold up stopping. */
-  private void sayFarewell(List<Member> members) {
+  private void sayFarewell(List<Member> members, Duration limit) {
     try {
       threads
           .submit(() -> {
             Farewell.leave(store, transport.self(), members);
             return true;
           })
-          .get(1, TimeUnit.SECONDS);
+          .get(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       LOG.debug("Left no farewell: {}", e.toString());
     } catch (InterruptedException e) {

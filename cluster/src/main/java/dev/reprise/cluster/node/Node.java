@@ -102,8 +102,6 @@ public final class Node implements AutoCloseable {
   /** Supervisors commonly kill a process 30 s after asking it to stop. */
   private static final Duration DRAINS_WITHIN = Duration.ofSeconds(20);
 
-  static final Duration WORK_ENDS_WITHIN = Duration.ofSeconds(3);
-
   /** What to close, last opened first. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
@@ -111,6 +109,7 @@ public final class Node implements AutoCloseable {
   private final Member member;
   private @Nullable LiveEnvironment environment;
   private @Nullable Keyring keyring;
+  private volatile StopLimits stopLimits = StopLimits.USUAL;
 
   private Node(Options options, Service service, Sampling sampling) throws IOException {
     try {
@@ -157,22 +156,24 @@ public final class Node implements AutoCloseable {
     Worker worker = new Worker(store, folder.state(), limits, logDisk);
     parts.push(() -> stop(worker));
     var footprints =
-        own(new KeptFootprints(store, own(new DirectoryStore(folder.footprints())), secret));
+        new KeptFootprints(store, own(new DirectoryStore(folder.footprints())), secret);
+    parts.push(() -> footprints.close(stopLimits.notes()));
     footprints.reportLosses();
-    environment =
-        own(
-            new LiveEnvironment(
-                store,
-                folder,
-                secret,
-                keyring,
-                worker,
-                jars,
-                footprints,
-                service,
-                sampling,
-                this::crash));
-    Member self = environment.join(options.listen(), host);
+    var live =
+        new LiveEnvironment(
+            store,
+            folder,
+            secret,
+            keyring,
+            worker,
+            jars,
+            footprints,
+            service,
+            sampling,
+            this::crash);
+    parts.push(() -> live.close(stopLimits));
+    environment = live;
+    Member self = live.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"
             + " {} MiB for state and {} MiB for logs; its store is {}",
@@ -237,6 +238,11 @@ public final class Node implements AutoCloseable {
   /** Leaves the cluster, which restarts this node's pipelines from their last commits. */
   @Override
   public void close() {
+    close(StopLimits.USUAL);
+  }
+
+  void close(StopLimits limits) {
+    stopLimits = limits;
     closeParts();
     if (stopped.complete(null)) {
       LOG.info("Node {} has stopped", member.id());
@@ -266,10 +272,10 @@ public final class Node implements AutoCloseable {
   }
 
   /** A pipeline's code or an upload may never return, and must not keep the process from ending. */
-  private static void stop(Worker worker) throws InterruptedException {
+  private void stop(Worker worker) throws InterruptedException {
     Thread stopping =
         Thread.ofPlatform().name("reprise-stop-tasks").daemon().start(worker::awaitEnd);
-    if (!stopping.join(WORK_ENDS_WITHIN)) {
+    if (!stopping.join(stopLimits.work())) {
       LOG.warn("Stopping although a task or an upload is still running");
     }
   }

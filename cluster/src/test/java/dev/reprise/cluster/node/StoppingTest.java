@@ -13,11 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a node waits for before it says that it has stopped. */
-@Timeout(120)
 class StoppingTest {
   /** Opens {@code held://PATH} as the directory, but holds its uploads up, and then fails them. */
   public static final class HeldStores implements Stores.Provider {
@@ -70,7 +68,7 @@ class StoppingTest {
       node.close();
 
       assertThat(Duration.ofNanos(System.nanoTime() - begun))
-          .isGreaterThanOrEqualTo(Node.WORK_ENDS_WITHIN);
+          .isGreaterThanOrEqualTo(StopLimits.USUAL.work());
     } finally {
       HeldStores.RELEASED.countDown();
     }

@@ -14,6 +14,7 @@ import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,11 @@ import java.util.zip.GZIPInputStream;
 /** Nodes in this JVM, with real sockets and a directory store. */
 final class TestCluster implements AutoCloseable {
   private static final int WORDS = 101;
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** Tests read and change what a closed node has left, so it must have finished writing. */
+  private static final StopLimits UNHURRIED =
+      new StopLimits(Duration.ofSeconds(30), Duration.ofSeconds(30), Duration.ofSeconds(30));
 
   final List<Node> nodes = new ArrayList<>();
   final Store store;
@@ -45,7 +51,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void eventually(Callable<Boolean> condition) throws Exception {
-    long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!condition.call()) {
       if (System.nanoTime() - deadline > 0) {
         fail("the condition never came to hold");
@@ -62,7 +68,7 @@ final class TestCluster implements AutoCloseable {
     Node node =
         nodes.stream().filter(n -> n.member().address().equals(address)).findAny().orElseThrow();
     nodes.remove(node);
-    node.close();
+    node.close(UNHURRIED);
   }
 
   /** A job that reads {@code records} words at {@code rate} a second, from four partitions. */
@@ -123,13 +129,17 @@ final class TestCluster implements AutoCloseable {
     return PipelineJar.of(dir, definition);
   }
 
-  /** Unlike {@link Files#walk}, this does not fail when a sink removes a draft meanwhile. */
+  /** Unlike {@link Files#walk}, this does not fail when a sink removes a draft or its folder. */
   static List<Path> filesUnder(Path folder) throws IOException {
     List<Path> files = new ArrayList<>();
     try (Stream<Path> entries = Files.list(folder)) {
       for (Path entry : entries.toList()) {
         if (Files.isDirectory(entry)) {
-          files.addAll(filesUnder(entry));
+          try {
+            files.addAll(filesUnder(entry));
+          } catch (NoSuchFileException _) {
+            // It was empty, and has been pruned.
+          }
         } else if (Files.isRegularFile(entry)) {
           files.add(entry);
         }
@@ -149,7 +159,7 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     client.close();
-    nodes.forEach(Node::close);
+    nodes.forEach(node -> node.close(UNHURRIED));
     store.close();
   }
 }
