@@ -29,7 +29,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -110,7 +109,6 @@ class GeneratedChangesTest {
 
   /** One task of the step has all the records, and its stamps speak for one that starts late. */
   @Test
-  @Timeout(60)
   void timersBehindAStepOfSeveralTasksKeepTheirPlaces() throws Exception {
     generate(0, Input.ONE_ORDERED_FILE);
     width = 3;

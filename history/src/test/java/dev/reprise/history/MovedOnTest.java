@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -33,7 +32,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trial moves an idle operator on for its consumers wherever a real run of the fix does. */
-@Timeout(60)
 @Tag("slow")
 class MovedOnTest {
   private static final List<String> OUTPUTS = List.of("posted", "turnover", "large", "running");

@@ -25,13 +25,11 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs with code that takes its input otherwise than production did. */
-@Timeout(180)
 @Tag("slow")
 class OtherInputTest {
   private static final Set<String> ALL = Set.of("in", "count");

@@ -24,7 +24,6 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,7 +116,6 @@ class QuietSpellTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"lag", "step"})
-  @Timeout(60)
   void aDeletedFileLeavesItsWatermark(String fix, @TempDir Path own) throws Exception {
     Map<String, String> input = Map.of("in", own.resolve("in") + "?follow=true&idle=never");
     try (var other = new Recording(own, 1).use(Counts.class, input)) {

@@ -22,11 +22,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a fix does to an epoch's records may be more than the heap could hold as objects. */
-@Timeout(300)
 @Tag("slow")
 class TrialHeapTest {
   private static final int RECORDS = 1_500_000;

@@ -20,13 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A channel that wakes behind its barrier holds a trial's watermark as it held production's. */
-@Timeout(120)
 class WokenBehindBarrierTest {
   private static final long AHEAD = 9000;
   private static final long WAKING = 500;

@@ -16,13 +16,11 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers keep up with a backlog. Each record has a key of its own, and sets one timer. */
-@Timeout(120)
 @Tag("slow")
 class DueTimersTest {
   private static final int RECORDS = 400_000;

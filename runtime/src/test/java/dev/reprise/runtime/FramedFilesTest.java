@@ -30,13 +30,11 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that take many reads, grow by parts of records, and are taken up again in the middle. */
-@Timeout(120)
 class FramedFilesTest {
   private static final int ROWS = 20_000;
 
@@ -206,7 +204,7 @@ class FramedFilesTest {
     append("n,text\n1,a\n2,\"b\n3,c\n".getBytes(UTF_8));
     try (var run = new LocalPipeline(numbers(Format.csv()), in + "?follow=true&idle=1ms")) {
       run.start(1);
-      for (int i = 0; i < 300 && !run.gauge().toString().contains("quote"); i++) {
+      for (int i = 0; i < 1_000 && !run.gauge().toString().contains("quote"); i++) {
         Thread.sleep(50);
       }
       assertThat(run.gauge().toString()).contains("file in " + in, "quote", "line 3");

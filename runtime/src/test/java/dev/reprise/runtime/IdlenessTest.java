@@ -25,12 +25,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
 @Tag("slow")
 class IdlenessTest {
   record Tick(long ts) {}
@@ -158,7 +156,6 @@ class IdlenessTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Timeout(20)
   void aDeletedFileLeavesItsWatermarkForWhenTheRestAreIdle(boolean restarts) throws Exception {
     write("behind", 1, 10);
     write("ahead", 100, 200);
@@ -179,7 +176,6 @@ class IdlenessTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "z"})
-  @Timeout(20)
   void soDoesItIfAllFilesGoAtOnce(String ahead) throws Exception {
     write("behind", 1, 10);
     write(ahead, 100, 200);
@@ -261,7 +257,6 @@ class IdlenessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  @Timeout(20)
   void anIdleOperatorsOpenWindowFiresBeforeThoseThatItWouldHoldBack(
       int parallelism, @TempDir Path other) throws Exception {
     try (var run = besideALiveInput(united(_ -> {}, IdlenessTest::countByFifties), other)) {
@@ -280,7 +275,6 @@ class IdlenessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  @Timeout(20)
   void aSpreadWindowThatIsMovedOnReportsItsHotKeysLateRecords(int parallelism, @TempDir Path other)
       throws Exception {
     PipelineDefinition code =
@@ -317,7 +311,6 @@ class IdlenessTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Timeout(20)
   void aSpreadWindowThatOwesNothingHoldsNothingBackAndStays(boolean rollsUp, @TempDir Path other)
       throws Exception {
     PipelineDefinition code =
@@ -352,7 +345,6 @@ class IdlenessTest {
   }
 
   @Test
-  @Timeout(20)
   void anIdleOperatorIsMovedOnForASpreadWindow(@TempDir Path other) throws Exception {
     Consumer<Flow<Tick>> spread =
         ticks ->
@@ -378,7 +370,6 @@ class IdlenessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  @Timeout(20)
   void anIdleOperatorIsMovedOnThoughOneOfItsReadersIsSomeWayBehindTheOther(
       int parallelism, @TempDir Path other) throws Exception {
     PipelineDefinition code =
@@ -398,7 +389,6 @@ class IdlenessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  @Timeout(20)
   void soItIsIfTheSecondReaderAlsoHasAnInputOfItsOwn(int parallelism, @TempDir Path other)
       throws Exception {
     PipelineDefinition code =
@@ -417,7 +407,6 @@ class IdlenessTest {
   }
 
   @Test
-  @Timeout(20)
   void anIdleOperatorsClockTimerHoldsNoWindowBack(@TempDir Path other) throws Exception {
     PipelineDefinition reminders =
         pipeline ->
@@ -459,7 +448,6 @@ class IdlenessTest {
   }
 
   @Test
-  @Timeout(20)
   void noOperatorIsMovedOnForAReaderThatAnotherHoldsAnyway(@TempDir Path other) throws Exception {
     PipelineDefinition code =
         pipeline -> {

@@ -110,6 +110,7 @@ final class LocalPipeline implements AutoCloseable {
     epoch = 1;
     committedAttempt = 0;
     snapshots = List.of();
+    recordings.clear();
   }
 
   void inject() {

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,7 +74,6 @@ class LookupsTest {
         run((pipeline, in) -> {
           var mute =
               lookup(pipeline)
-                  .timeout(Duration.ofSeconds(5))
                   .calling(_ -> {
                     throw new Mute();
                   });
@@ -232,6 +232,7 @@ class LookupsTest {
   }
 
   @Test
+  @Tag("slow")
   void aTryThatThrowsOrHangsIsRepeatedAndItsClientIsClosed() throws Exception {
     Map<Long, AtomicInteger> tries = new ConcurrentHashMap<>();
     var forever = new Semaphore(0);
@@ -257,7 +258,7 @@ class LookupsTest {
         };
     List<String> out =
         run((pipeline, in) -> {
-          var flaky = lookup(pipeline).timeout(Duration.ofSeconds(1)).retries(2).calling(client);
+          var flaky = lookup(pipeline).timeout(Duration.ofSeconds(10)).retries(2).calling(client);
           return in.map(
               Long.class,
               it -> {

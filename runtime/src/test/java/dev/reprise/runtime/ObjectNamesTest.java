@@ -56,7 +56,8 @@ class ObjectNamesTest {
 
     try (var run = new LocalPipeline(definition, in.toString(), store, 64 << 20)) {
       for (int parallelism : List.of(3, 3, 2)) {
-        run.start(parallelism, "in", "op").finish();
+        // The log may land after the checkpoint.
+        run.start(parallelism, "in", "op").finish().recorded();
         run.rollBackToStart();
       }
     }

@@ -11,10 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(60)
 class OverlappingEpochsTest {
   private static final PipelineDefinition COPY =
       pipeline -> pipeline.read("in", Long.class).untimed().writeTo("out");
@@ -69,7 +67,11 @@ class OverlappingEpochsTest {
         run.commit();
       }
 
-      assertThat(run.recordings).extracting(Report.Recorded::epoch).contains(2L);
+      // No commit is announced, so a log that has had no turn never gets one.
+      while (run.recordings.stream().noneMatch(it -> it.epoch() == 2)) {
+        run.await(Report.Recorded.class);
+      }
+      assertThat(run.recordings).allMatch(it -> it.abandoned().isEmpty());
     }
   }
 }

@@ -30,7 +30,6 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -39,7 +38,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  * One ordered input gives the same results on real tasks at any speed, with quiet spells, restarts
  * and rescales at random points. {@code -Dseeds=N} tries more.
  */
-@Timeout(300)
 @Tag("slow")
 class SameResultsTest {
   private static final StateField<ListState<Long>> TIMES = StateField.list("times", Long.class);

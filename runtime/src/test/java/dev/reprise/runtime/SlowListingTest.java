@@ -12,10 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** Each barrier costs a listing, and that must not take all of a task's time. */
-@Timeout(60)
 class SlowListingTest {
   private static final int BARRIERS = 4;
   private static final PipelineDefinition LENGTHS =

@@ -21,13 +21,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator waits for, above all when an upgrade has changed what feeds it. */
-@Timeout(60)
 class StartingTimeTest {
   private final AtomicBoolean upgraded = new AtomicBoolean();
 

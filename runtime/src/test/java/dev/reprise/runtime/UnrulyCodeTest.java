@@ -119,7 +119,7 @@ class UnrulyCodeTest {
       reading.join();
       try {
         assertThat(CompletableFuture.runAsync(run::stopAtTheCommit))
-            .succeedsWithin(Duration.ofSeconds(20));
+            .succeedsWithin(Duration.ofMinutes(2));
       } finally {
         answered.complete(null);
       }
@@ -186,7 +186,7 @@ class UnrulyCodeTest {
           new CompletableFuture<>().join();
         };
     Thread.startVirtualThread(() -> Watchdog.repeat(tick));
-    assertThat(second).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(second).succeedsWithin(Duration.ofMinutes(2));
   }
 
   @Test

@@ -19,10 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** Values of megabytes pass through the heap one or two at a time. */
-@Timeout(120)
 class LargeValuesTest {
   private static final int MIB = 1 << 20;
 

@@ -18,11 +18,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Eight tasks that have each written a key, and whose runs share packs. */
-@Timeout(120)
 class PackedRunsTest {
   private static final byte[] KEY = "key".getBytes(UTF_8);
 

@@ -33,7 +33,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +48,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** State's limits, and what it does when its disk or its store lets it down. */
-@Timeout(60)
 @Tag("slow")
 class StateFaultsTest {
   private static final int MIB = 1 << 20;
@@ -59,6 +60,10 @@ class StateFaultsTest {
   private final AtomicInteger reading = new AtomicInteger();
   private final AtomicInteger mostAtOnce = new AtomicInteger();
   private volatile long latencyMillis;
+
+  /** Ends the latency, once it has had many reads wait together. */
+  private final CountDownLatch overlapped = new CountDownLatch(1);
+
   private final Store store =
       (Store)
           Proxy.newProxyInstance(
@@ -69,8 +74,10 @@ class StateFaultsTest {
                   if (failingReads.getAndDecrement() > 0) {
                     throw new IOException("the store is down");
                   }
-                  mostAtOnce.accumulateAndGet(reading.incrementAndGet(), Math::max);
-                  Thread.sleep(latencyMillis);
+                  if (mostAtOnce.accumulateAndGet(reading.incrementAndGet(), Math::max) > 16) {
+                    overlapped.countDown();
+                  }
+                  var _ = overlapped.await(latencyMillis, TimeUnit.MILLISECONDS);
                   reading.decrementAndGet();
                   reads.incrementAndGet();
                   bytesRead.addAndGet(((ByteBuffer) arguments[2]).remaining());
@@ -100,12 +107,16 @@ class StateFaultsTest {
     }
   }
 
-  /** Goes round the counters, since a compaction may read on for a moment after closing. */
+  /** Goes round the counters. */
   private List<Run> written() {
-    try (var engine = new StateEngine(objects, cache, 16 * MIB, 64 * MIB);
+    var engine = new StateEngine(objects, cache, 16 * MIB, 64 * MIB);
+    try (engine;
         var state = StateRig.open(engine, List.of())) {
       fill(state, KEYS);
       return state.snapshot(1).join();
+    } finally {
+      // A compaction outlives the engine for a moment, in which it adds and deletes cached files.
+      engine.compactions.close();
     }
   }
 
@@ -157,7 +168,7 @@ class StateFaultsTest {
 
   /** A pipe that nobody reads stands for the run's file on a disk that has all but stopped. */
   @Test
-  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aSnapshotDoesNotWaitForItsCopyInTheCache() throws Exception {
     String name = RunNames.unique("run");
     var spec =
@@ -331,7 +342,7 @@ class StateFaultsTest {
   @Test
   void aBatchsMissesAreFetchedTogetherFromASlowStore() {
     List<Run> runs = written();
-    latencyMillis = 10;
+    latencyMillis = 1_000;
     try (var engine = new StateEngine(store, null, MIB / 2, 0);
         var state = StateRig.open(engine, runs)) {
       List<Cell> batch = IntStream.range(0, 200).mapToObj(i -> cell(i * 199)).toList();

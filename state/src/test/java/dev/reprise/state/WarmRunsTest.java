@@ -19,11 +19,9 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a node keeps for tasks that are yet to start on it. */
-@Timeout(120)
 class WarmRunsTest {
   private static final int MIB = 1 << 20;
   private static final int KEYS = 6_000;

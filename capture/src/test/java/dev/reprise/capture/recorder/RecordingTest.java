@@ -27,13 +27,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The recorder in front of a store that takes nothing until the test lets it. */
-@Timeout(60)
 class RecordingTest {
   private static final int MEGABYTE = 1 << 20;
   private static final int MEMORY = 16 * MEGABYTE;

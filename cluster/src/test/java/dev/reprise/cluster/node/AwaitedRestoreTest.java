@@ -140,7 +140,7 @@ class AwaitedRestoreTest {
       table.send();
       table.awaitPublished(cluster.client, "p");
       cluster.client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("unsigned", dir + "/later")));
-      eventually(() -> Files.exists(table.folder.resolve(".reprise/p/.left")));
+      table.awaitLeft();
     }
     Restores.putBack(backup, dir, false);
     try (var cluster = new TestCluster(dir, 1)) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.reprise.client.Backup;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
-import dev.reprise.client.RestoreChoice;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.DirectoryStore;
@@ -19,11 +18,14 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -38,9 +40,11 @@ class BackupTest {
   @Test
   void whatNoCaptureKeepsOutlastsSweepsUntilItIsCopied() throws Exception {
     var target = new DirectoryStore(dir.resolve("backup"));
+    int records;
     try (var cluster = new TestCluster(dir, 1)) {
       ClusterClient client = cluster.client;
-      Job job = cluster.job("words", cluster.jar(Counting.class), 1, 2_000, 200);
+      var words = new FollowedWords(cluster, cluster.jar(Counting.class), 2_000, 5_000);
+      Job job = words.job("words", 1);
       client.submit(
           new Job(
               job.name(),
@@ -52,47 +56,49 @@ class BackupTest {
               job.epoch(),
               List.of()));
       eventually(() -> client.status("words").sourceRecords() > 0);
-      // The first run is copied only once the pipeline has ended, and a sweep has followed.
+      // The runs are read only once others have replaced them, and a sweep has followed.
       var ended =
           new FutureTask<>(() -> {
-            client.await("words");
+            var manifest = new Manifest(cluster.store, "words");
+            var first = TaskSnapshot.runs(manifest.read().snapshots());
+            while (!Collections.disjoint(first, TaskSnapshot.runs(manifest.read().snapshots()))) {
+              words.afterAnotherCommit("words");
+            }
+            words.endAndCheck("words");
             Epoch last =
-                new Manifest(cluster.store, "words")
-                    .read().epochs().reversed().stream()
-                        .filter(it -> it.sizes().outputBytes() > 0)
-                        .findFirst()
-                        .orElseThrow();
+                manifest.read().epochs().reversed().stream()
+                    .filter(it -> it.sizes().outputBytes() > 0)
+                    .findFirst()
+                    .orElseThrow();
             String staged =
                 Layout.data("words", last.attempt(), last.number(), Layout.Kind.OUTPUT, "");
             eventually(() -> cluster.store.list(staged, "").isEmpty());
             return true;
           });
       Backup.take(
-          cluster.store,
           before(
-              "copy",
-              target,
+              "read .*/STATE-.*",
+              cluster.store,
               () -> {
                 ended.run();
                 return ended.get();
               }),
+          target,
           _ -> {});
       assertThat(ended).isDone();
+      records = words.records();
       assertThat(client.status("words").holds()).isEmpty();
     }
     FileTrees.delete(dir.resolve("store"));
     Restores.loseDisks(dir);
     Restores.backUp(dir.resolve("backup"), dir.resolve("store"));
     try (var cluster = new TestCluster(dir, 1)) {
-      var faster = Map.of("words", dir + "/in-2000");
-      cluster
-          .client
-          .restorer()
-          .restore("words", new RestoreChoice(Map.of(), faster, true, false, false));
-      cluster.client.await("words");
-      assertThat(cluster.output("words"))
-          .hasSizeGreaterThan(2_000)
-          .hasSameElementsAs(TestCluster.counts(2_000));
+      cluster.client.restorer().restore("words", Restores.REPUBLISH);
+      eventually(() -> cluster.client.status("words").sourceRecords() == records);
+      cluster.client.cancel("words");
+      List<String> output = cluster.output("words");
+      assertThat(output).hasSizeGreaterThan(records);
+      assertThat(output.stream().distinct().toList()).isEqualTo(TestCluster.counts(records));
     }
   }
 
@@ -122,7 +128,7 @@ class BackupTest {
       table.awaitPublished(cluster.client, "p");
       Store failing =
           before(
-              "copy",
+              "copy .*",
               new DirectoryStore(cut),
               () -> {
                 throw new IOException("the link is down");
@@ -144,14 +150,16 @@ class BackupTest {
         .withMessageContaining("has not finished");
   }
 
+  /** {@code call} is a pattern for the name of a method, a space, and its arguments. */
   private static Store before(String call, Store store, Callable<?> hook) {
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals(call)) {
+          if ((method.getName() + " " + Arrays.toString(arguments)).matches(call)) {
             hook.call();
           }
           try {
-            return method.invoke(store, arguments);
+            Object result = method.invoke(store, arguments);
+            return result instanceof Store view ? before(call, view, hook) : result;
           } catch (InvocationTargetException e) {
             throw e.getCause();
           }

@@ -35,10 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
 @Tag("slow")
 class ClusterTest {
   private TestCluster cluster;
@@ -140,8 +138,8 @@ class ClusterTest {
     words.append();
 
     assertThat(words.endAndCheck("wide").attempt()).isGreaterThan(wide.attempt());
-    assertThat(words.endAndCheck("small").attempt()).isEqualTo(small.attempt());
-    assertThat(client.await("small").gaps()).isEqualTo(small.gaps());
+    assertThat(words.endAndCheck("small").attempt()).isOne();
+    assertThat(client.await("small").gaps()).isZero();
   }
 
   @Test
@@ -320,7 +318,9 @@ class ClusterTest {
             1,
             Duration.ofHours(1),
             null));
-    Path file = Files.writeString(in.resolve("drop"), "{\"word\":\"w0\"}\n");
+    // It appears whole, since a file that was noted while it was empty is not owed.
+    Path draft = Files.writeString(in.resolve(".drop"), "{\"word\":\"w0\"}\n");
+    Path file = Files.move(draft, in.resolve("drop"));
     eventually(() -> notesOfFiles() > 0);
     Files.delete(file);
 

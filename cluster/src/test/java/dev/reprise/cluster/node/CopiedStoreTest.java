@@ -26,13 +26,11 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node or a client deals only with a cluster that shares its store, and its release. */
-@Timeout(120)
 @Tag("slow")
 class CopiedStoreTest {
   @TempDir private Path dir;

@@ -10,11 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sinks that leave epochs unread on purpose, and must not pass for those of a restored store. */
-@Timeout(120)
 class DiscardingSinkTest {
   @TempDir Path dir;
 

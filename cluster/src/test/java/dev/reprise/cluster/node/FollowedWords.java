@@ -43,6 +43,10 @@ final class FollowedWords {
         null);
   }
 
+  int records() {
+    return records;
+  }
+
   /** Adds more of every word. */
   void append() throws IOException {
     Files.write(

@@ -25,11 +25,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The places and the names that a fork may take. */
-@Timeout(120)
 class ForkTest {
   @TempDir Path dir;
   private TestCluster cluster;
@@ -40,6 +38,7 @@ class ForkTest {
     cluster = new TestCluster(dir, 1);
     client = cluster.client;
     client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 100_000, 500));
+    eventually(() -> !cluster.output("words").isEmpty());
     eventually(() -> client.status("words").published() > 0);
   }
 

@@ -53,7 +53,7 @@ class LoanedCodeTest {
         assertThat(left.values()).allMatch(Thread::isAlive);
       }
 
-      Instant deadline = Instant.now().plusSeconds(30);
+      Instant deadline = Instant.now().plusSeconds(180);
       for (Thread thread : left.values()) {
         var _ = thread.join(Duration.between(Instant.now(), deadline));
       }

@@ -3,6 +3,7 @@ package dev.reprise.cluster.node;
 import static dev.reprise.cluster.node.Restores.WHOLE;
 import static dev.reprise.cluster.node.Restores.refusal;
 import static dev.reprise.cluster.node.TestCluster.eventually;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -14,7 +15,9 @@ import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -22,8 +25,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -214,6 +219,7 @@ class RestoredStoreTest {
       table.submit(client, table.folder.toString());
       table.awaitPublished(client, "p");
       client.cancel("p");
+      table.awaitLeft();
       Path folder = moved ? Files.move(table.folder, dir.resolve("moved")) : table.folder;
       var place = Map.of("out", "" + folder);
       Duration never = Duration.ofHours(1);
@@ -239,6 +245,7 @@ class RestoredStoreTest {
       table.submit(cluster.client, table.folder.toString());
       table.awaitPublished(cluster.client, "p");
       cluster.client.cancel("p");
+      table.awaitLeft();
       Files.move(table.folder, dir.resolve("archive"));
       cluster.client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
       table.send();
@@ -278,7 +285,8 @@ class RestoredStoreTest {
       cluster.client.resume("p");
       table.send();
       table.awaitPublished(cluster.client, "p");
-      assertThat(cluster.client.status("p").problem()).isNull();
+      // A refusal would stay, but word of a slow epoch passes.
+      eventually(() -> cluster.client.status("p").problem() == null);
     }
   }
 
@@ -438,14 +446,16 @@ class RestoredStoreTest {
   @Test
   void aCopyThatLacksItsStateSaysSoAndNamesAnEpochToGoOnFrom() throws Exception {
     var backup = new MemoryStore();
+    long lacking;
     try (var cluster = new TestCluster(dir, 1)) {
-      cluster.client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 2_000, 40));
-      eventually(() -> cluster.client.status("words").epoch() >= 4);
+      cluster.client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 2_000, 10));
+      eventually(() -> epochsWithRecords(cluster.store).size() >= 4);
       cluster.client.stop("words");
+      lacking = epochsWithRecords(cluster.store).get(2);
       copy(cluster.store, backup);
     }
     for (Store.Listed object : backup.list(Layout.data("words"), "")) {
-      if (Layout.parseData(object.name()).orElseThrow().epoch() >= 3) {
+      if (Layout.parseData(object.name()).orElseThrow().epoch() >= lacking) {
         backup.delete(object.name());
       }
     }
@@ -455,7 +465,8 @@ class RestoredStoreTest {
 
     try (var cluster = new TestCluster(dir, 1)) {
       ClusterClient client = cluster.client;
-      assertThat(refusal(client, "words", WHOLE)).contains("while nodes ran", "--from-epoch 3 ");
+      assertThat(refusal(client, "words", WHOLE))
+          .contains("while nodes ran", "--from-epoch " + lacking + " ");
 
       var again = Map.of("counts", dir.resolve("out-next").toString());
       var faster = Map.of("words", dir + "/in-2000");
@@ -463,12 +474,17 @@ class RestoredStoreTest {
           "words",
           "next",
           new Upgrade(
-              null, Map.of(), faster, again, 0, null, it -> it, List.of(), 3, false, List.of(),
-              List.of()));
+              null, Map.of(), faster, again, 0, null, it -> it, List.of(), lacking, false,
+              List.of(), List.of()));
       client.await("next");
       assertThat(TestCluster.counts(2_000)).containsAll(cluster.output("next"));
       assertThat(cluster.output("next")).contains("{\"word\":\"w0\",\"n\":20}");
     }
+  }
+
+  private static List<Long> epochsWithRecords(Store store) throws IOException {
+    return new Manifest(store, "words")
+        .read().epochs().stream().filter(it -> it.sizes().events() > 0).map(Epoch::number).toList();
   }
 
   private static Upgrade inPlace(boolean republish) {
@@ -492,13 +508,25 @@ class RestoredStoreTest {
     }
   }
 
+  /** Copies the objects of one moment, though a leader may be sweeping them or trimming. */
   private static void copy(Store from, Store to) throws IOException {
-    for (Store.Listed object : from.list("pipelines/", "")) {
-      try {
-        to.put(object.name(), ByteBuffer.wrap(from.read(object.name())));
-      } catch (NoSuchFileException _) {
-        // It was garbage.
+    Map<String, byte[]> objects = new HashMap<>();
+    do {
+      objects.clear();
+      for (String name : names(from)) {
+        try {
+          objects.put(name, from.read(name));
+        } catch (NoSuchFileException _) {
+          // It was garbage.
+        }
       }
+    } while (!objects.keySet().equals(names(from)));
+    for (var object : objects.entrySet()) {
+      to.put(object.getKey(), ByteBuffer.wrap(object.getValue()));
     }
+  }
+
+  private static Set<String> names(Store store) throws IOException {
+    return store.list("pipelines/", "").stream().map(Store.Listed::name).collect(toSet());
   }
 }

@@ -84,6 +84,11 @@ final class Table {
     });
   }
 
+  /** Waits for the last thing that "p" writes in its folder, which no command waits for. */
+  void awaitLeft() throws Exception {
+    eventually(() -> Files.exists(folder.resolve(".reprise/p/.left")));
+  }
+
   static void awaitProblem(ClusterClient client, String text) throws Exception {
     eventually(() -> String.valueOf(client.status("p").problem()).contains(text));
   }

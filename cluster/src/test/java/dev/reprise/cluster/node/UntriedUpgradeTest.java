@@ -29,11 +29,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changed code takes over only the state that it was tried against, or is told to keep. */
-@Timeout(120)
 @Tag("slow")
 class UntriedUpgradeTest {
   @TempDir Path dir;

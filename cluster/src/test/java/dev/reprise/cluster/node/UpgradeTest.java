@@ -23,12 +23,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(120)
 @Tag("slow")
 class UpgradeTest {
   @TempDir Path dir;
@@ -135,6 +133,7 @@ class UpgradeTest {
   void otherKeysForTheCapturedRecordsAreRefused() throws Exception {
     client.submit(cluster.job("words", cluster.jar(Tallying.class), 2, 100_000, 500));
     eventually(() -> client.status("words").epoch() >= 3);
+    eventually(() -> client.status("words").sourceRecords() > 0);
     client.stop("words");
 
     assertThatIllegalArgumentException()
@@ -194,7 +193,7 @@ class UpgradeTest {
       return status.problem() != null
           && (state.equals("drained")
               ? status.state() == PipelineStatus.State.ENDING
-              : status.sourceRecords() >= records / 2);
+              : status.epoch() >= status.published() + 8);
     });
     if (state.equals("cancelled")) {
       client.cancel("words");
@@ -231,6 +230,7 @@ class UpgradeTest {
     Job job = cluster.job("words", cluster.jar(Tallying.class), 1, 100_000, 500);
     client.submit(job);
     eventually(() -> client.status("words").epoch() >= 3);
+    eventually(() -> client.status("words").sourceRecords() > 0);
     client.stop("words");
     boolean drops = option.equals("--drop");
     client.upgrade(

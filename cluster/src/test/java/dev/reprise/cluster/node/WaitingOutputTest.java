@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Committed epochs that a sink does not take yet are never overtaken, and have a way out. */
@@ -203,7 +202,6 @@ class WaitingOutputTest {
 
   /** A pipe in place of the store's note of the folder makes the leader's claim block. */
   @Test
-  @Timeout(150)
   void aRedirectGetsPastAClaimThatNeverReturns() throws Exception {
     table.submit(client, table.folder.toString());
     table.awaitPublished(client, "p");

@@ -42,8 +42,10 @@ class KeepingUpTest {
     world.behind = false;
     run(20, 0);
     assertThat(rig.status("p").behind()).isNull();
-    assertThat(rig.status("p").setbacks().spells()).isEmpty();
-    assertThat(rig.status("p").setbacks().restarts()).isEmpty();
+    assertThat(rig.status("p").setbacks())
+        .usingRecursiveComparison()
+        .ignoringFields("startedMillis")
+        .isEqualTo(Setbacks.NONE);
   }
 
   @Test

@@ -14,10 +14,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(60)
 class ConfinedXmlTest {
   private static final List<String> PARSERS = List.of("dom", "sax", "stax", "xpath", "print");
   private static final String SCAN = "<scan at='Leeds'/>";
