@@ -344,7 +344,11 @@ public final class Recording implements AutoCloseable {
     Report.Recorded recorded = null;
     while (snapshots == null || recorded == null) {
       switch (next()) {
-        case Report.Checkpointed done -> snapshots = done.snapshots();
+        case Report.Checkpointed done -> {
+          snapshots = done.snapshots();
+          // After a slow checkpoint, logs wait until they hear of the commit.
+          deployment.committedBefore(epoch + 1);
+        }
         case Report.Recorded done -> recorded = done;
         case Report other -> throw new AssertionError(other);
       }

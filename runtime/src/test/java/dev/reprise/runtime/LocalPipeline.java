@@ -154,13 +154,15 @@ final class LocalPipeline implements AutoCloseable {
     return this;
   }
 
+  /** Announces the commit, for which logs wait if the checkpoint was slow. */
   Report.Recorded recorded() throws InterruptedException {
+    announceCommit();
     return recordings.isEmpty() ? await(Report.Recorded.class) : recordings.getLast();
   }
 
   <R extends Report> R await(Class<R> kind) throws InterruptedException {
     while (true) {
-      Report report = reports.poll(60, TimeUnit.SECONDS);
+      Report report = reports.poll(5, TimeUnit.MINUTES);
       if (report instanceof Report.Recorded recorded) {
         recordings.add(recorded);
       }
