@@ -267,7 +267,7 @@ public final class ExpressionCode {
             ? source.record(type).create(cast)
             : parts.size() == 1
                 ? list.apply(0)
-                : "NestedValues.map(%s, %s)".formatted(list.apply(0), list.apply(1)),
+                : "CollectionFunctions.map(%s, %s)".formatted(list.apply(0), list.apply(1)),
         type);
   }
 

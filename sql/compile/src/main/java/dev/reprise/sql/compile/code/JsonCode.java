@@ -96,7 +96,7 @@ record JsonCode(JavaSource source, CastCode casts, CallCode calls) {
   }
 
   private static String object(List<?> names, List<JavaValue> members, boolean withNulls) {
-    return "JsonWriter.object(NestedValues.map(Arrays.<String>asList(%s), Arrays.<String>asList(%s)), %s)"
+    return "JsonWriter.object(CollectionFunctions.map(Arrays.<String>asList(%s), Arrays.<String>asList(%s)), %s)"
         .formatted(JavaSource.list(names), JavaSource.list(members), withNulls);
   }
 

@@ -153,7 +153,7 @@ final class GeneratedSource implements RecordSource {
           JavaValue.notNull(list(prefix, "element.", SqlTypes.parts(type).getFirst(), seed), type);
       case MAP ->
           JavaValue.notNull(
-              "NestedValues.map(%s, %s)"
+              "CollectionFunctions.map(%s, %s)"
                   .formatted(
                       list(prefix, "key.", SqlTypes.parts(type).getFirst(), seed),
                       list(prefix, "value.", SqlTypes.parts(type).getLast(), "~" + seed)),

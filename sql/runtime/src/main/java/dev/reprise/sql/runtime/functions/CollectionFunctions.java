@@ -2,11 +2,11 @@ package dev.reprise.sql.runtime.functions;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.reprise.sql.runtime.values.NestedValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -155,14 +155,18 @@ public final class CollectionFunctions {
     return new ArrayList<>(map.values());
   }
 
+  /** Of equal keys, the last counts. */
   @SqlFunction("MAP_FROM_ARRAYS(ARRAY<K>, ARRAY<V>) MAP<K, V>")
-  public static <K, V> Map<K, @Nullable V> fromArrays(
-      List<@Nullable K> keys, List<@Nullable V> values) {
+  public static <K, V> Map<K, V> map(List<K> keys, List<V> values) {
     if (keys.size() != values.size()) {
       throw new IllegalArgumentException(
           "MAP_FROM_ARRAYS got " + keys.size() + " keys and " + values.size() + " values");
     }
-    return NestedValues.<K, V>map(keys, values);
+    Map<K, V> map = new LinkedHashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      map.put(Objects.requireNonNull(keys.get(i), "a map's key can't be NULL"), values.get(i));
+    }
+    return map;
   }
 
   private static <T extends Comparable<T>> int compare(T a, T b) {

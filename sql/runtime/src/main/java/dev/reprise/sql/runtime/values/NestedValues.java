@@ -1,10 +1,8 @@
 package dev.reprise.sql.runtime.values;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.reprise.sql.runtime.functions.CollectionFunctions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,15 +26,6 @@ public final class NestedValues {
     return array.isEmpty() ? null : array.getFirst();
   }
 
-  /** Of equal keys, the last counts. */
-  public static <K, V> Map<K, V> map(List<K> keys, List<V> values) {
-    Map<K, V> map = new LinkedHashMap<>();
-    for (int i = 0; i < keys.size(); i++) {
-      map.put(requireNonNull(keys.get(i), "a map's key can't be NULL"), values.get(i));
-    }
-    return map;
-  }
-
   public static <A, B> List<B> convert(List<A> array, Function<A, B> element) {
     List<B> converted = new ArrayList<>(array.size());
     for (A each : array) {
@@ -47,7 +36,7 @@ public final class NestedValues {
 
   public static <A, B, K, V> Map<K, V> convert(
       Map<A, B> map, Function<A, K> key, Function<B, V> value) {
-    return map(
+    return CollectionFunctions.map(
         convert(new ArrayList<>(map.keySet()), key), convert(new ArrayList<>(map.values()), value));
   }
 
