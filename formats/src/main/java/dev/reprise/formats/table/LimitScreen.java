@@ -190,7 +190,10 @@ interface LimitScreen {
       byte next = json[at];
       if (next == '{' || next == '[') {
         depth++;
-      } else if (next == '}' || next == ']' ? --depth < 0 : next == ',' && depth == 0) {
+      } else if (next == '}' || next == ']') {
+        depth--;
+      }
+      if (depth < 0 || (depth == 0 && next == ',')) {
         return at;
       }
       at = next == '"' ? endOfString(json, at) : at + 1;
