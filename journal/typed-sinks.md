@@ -28,7 +28,7 @@ One decimal that was too large stopped a Parquet or Iceberg output after its epo
 | The sink states its limits at submit, and the plan keeps them | Chosen. A crash then replays with no sink. The price is that a widened column needs an `upgrade`. |
 
 Replays of captures, `try` and `repair` don't enforce the limits, since a fix may be meant for a wider column. Code that catches the failure would then replay differently, so the task throws it again at the barrier.
-A scan of the row's JSON passes values that are far from any limit, and only the others are decoded. Iceberg needed no limit on partitions: a file whose folder's name would be too long just goes in none.
+A scan of the row's JSON passes values that are far from any limit, and only the others are decoded. On a loaded machine, that scan took 130 ns for a row of 120 bytes; no whole pipeline was timed. Iceberg needed no limit on partitions: a file whose folder's name would be too long just goes in none.
 
 ## Fencing
 
@@ -56,6 +56,8 @@ Rows are held only after the server has refused a batch. The batch is then read 
 
 ## Left to try
 
+- Check limits in the generated JSON writer, which has each value at hand, in place of scanning its text.
+- Give `real` columns a limit. It needs a measure of its own, since zero and infinity fit, and numbers that are too small don't.
 - Read a staged line's fields straight into a row, with no Avro between. That step had 208 of 870 samples.
 - `COPY` in binary, which would spare the server's parsing. It needs an exact encoder for each column's type.
 - All rows pass through the leader and one connection. Nodes could each fill a staging table in `prepare`, for the leader to merge.
