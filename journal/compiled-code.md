@@ -54,7 +54,7 @@ An attempt that failed among paused nodes came back on all four. Fifty seconds a
 
 ## Results
 
-[Performance](../docs/reference/performance.md#recovery) has three runs on a quiet machine. Before these changes, the same kind of machine gave 5.8 to 8.9 s for a kill, 8.5 to 23.2 for the leader's, 8.3 to 16.4 for a silence, 2.6 to 3.6 for an upgrade,
+[Another entry](figures-before-0.5.0.md#recovery) has three runs on a quiet machine. Before these changes, the same kind of machine gave 5.8 to 8.9 s for a kill, 8.5 to 23.2 for the leader's, 8.3 to 16.4 for a silence, 2.6 to 3.6 for an upgrade,
 2.5 to 8.5 for a drain, 3.6 to 6.7 for a rescale and 6.8 to 11.2 for a join. The two versions were not run alternately, and the benchmark's store now keeps the logs.
 
 Two things are not explained. One kill handled almost nothing for two seconds, in a run whose host was short of cores. And an upgrade of a parameter starts as slowly as one of the jar, though it should keep its code.

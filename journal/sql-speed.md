@@ -10,7 +10,7 @@ The timer had run Reprise without a node's JVM flags, with a profiler on, and on
 With 4 million events, the geometric mean of 21 queries is 2.9, so **the gate is not met,** though the difference is within the noise. The build from before the changes below gets about 2.7 on the six
 queries where the new one gets 2.8. So the rise from 1.4 is almost all a change of method, and no gain.
 
-[Performance](../docs/reference/performance.md#nexmark-in-sql) has three rounds of those six. These had one round, in CPU µs an event:
+[Another entry](figures-before-0.5.0.md#nexmark-in-sql) has three rounds of those six. These had one round, in CPU µs an event:
 
 | Query | Reprise | Flink | Flink's median over Reprise's |
 |---|---|---|---|
