@@ -144,11 +144,8 @@ final class RecordedAnswers {
       Collection<Epoch> inOrder,
       Function<NavigableMap<Long, Answer>, Map.@Nullable Entry<Long, Answer>> pick) {
     for (Epoch epoch : inOrder) {
-      int[] known = hashes.get(epoch.number());
-      if (known != null && Arrays.binarySearch(known, hash(question)) < 0) {
-        continue;
-      }
-      NavigableMap<Long, Answer> answers = of(epoch).get(question);
+      NavigableMap<Long, Answer> answers =
+          mayHave(epoch, question) ? answersIn(epoch, question) : null;
       Map.Entry<Long, Answer> found = answers == null ? null : pick.apply(answers);
       if (found != null) {
         return found.getValue();
@@ -157,12 +154,21 @@ final class RecordedAnswers {
     return null;
   }
 
+  private boolean mayHave(Epoch epoch, Question question) {
+    int[] known = hashes.get(epoch.number());
+    return known == null || Arrays.binarySearch(known, hash(question)) >= 0;
+  }
+
   private static int hash(Question question) {
     Bytes json = question.json();
     return Long.hashCode(Keys.hash(json.array(), json.from(), json.length()));
   }
 
-  private synchronized Map<Question, NavigableMap<Long, Answer>> of(Epoch epoch) {
+  private synchronized @Nullable NavigableMap<Long, Answer> answersIn(
+      Epoch epoch, Question question) {
+    if (!mayHave(epoch, question)) {
+      return null; // Another task read the epoch while this one waited.
+    }
     var kept = read.get(epoch.number());
     Map<Question, NavigableMap<Long, Answer>> answers = kept == null ? null : kept.get();
     if (answers == null) {
@@ -171,12 +177,16 @@ final class RecordedAnswers {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      read.put(epoch.number(), new SoftReference<>(answers));
+      // One question can search every epoch. Keeping them all would fill the heap, and the JVM
+      // collects it over and over before it clears a soft reference.
+      if (answers.containsKey(question) || hashes.containsKey(epoch.number())) {
+        read.put(epoch.number(), new SoftReference<>(answers));
+      }
       hashes.put(
           epoch.number(),
           answers.keySet().stream().mapToInt(RecordedAnswers::hash).sorted().toArray());
     }
-    return answers;
+    return answers.get(question);
   }
 
   private static Map<Question, NavigableMap<Long, Answer>> load(Capture capture)
