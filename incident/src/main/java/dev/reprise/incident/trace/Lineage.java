@@ -7,6 +7,7 @@ import dev.reprise.replay.Code;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.replay.verify.Narration;
 import java.io.IOException;
@@ -119,7 +120,7 @@ public record Lineage(
                     write.event.epoch(),
                     write.event.id(),
                     NarratedEvent.brief(String.join(", ", write.fields))));
-        lines.add("    on " + write.event.input());
+        lines.add("    on " + MessageTrees.shown(write.event.input()));
       }
       if (!cause.olderState.isEmpty()) {
         lines.add(

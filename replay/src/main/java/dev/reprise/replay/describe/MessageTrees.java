@@ -40,6 +40,12 @@ public final class MessageTrees {
     return message == null ? Trees.of(line) : message;
   }
 
+  /** A line for people to read: a message as an object, and any other as it is. */
+  public static String shown(String line) {
+    JsonNode message = of(line);
+    return message == null ? line : Trees.print(message);
+  }
+
   public static boolean isMessage(String line) {
     return read(line) != null;
   }

@@ -1,6 +1,7 @@
 package dev.reprise.replay.verify;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.reprise.replay.describe.MessageTrees;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +52,14 @@ public record NarratedEvent(
   @Override
   public String toString() {
     var text = new StringBuilder(id + "  epoch " + epoch + (key == null ? "" : ", key " + key));
-    text.append("\n  %-7s %s".formatted(kind + ":", input));
+    text.append("\n  %-7s %s".formatted(kind + ":", MessageTrees.shown(input)));
     if (before != null && after != null) {
       text.append("\n  before: ").append(brief(before));
       text.append("\n  after:  ").append(after.equals(before) ? "the same" : brief(after));
     }
     lookups.forEach(it -> text.append("\n  lookup: ").append(it));
-    outputs.forEach(it -> text.append("\n  to %s: %s".formatted(it.to, it.json)));
+    outputs.forEach(
+        it -> text.append("\n  to %s: %s".formatted(it.to, MessageTrees.shown(it.json))));
     return outputs.isEmpty() ? text + "\n  no output" : text.toString();
   }
 }

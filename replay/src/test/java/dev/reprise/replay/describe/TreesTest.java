@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.api.Message;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.replay.verify.NarratedEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,14 @@ class TreesTest {
   void aRowOfSeveralLinesIsShownAsTextButApprovedFilesKeepItsBase64() {
     String row = message("1,\"é\r\nb\"".getBytes(UTF_8));
 
-    assertThat(Trees.of(row).get("value").textValue()).isEqualTo("1,\"é\r\nb\"");
+    var output = new NarratedEvent.Output("out", row);
+    var event =
+        new NarratedEvent(
+            "id", "in", 1, "line", null, null, row, null, null, List.of(), List.of(output));
+
+    assertThat(event.toString().lines().skip(1))
+        .hasSize(2)
+        .allMatch(it -> it.endsWith("{\"value\":\"1,\\\"é\\r\\nb\\\"\"}"));
     assertThat(Trees.asJson(row)).isEqualTo("{\"value\":{\"base64\":\"MSwiw6kNCmIi\"}}");
   }
 
