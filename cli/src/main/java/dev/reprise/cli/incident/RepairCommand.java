@@ -117,11 +117,10 @@ public final class RepairCommand extends PipelineCommand {
             stop || apply ? () -> stop(store) : null,
             new ProgressNotes());
     String more = kept.stream().map(it -> " --keep-state " + it).collect(joining());
-    boolean applies = apply && repair.folder() != null;
-    Terminal.print(
-        format.json ? format.of(repair) : applies ? repair.trial().toString() : repair.text(more));
-    if (applies) {
-      apply(store);
+    if (apply && repair.folder() != null) {
+      apply(store, repair);
+    } else {
+      Terminal.print(format.json ? format.of(repair) : repair.text(more));
     }
     if (repair.lacksLastValues()) {
       return Verdict.Outcome.CANNOT_VERIFY.exitCode();
@@ -141,12 +140,14 @@ public final class RepairCommand extends PipelineCommand {
     }
   }
 
-  private void apply(Store store) throws CannotVerify, IOException {
+  private void apply(Store store, Repair repair) throws CannotVerify, IOException {
     try (var client = ClusterClient.connect(store)) {
       client.upgradeRepaired(name, folder, Upgrade.of(null, Map.of(), Map.of()), true);
     }
     boolean wasRunning = stoppedAt != null;
     resume(store);
+    // Only now, since a pager may block this, and a closed pipe ends the command.
+    Terminal.print(format.json ? format.of(repair) : repair.trial().toString());
     var count =
         LastValues.count(
             folder, Archive.open(store, name).history().version().submission().outputs());
