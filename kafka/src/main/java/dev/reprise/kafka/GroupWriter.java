@@ -69,6 +69,7 @@ final class GroupWriter implements CursorWriter {
       throws IOException {
     Map<TopicPartition, Topics.Place> places = topics.await(topics.partitions());
     for (int tries = 0; tries < MOST_TRIES; tries++) {
+      boolean joinedEarlier = member != null;
       try {
         if (member == null) {
           if (!mayJoin()) {
@@ -85,6 +86,12 @@ final class GroupWriter implements CursorWriter {
           member.commit(offsets);
         }
         return;
+      } catch (IOException | RetriableException e) {
+        // The coordinator that it knew may have moved or died since.
+        if (!joinedEarlier || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        member = null;
       } catch (ApiException e) {
         if (!GroupMember.hasLapsed(e)) {
           throw e;

@@ -231,8 +231,7 @@ class KafkaIT {
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void aLeaderThatWakesAfterItsSuccessorHasEndedLeavesTheGroupAlone() throws Exception {
     rig.topics("woken", 1);
-    var address =
-        new Address(rig.broker.address() + "/woken-in", Map.of("group", "woken"), "test", "in");
+    var address = rig.address("woken-in", Map.of("group", "woken"), "in");
     CursorWriter.Leadership lost =
         () -> {
           throw new IOException("replaced");
@@ -267,8 +266,7 @@ class KafkaIT {
       }
     }
     rig.topics("back", 1);
-    var address =
-        new Address(rig.broker.address() + "/back-in", Map.of("group", "back"), "test", "in");
+    var address = rig.address("back-in", Map.of("group", "back"), "in");
     for (int stale : new int[] {5, 12}) {
       try (var paused = new KafkaConnector().cursorWriter(address)) {
         paused.committed(Map.of("back-in-0", new Cursor(3, "")), () -> {});
@@ -290,12 +288,8 @@ class KafkaIT {
     rig.topics("pair", 1);
     var connector = new KafkaConnector();
     var group = Map.of("group", "pair");
-    try (var one =
-            connector.cursorWriter(
-                new Address(rig.broker.address() + "/pair-in", group, "test", "a"));
-        var other =
-            connector.cursorWriter(
-                new Address(rig.broker.address() + "/pair-out", group, "test", "b"))) {
+    try (var one = connector.cursorWriter(rig.address("pair-in", group, "a"));
+        var other = connector.cursorWriter(rig.address("pair-out", group, "b"))) {
       for (int offset = 1; offset <= 3; offset++) {
         one.committed(Map.of("pair-in-0", new Cursor(offset, "")), () -> {});
         other.committed(Map.of("pair-out-0", new Cursor(offset, "")), () -> {});
@@ -359,10 +353,9 @@ class KafkaIT {
       }
       writer.sendOffsetsToTransaction(
           Map.of(partition("open-in"), new OffsetAndMetadata(3)), groupCalled("open"));
-      var options = Map.of("start", "group", "group", "open", "request.timeout.ms", "30000");
-      var planning = new FutureTask<>(() -> plan("open-in", options));
+      var planning = new FutureTask<>(() -> planFromGroup("open-in", "open"));
       rig.submit("open", "copy", "?follow=false", "");
-      // Planning gives the transaction only 15 s, and sleeps between its looks.
+      // Planning sleeps once it has seen that the transaction is open.
       Thread planner = Thread.ofPlatform().daemon().start(planning);
       eventually(() -> planner.getState() == Thread.State.TIMED_WAITING || planning.isDone());
       writer.commitTransaction();
@@ -377,9 +370,23 @@ class KafkaIT {
     return new ConsumerGroupMetadata(name);
   }
 
+  /** A plan may give up on an open transaction, but only after it has waited 15 s. */
+  private static Source.Partition planFromGroup(String topic, String group) {
+    while (true) {
+      long start = System.nanoTime();
+      try {
+        return plan(topic, Map.of("start", "group", "group", group));
+      } catch (IOException refusal) {
+        assertThat(refusal).hasMessageContaining("a transaction that is still open");
+        assertThat(Duration.ofNanos(System.nanoTime() - start))
+            .isGreaterThan(Duration.ofSeconds(15));
+      }
+    }
+  }
+
   private static Source.Partition plan(String topic, Map<String, String> options)
       throws IOException {
-    var address = new Address(rig.broker.address() + "/" + topic, options, "test", "in");
+    var address = rig.address(topic, options, "in");
     try (Source source = new KafkaConnector().source(address)) {
       return source.plan().getFirst();
     }
@@ -404,7 +411,7 @@ class KafkaIT {
     rig.topics("settled", 1);
     rig.send("settled", 0, 0, 9);
     var options = Map.of("group", "settled");
-    var address = new Address(rig.broker.address() + "/settled-in", options, "test", "in");
+    var address = rig.address("settled-in", options, "in");
     Rig.settle(address, Map.of("settled-in-0", new Cursor(5, "")));
     assertThat(offsetOf("settled", "settled-in")).isEqualTo(5);
     Rig.settle(address, Map.of("settled-in-0", new Cursor(3, "")));
@@ -429,7 +436,7 @@ class KafkaIT {
       Rig.settle(address, later);
       assertThat(offsetOf("settled", "settled-in")).as("a group with members").isEqualTo(5);
     }
-    Rig.settle(new Address(rig.broker.address() + "/deleted", options, "test", "in"), later);
+    Rig.settle(rig.address("deleted", options, "in"), later);
 
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var brief = Map.of("request.timeout.ms", "200", "default.api.timeout.ms", "200");
@@ -504,7 +511,7 @@ class KafkaIT {
   void atLeastOnceSendsWhateverTheTopicTakes() throws Exception {
     var topic = new NewTopic("large", 1, (short) 1).configs(Map.of("max.message.bytes", "3000000"));
     rig.kafka.create(topic);
-    var address = new Address(rig.broker.address() + "/large", Map.of(), "test", "large");
+    var address = rig.address("large", Map.of(), "large");
     try (Sink sink = new KafkaConnector().sink(address)) {
       Sink.Writer writer = sink.writer();
       writer.accept("id", Message.of(new byte[2_000_000]));
@@ -699,8 +706,7 @@ class KafkaIT {
             "2000",
             "compression.type",
             "zstd");
-    return new KafkaConnector()
-        .sink(new Address(rig.broker.address() + "/" + topic, options, "test", topic));
+    return new KafkaConnector().sink(rig.address(topic, options, topic));
   }
 
   private static boolean publish(String topic, long epoch) throws IOException {
@@ -809,7 +815,7 @@ class KafkaIT {
         new NewTopic("keyless", Optional.of(1), Optional.empty())
             .configs(Map.of("cleanup.policy", "compact"));
     rig.kafka.create(topic);
-    var address = new Address(rig.broker.address() + "/keyless", Map.of(), "test", "keyless");
+    var address = rig.address("keyless", Map.of(), "keyless");
     var output = new Sink.Output("test", 1, Instant.now(), List.of(new Part(1, -1, null)));
     // The topic may not have a leader yet.
     eventually(() -> {
@@ -827,7 +833,7 @@ class KafkaIT {
     rig.kafka.create("trickle", 4);
     rig.kafka.limit("trickling", "producer_byte_rate", 10_000);
     var options = Map.of("client.id", "trickling", "transaction.timeout.ms", "40000");
-    var address = new Address(rig.broker.address() + "/trickle", options, "test", "trickle");
+    var address = rig.address("trickle", options, "trickle");
     List<Sink.Part> parts =
         IntStream.range(1, 26).<Sink.Part>mapToObj(n -> new Part(n, -1, null)).toList();
     try (Sink sink = new KafkaConnector().sink(address)) {
@@ -843,7 +849,7 @@ class KafkaIT {
     rig.kafka.create("quota", 1);
     rig.kafka.limit("rationed", "consumer_byte_rate", 4_000);
     var options = Map.of("client.id", "rationed", "batch.size", "2000");
-    var address = new Address(rig.broker.address() + "/quota", options, "test", "quota");
+    var address = rig.address("quota", options, "quota");
     Sink.Part whole = new Part(1, -1, null);
     Sink.Part failing = new Part(3, 900, () -> Files.size(dir.resolve("absent")));
     try (Sink sink = new KafkaConnector().sink(address)) {
@@ -864,7 +870,7 @@ class KafkaIT {
     rig.kafka.create("narrow", 1);
     rig.kafka.limit("narrowed", "consumer_byte_rate", 4_000);
     var options = Map.of("client.id", "narrowed");
-    var address = new Address(rig.broker.address() + "/narrow", options, "test", "narrow");
+    var address = rig.address("narrow", options, "narrow");
     List<Sink.Part> parts =
         IntStream.range(1, 6).<Sink.Part>mapToObj(n -> new Part(n, -1, null)).toList();
     var output = new Sink.Output("test", 1, Instant.now(), parts);

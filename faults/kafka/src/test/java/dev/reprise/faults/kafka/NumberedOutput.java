@@ -238,7 +238,14 @@ final class NumberedOutput {
 
   ParallelSink open() throws IOException {
     // A sink commits after a tenth of the timeout, which must not come before a test's step.
-    var options = Map.of("batch.size", "16000", "transaction.timeout.ms", "900000");
+    var options =
+        Map.of(
+            "batch.size",
+            "16000",
+            "transaction.timeout.ms",
+            "900000",
+            "request.timeout.ms",
+            "60000");
     return (ParallelSink)
         new KafkaConnector()
             .sink(new Address(brokers.address() + "/" + topic, options, "p", topic));

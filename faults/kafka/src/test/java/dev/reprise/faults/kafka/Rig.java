@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
@@ -72,6 +73,13 @@ final class Rig implements AutoCloseable {
   void topics(String name, int partitions) throws Exception {
     kafka.create(name + "-in", partitions);
     kafka.create(name + "-out", 1);
+  }
+
+  /** For a connector that a test calls itself, with no node to try again after a timeout. */
+  Address address(String topic, Map<String, String> options, String name) {
+    Map<String, String> all = new HashMap<>(options);
+    all.put("request.timeout.ms", "60000");
+    return new Address(broker.address() + "/" + topic, all, "test", name);
   }
 
   void send(String name, int partition, int from, int to) throws Exception {

@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.faults.kafka.NumberedOutput.Moment;
 import dev.reprise.faults.kafka.NumberedOutput.Step;
+import dev.reprise.kafka.KafkaConnector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -435,14 +438,13 @@ class TornIT {
     var aborted = keyed("hung-abort");
     var marked = keyed("hung-marker");
     marked.publish(1);
-    Map<TopicPartition, Integer> homes = new HashMap<>();
+    Map<TopicPartition, Integer> homes = new HashMap<>(groupsOn(2));
     for (int number = 0; number < 3; number++) {
       homes.put(committed.partition(number), number == 1 ? 2 : 1);
       homes.put(aborted.partition(number), number == 1 ? 2 : 1);
     }
     for (int number = 0; number < 2; number++) {
       homes.put(new TopicPartition("__transaction_state", number), 1);
-      homes.put(new TopicPartition("__consumer_offsets", number), 2);
     }
     move(homes);
 
@@ -479,6 +481,28 @@ class TornIT {
     marked.publishInTime(1);
     marked.publishInTime(2);
     marked.assertHolds(2);
+  }
+
+  @Test
+  @ResourceLock(UP)
+  void anInputsGroupIsSettledThoughItsCoordinatorHasMoved() throws Exception {
+    kafka.create("followed", 1);
+    var options = Map.of("group", "follower", "request.timeout.ms", "30000");
+    var address = new Address(brokers.address() + "/followed", options, "test", "in");
+    try (var writer = new KafkaConnector().cursorWriter(address)) {
+      move(groupsOn(1));
+      writer.committed(Map.of("followed-0", new Cursor(3, "")), () -> {});
+      move(groupsOn(2));
+      writer.settle(Map.of("followed-0", new Cursor(5, "")), () -> {});
+    }
+    var offsets =
+        kafka.admin().listConsumerGroupOffsets("follower").partitionsToOffsetAndMetadata();
+    assertThat(offsets.get().values()).singleElement().matches(at -> at.offset() == 5);
+  }
+
+  private static Map<TopicPartition, Integer> groupsOn(int broker) {
+    String topic = "__consumer_offsets";
+    return Map.of(new TopicPartition(topic, 0), broker, new TopicPartition(topic, 1), broker);
   }
 
   private static boolean brokersLeaveTransactionsOpen() throws IOException {
