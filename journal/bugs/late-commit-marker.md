@@ -33,3 +33,5 @@ Reading the code for the opposite fault found two ways to lose records, if a str
   That costs one batch of the quota for each partition, and waits for any earlier open transaction there, as consumers do.
 - **A takeover counted a commit after a hole,** which may have held the abort. It now asks. The lane that has just committed still accepts such a commit, as in 0.4.0: compaction may thin other writers' records
   at any moment, but removes a marker only in a third pass, `delete.retention.ms` after the second.
+
+A count by sequence numbers had the same flaw: a hole before a committed batch may have held a stray abort. It now counts past a hole only if the producer's own missing records fill it. `ProducerTrailTest` holds it to that on 5,000 random logs.

@@ -20,11 +20,13 @@ final class ProducerTrail implements ReadBack.Reader {
   private final long successorId;
   private final boolean counting;
   private final int firstSequence;
+  private int nextSequence;
   private long position;
   private long open;
   private long committed;
   private boolean gap;
   private boolean aborted;
+  private boolean showsCommit;
   private boolean ended;
 
   /** {@code successorId} is the lane's producer id now, which Kafka changes now and then. */
@@ -33,7 +35,7 @@ final class ProducerTrail implements ReadBack.Reader {
     this.successorId = successorId;
     producerId = intent.producerId();
     producerEpoch = intent.producerEpoch();
-    firstSequence = progress.sequence();
+    firstSequence = nextSequence = progress.sequence();
     position = progress.offset();
     counting = progress.open() == Progress.UNCOUNTED;
     open = counting ? 0 : progress.open();
@@ -53,15 +55,23 @@ final class ProducerTrail implements ReadBack.Reader {
 
   @Override
   public void take(RecordBatch batch) {
-    gap |= batch.baseOffset() > position;
+    boolean counted =
+        counting
+            && !batch.isControlBatch()
+            && batch.producerId() == producerId
+            && batch.producerEpoch() == producerEpoch;
+    // A hole that the producer's own missing records fill has no room for a marker.
+    int ownMissing = counted ? (batch.baseSequence() - nextSequence) & Integer.MAX_VALUE : 0;
+    gap |= batch.baseOffset() > position + ownMissing;
     position = batch.nextOffset();
     if (batch.producerId() != producerId) {
       // A fence under a new producer id ends nothing that the old one is known to have open.
       ended |= batch.producerId() == successorId && (open == 0 || gap);
     } else if (batch.isControlBatch()) {
       end(batch);
-    } else if (counting && batch.producerEpoch() == producerEpoch) {
-      open = ((batch.lastSequence() + 1 - firstSequence) & Integer.MAX_VALUE) - committed;
+    } else if (counted) {
+      nextSequence = batch.lastSequence() + 1;
+      open = ((nextSequence - firstSequence) & Integer.MAX_VALUE) - committed;
     }
   }
 
@@ -72,10 +82,10 @@ final class ProducerTrail implements ReadBack.Reader {
       gap = true; // Compaction has emptied it, so nothing says which way it went.
     } else if (ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT) {
       aborted |= open > 0;
-    } else if (aborted || (gap && fence)) {
-      gap |= open > 0; // No count describes committed records that may follow aborted ones.
     } else {
-      committed += open;
+      gap |= aborted && open > 0; // No count describes committed records that follow aborted ones.
+      committed += gap ? 0 : open;
+      showsCommit = !(gap && fence);
     }
     open = 0;
     ended = !counting || fence;
@@ -88,12 +98,12 @@ final class ProducerTrail implements ReadBack.Reader {
 
   /** Whether the first marker that is left after the records is a commit. */
   boolean showsCommit() {
-    return committed > 0;
+    return showsCommit;
   }
 
   /** How many records are known to be committed. */
   long committed() {
-    return gap && !counting ? 0 : committed;
+    return committed;
   }
 
   /** Whether more may have been committed than the log now shows. */

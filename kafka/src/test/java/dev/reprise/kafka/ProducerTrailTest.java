@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
@@ -125,12 +126,14 @@ class ProducerTrailTest {
       }
       boolean deleted = random.nextBoolean() && log.removeIf(_ -> random.nextInt(4) == 0);
       log.add(fence(offset));
-      boolean prefix = visible.isEmpty() || visible.getLast() == visible.size() - 1;
+      long prefix = IntStream.range(0, sent).takeWhile(visible::contains).count();
 
       ProducerTrail trail = follow(Progress.beginning(0, 0), OWN, log);
       assertThat(trail.ended()).as("seed %d", seed).isTrue();
-      assertThat(trail.unsure()).as("seed %d", seed).isEqualTo(deleted || !prefix);
-      if (!trail.unsure()) {
+      assertThat(trail.committed()).as("seed %d", seed).isLessThanOrEqualTo(10 * prefix);
+      if (trail.unsure()) {
+        assertThat(deleted || prefix < visible.size()).as("seed %d", seed).isTrue();
+      } else {
         assertThat(trail.committed()).as("seed %d", seed).isEqualTo(10L * visible.size());
       }
     }
