@@ -9,3 +9,11 @@
 - **Cost.** Records between operators are copied once more, and a question takes four bytes for as long as the run lasts. Neither was measured.
 - **What is left.** `try-rereads-logs-for-each-lookup.sh` was run twice on the fix. Alone, the small heap took 16 s. With a build and two other scripts on its three cores, it missed its 120 s, at 3.7 of 4 million events.
   An epoch's answers are still loaded whole, and again if they were dropped and a question is among them.
+
+## The small heap was still slow before 0.5.0
+
+- **How it showed.** On busy cores, `try-rereads-logs-for-each-lookup.sh` took 25 s with 2 GB, and had no verdict after 156 s with 320 MB. The load was not the cause: with 320 MB, the collector's log had 60 full collections in 70 s, and the last ones each left 183 MB.
+- **Cause.** The first borrowed answer searches every later epoch, and each epoch's answers were then held softly. The JVM clears those only after many full collections.
+- **Fix.** An epoch's answers are kept only if they have the question, or are being read a second time. Otherwise only their hashes stay.
+- **Result.** The script was run once more, on three shared cores. The large heap took 11 s, and the small one 13 s. No unit test holds this.
+- **What is left.** A fix that borrows from every epoch still fills the heap with soft references. A packed table for each epoch, spilled to a file, would bound that.
