@@ -87,12 +87,16 @@ class PackedRunsTest {
         Thread.sleep(5);
       }
 
-      for (int task = 0; task < runs.size(); task++) {
-        try (KeyedState state = StateRig.open(other, List.of(runs.get(task)))) {
-          assertThat(StateRig.get(state, KEY)).isEqualTo(cell(task));
+      // They close last. That closes their files, and a read in the background turns to the store.
+      var successors = runs.stream().map(run -> StateRig.open(other, List.of(run))).toList();
+      try {
+        for (int task = 0; task < runs.size(); task++) {
+          assertThat(StateRig.get(successors.get(task), KEY)).isEqualTo(cell(task));
         }
+        assertThat(reads).hasValue(1);
+      } finally {
+        successors.forEach(KeyedState::close);
       }
-      assertThat(reads).hasValue(1);
     }
   }
 }

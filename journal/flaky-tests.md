@@ -1,0 +1,29 @@
+# Finding tests that fail by chance
+
+## The problem
+
+Three runs of CI in a row failed, each on another test that had passed many times. Running a suite again seldom shows such a test, since the same machine repeats the same timing.
+
+## What was tried
+
+The figures are from a loaded machine, on the tests of `cluster`, `runtime`, `history`, `protocol`, `capture` and `state`.
+
+| Method | What it found |
+|---|---|
+| Reading each assertion beside the code that must make it true | Most of the races. One test needed 1,500 records from eight epochs that hold about 1,600. Others took an epoch to have records, or copied a store while it was swept. |
+| A Java agent that makes one thread sleep for up to 8 s, at a random method or line | One deadlock, which reading had missed. After a checkpoint has taken over a second, logs wait for the commit. The rig `Recording` waited for the logs before it committed. |
+| Stopping the whole JVM for up to 4 s at a time | One race in `PackedRunsTest`: closing a task sends its background read to the store, whose reads the test counted. Repeated in one warm JVM, it failed 3 times in 44, and 0 in 56 once mended. |
+| Comparing the simulation's fingerprints between two JVMs that see 3 and 32 cores | Nothing: all 5,452 runs had the same events. |
+
+The agent counted the calls at each place, and slept only on the first few and then on powers of two, so that rare code got as many stalls as hot code.
+It forgot the counts every 4 s. That was a mistake for code that runs on each record: it then hardly moved, and four runs failed only by their time limits.
+
+## What was chosen
+
+- A closing node gave its farewell and its footprints one second each, and tests then read them. Tests now close nodes with longer `StopLimits`.
+- A test's time limit only catches a hang, so nearly all have the default of ten minutes.
+- Nodes in tests still give each other up after 4.5 s. A switch for that would have touched about ten places in the control plane. Nodes in one JVM pause together, which they allow for, and only two tests count attempts.
+
+## Left to try
+
+`QuietSpellTest` must act within a real grace of 5 s, and `CopiedStoreTest` needs a pulse within 3 s. Both would need a clock that the test moves.
