@@ -7,6 +7,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.batch.Rows;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
@@ -58,6 +59,8 @@ final class KeyedRun extends TaskRun {
 
   private final TaskStart from;
   private final Scratch scratch;
+  private final ByteWriter dueKey = new ByteWriter();
+  private final LastVisit lastVisit = new LastVisit();
 
   /** The watermark of the run's own snapshots, if it starts from those. */
   private final @Nullable Long restored;
@@ -237,8 +240,8 @@ final class KeyedRun extends TaskRun {
     wasEmitted = Math.max(wasEmitted, step.result().watermark());
     if (!(next instanceof Step it) || it.kind() == Event.Kind.TIMER || hasProductionsDueTimers()) {
       if (rose) {
-        fire(wasEmitted); // Production had no timer left behind a watermark that it had just
-        // emitted.
+        // Production had no timer left behind a watermark that it had just emitted.
+        fire(wasEmitted);
       }
       tell();
     } else {
@@ -247,13 +250,13 @@ final class KeyedRun extends TaskRun {
   }
 
   /**
-   * Whether timers are due that were due in production too. Those that were set for a time already
-   * past don't show in the watermark that it emitted.
+   * Whether timers are due that were due in production too. They have their places later in the
+   * log, and the rest wait behind them. Those that were set for a time already past don't show in
+   * the watermark that production emitted.
    */
   private boolean hasProductionsDueTimers() {
-    return !changed
-        && task().timersDue()
-        && task().recordedWatermark() == scheduler().recordedWatermark();
+    long both = Math.min(task().watermark(), EndOfInput.plain(scheduler().recordedWatermark()));
+    return !changed && task().timersDue() && state().firstDue(both, dueKey) != KeyedState.NO_WAKE;
   }
 
   private void begin(Step step, boolean isProductions) throws IOException {
@@ -367,7 +370,12 @@ final class KeyedRun extends TaskRun {
     while (own.hasMore()) {
       switch (own.next(hurried)) {
         case null -> fire(Long.MAX_VALUE);
-        case LogEntry.DueKeys overdue -> visitUnrecorded(overdue, departures().clock);
+        case LogEntry.DueKeys overdue -> {
+          LogEntry.DueKeys rest = lastVisit.unvisited(overdue);
+          if (rest != null) {
+            visitUnrecorded(rest, departures().clock);
+          }
+        }
         case LogEntry.Cause piece -> feed(piece);
       }
     }
@@ -474,6 +482,7 @@ final class KeyedRun extends TaskRun {
   }
 
   private Step handled(Step played) {
+    lastVisit.note(played, task().recordedWatermark());
     if (driver != null) {
       driver.afterCause();
     } else if (clockTimers != null) {
@@ -508,7 +517,9 @@ final class KeyedRun extends TaskRun {
 
   /** Fires the timers that are due, but for those that production too left for a later step. */
   private void settle() throws IOException {
-    fire(productionIsBehind() ? wasEmitted : Long.MAX_VALUE);
+    if (!hasProductionsDueTimers()) {
+      fire(productionIsBehind() ? wasEmitted : Long.MAX_VALUE);
+    }
     tell();
   }
 
@@ -557,8 +568,9 @@ final class KeyedRun extends TaskRun {
 
   @Override
   void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException {
+    changed |= differsFrom(trailer);
     // Otherwise production had the same timers, and the barrier cut in on any that are still due.
-    if (changed || differsFrom(trailer) || (driver != null && !scheduler().standsAsRecorded())) {
+    if (changed || (driver != null && !scheduler().standsAsRecorded())) {
       settle();
     }
     moveOn();
