@@ -348,6 +348,8 @@ class StateFaultsTest {
       List<Cell> batch = IntStream.range(0, 200).mapToObj(i -> cell(i * 199)).toList();
       StateRig.prefetch(state, batch.stream().map(Cell::key).toList());
       assertThat(mostAtOnce.get()).isGreaterThan(16);
+      engine.preloads.close(); // Waits for the indexes that are being read ahead.
+
       bytesRead.set(0);
       batch.forEach(cell -> assertEquals(cell, StateRig.get(state, cell.key())));
       assertThat(bytesRead.get()).isZero();
