@@ -57,7 +57,6 @@ Rows are held only after the server has refused a batch. The batch is then read 
 ## Left to try
 
 - Check limits in the generated JSON writer, which has each value at hand, in place of scanning its text.
-- Give `real` columns a limit. It needs a measure of its own, since zero and infinity fit, and numbers that are too small don't.
 - Read a staged line's fields straight into a row, with no Avro between. That step had 208 of 870 samples.
 - `COPY` in binary, which would spare the server's parsing. It needs an exact encoder for each column's type.
 - All rows pass through the leader and one connection. Nodes could each fill a staging table in `prepare`, for the leader to merge.

@@ -21,6 +21,10 @@ public record ColumnLimit(
     NOT_NULL,
     /** A number is within the bounds, or is not a number. */
     NUMBER,
+    /** A number neither overflows nor becomes zero when it is rounded to a {@code float}. */
+    FLOAT,
+    /** The same for a {@code double}. */
+    DOUBLE,
     /** The seconds since 1970 of a date or a timestamp, in UTC, are within the bounds. */
     SECONDS,
     /** A string's code points are within the bounds, and none is NUL or half a surrogate pair. */
@@ -56,6 +60,14 @@ public record ColumnLimit(
   public static ColumnLimit bits(List<String> path, int bits, String type) {
     BigDecimal below = BigDecimal.TWO.pow(bits - 1).subtract(new BigDecimal("0.5"));
     return new ColumnLimit(path, Measure.NUMBER, below.add(BigDecimal.ONE).negate(), below, type);
+  }
+
+  public static ColumnLimit floatRange(List<String> path, String type) {
+    return new ColumnLimit(path, Measure.FLOAT, BigDecimal.ZERO, BigDecimal.ZERO, type);
+  }
+
+  public static ColumnLimit doubleRange(List<String> path, String type) {
+    return new ColumnLimit(path, Measure.DOUBLE, BigDecimal.ZERO, BigDecimal.ZERO, type);
   }
 
   /** Dates or timestamps from the first to the last, both included. */

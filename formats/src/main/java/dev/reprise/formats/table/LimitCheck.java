@@ -169,6 +169,11 @@ public final class LimitCheck {
             case Number number -> Double.isNaN(number.doubleValue());
             case null, default -> true;
           };
+      // A server rounds a number's digits, which can differ from rounding its binary value.
+      case FLOAT ->
+          !(value instanceof Number number)
+              || survives(number, Float.parseFloat(number.toString()));
+      case DOUBLE -> !(value instanceof Number number) || survives(number, number.doubleValue());
       case SECONDS -> {
         Instant time =
             switch (value) {
@@ -180,6 +185,16 @@ public final class LimitCheck {
         yield time == null || isWithin(limit, ColumnLimit.seconds(time));
       }
     };
+  }
+
+  /** Whether rounding has neither overflowed nor underflowed to zero. */
+  private static boolean survives(Number number, double rounded) {
+    if (rounded != 0 && !Double.isInfinite(rounded)) {
+      return true;
+    }
+    return number instanceof BigDecimal exact
+        ? exact.signum() == 0
+        : number.doubleValue() == rounded;
   }
 
   /** SQL cuts off spaces that are beyond a column's length, with no complaint. */

@@ -20,6 +20,9 @@ interface LimitScreen {
 
   long SECONDS_A_YEAR = 31_556_952;
 
+  /** A number of so many digits and no exponent is neither too large nor too small for a float. */
+  int DIGITS_IN_FLOAT_RANGE = 38;
+
   /** Returns where the value at that place ends, or {@link #DOUBT}. The JSON has no spacing. */
   int scan(byte[] json, int at);
 
@@ -100,6 +103,7 @@ interface LimitScreen {
   private static LimitScreen scalar(ColumnLimit limit) {
     return switch (limit.measure()) {
       case NUMBER -> number(limit.below().min(limit.above().negate()));
+      case FLOAT, DOUBLE -> (json, at) -> plainScalar(json, at, DIGITS_IN_FLOAT_RANGE);
       case SECONDS -> time(year(limit.above()) + 2, year(limit.below()) - 2);
       case CHARACTERS -> text(limit.above().signum() < 0 ? limit.below().longValue() - 1 : -1);
       case FOLDER_NAME -> {

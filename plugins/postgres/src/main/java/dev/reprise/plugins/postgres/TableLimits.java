@@ -73,6 +73,12 @@ final class TableLimits {
           yield ColumnLimit.digits(
               path, Integer.parseInt(size.group(1)), Integer.parseInt(size.group(2)));
         }
+        if (held.equals("float4") && (given == TypeName.DOUBLE || given == TypeName.DECIMAL)) {
+          yield ColumnLimit.floatRange(path, column.type());
+        }
+        if (held.equals("float8") && given == TypeName.DECIMAL) {
+          yield ColumnLimit.doubleRange(path, column.type());
+        }
         int bits = held.matches("int[248]") ? Byte.SIZE * (held.charAt(3) - '0') : 0;
         boolean holdsAll =
             (given == TypeName.INT && bits >= Integer.SIZE)

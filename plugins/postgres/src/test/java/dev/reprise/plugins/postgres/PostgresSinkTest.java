@@ -249,6 +249,9 @@ class PostgresSinkTest {
           whole   | smallint NOT NULL | 32767; 32768; -32768; -32769; null
           exact   | numeric(4,2)      | 99.994; 99.995; -99.995; 1E+2; 1E-9; null
           real    | numeric(4,2)      | 99.99; 100.0; 1e300; "NaN"; "Infinity"
+          real    | real              | 1.5; 0.0; -0.0; 1e-60; -1e60; 7.1e-46; 7e-46; 3.4028235e38; 3.4028236e38; "NaN"; "-Infinity"; null
+          exact   | real              | 0; 1.5; 1E-60; 1E+38; "999999999999999999999999999999999999999"
+          exact   | double precision  | 0; 1E+60; "1E+309"; "1E-330"
           text    | varchar(2)        | "é😀"; "abc"; "ab  "; "\\u0000"; "\\ud800"; "\\u0001"
           instant | timestamptz       | "0001-01-01T00:00:00Z"; "0000-12-31T23:59:59Z"; "+294276-12-31T23:59:59Z"; "+294277-01-01T00:00:00Z"
           day     | date              | "0001-01-01"; "0000-12-31"; "9999-12-31"; "+10000-01-01"
