@@ -10,6 +10,7 @@ import dev.reprise.cli.tolls.Tolls;
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Json;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
@@ -54,6 +55,7 @@ class RepairIT {
         "--out",
         "bills=out");
     cross(false, 20);
+    CodeFile submitted = history().version().submission().file();
     long first = history().lastEpoch() + 1;
     cross(true, 5);
     shell.ok("rescale", "tolls", "--parallelism", 3);
@@ -114,6 +116,7 @@ class RepairIT {
     shell.ok(
         "repair", "tolls", "--set", "lorry=5", "--from-epoch", first, "--stop", "-o", "mended");
     shell.ok("upgrade", "tolls", "--repair", "mended");
+    assertThat(history().version().submission().file()).isNotNull().isEqualTo(submitted);
     long restored = history().lastEpoch();
     shell.ok("upgrade", "tolls", "--repair", "mended");
     assertThat(history().lastEpoch()).as("a repeat does nothing").isEqualTo(restored);

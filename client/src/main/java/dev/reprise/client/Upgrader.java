@@ -15,6 +15,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Pedigree;
@@ -176,8 +177,7 @@ final class Upgrader {
                   redirected(job),
                   forks ? StoreIdentity.fresh() : current.submission().id(),
                   current.submission().family())
-              .withFile(
-                  change.jar() == null && repair == null ? current.submission().file() : job.file())
+              .withFile(fileOf(job))
               .withAncestry(
                   forks
                       ? Ancestry.ofFork(store, history, change.republish())
@@ -351,6 +351,14 @@ final class Upgrader {
         Objects.requireNonNullElse(change.retention(), was.retention()),
         Objects.requireNonNullElse(change.freshness(), freshnessOf(was)),
         change.script());
+  }
+
+  private @Nullable CodeFile fileOf(Job job) throws IOException {
+    if (repair != null) {
+      CodeFile given = repair.state().file();
+      return given != null ? given : job.file();
+    }
+    return change.jar() == null ? current.submission().file() : job.file();
   }
 
   private static Duration freshnessOf(Submission submission) {

@@ -38,7 +38,8 @@ class RepairFolderTest {
   @Test
   void aRepairOfAnotherHistoryWithTheSameNumbersIsRefused() {
     var state =
-        new RepairedState("id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true);
+        new RepairedState(
+            "id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true, null);
     var repair = new RepairFolder(Path.of("mended"), new MemoryStore(), state);
 
     assertThat(repair.start(committedAt(100)).epoch()).isEqualTo(2);
@@ -50,7 +51,8 @@ class RepairFolderTest {
   @Test
   void aDamagedFolderIsRefusedWithAReasonOrIsApplied() {
     var state =
-        new RepairedState("id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true);
+        new RepairedState(
+            "id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true, null);
     History history = committedAt(100);
     Fuzz.run(
         500,

@@ -213,7 +213,8 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
                               .map(it -> it.in(saved.getOrDefault(it.object(), it.object())))
                               .toList()))
                   .toList(),
-              true)
+              true,
+              subject.jar() == null ? submission.file() : subject.file())
           .write(folder);
     }
   }

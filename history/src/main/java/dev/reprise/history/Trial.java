@@ -8,6 +8,7 @@ import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.CodeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,8 +37,13 @@ public record Trial(
    *
    * @param jar null for the one that each epoch ran
    * @param answers has the parameters that replace each epoch's own
+   * @param file the jar or script that the user gave, which a repair hands on to its upgrade
    */
-  public record Subject(@Nullable Path jar, Answers answers) {
+  public record Subject(@Nullable Path jar, Answers answers, @Nullable CodeFile file) {
+    public Subject(@Nullable Path jar, Answers answers) {
+      this(jar, answers, null);
+    }
+
     public static Subject of(@Nullable Path jar) {
       return new Subject(jar, new Answers());
     }

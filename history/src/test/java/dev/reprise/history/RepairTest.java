@@ -14,6 +14,7 @@ import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.Fixes;
 import dev.reprise.replay.sample.Reworks;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.RepairedState;
@@ -90,6 +91,28 @@ class RepairTest {
 
       assertThat(repair.ended()).isTrue();
       assertThat(Path.of(repair.folder()).resolve(RepairedState.CORRECTIONS)).isNotEmptyFile();
+    }
+  }
+
+  @Test
+  void theFolderNamesTheScriptThatTheFixCameFrom() throws Exception {
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
+      run.feed(List.of(new Payment(1, "a", "b", 1, Fixes.FEE))).commit();
+      run.stop().append(new Entry.Stopped());
+      var script = new CodeFile("fixed.sql", "digest");
+      Path jar = Recording.jar(Files.createTempDirectory(dir, "code"), Fixes.Waived.class);
+      Path folder = Files.createTempDirectory(dir, "repair");
+
+      Repair.run(
+          run.store,
+          Recording.NAME,
+          new Trial.Subject(jar, new Answers(), script),
+          EpochRange.fromEpoch(1),
+          folder,
+          null,
+          Progress.NONE);
+
+      assertThat(RepairedState.read(new DirectoryStore(folder)).file()).isEqualTo(script);
     }
   }
 

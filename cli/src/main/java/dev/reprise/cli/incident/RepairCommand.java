@@ -111,7 +111,7 @@ public final class RepairCommand extends PipelineCommand {
         Repair.run(
             store,
             name,
-            options.subject(),
+            options.subjectWithFile(),
             range,
             EmptyFolder.create(folder),
             stop || apply ? () -> stop(store) : null,

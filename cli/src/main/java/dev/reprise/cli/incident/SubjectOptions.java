@@ -2,7 +2,9 @@ package dev.reprise.cli.incident;
 
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
+import dev.reprise.client.CodeFiles;
 import dev.reprise.history.Trial;
+import dev.reprise.store.manifest.CodeFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,13 +33,28 @@ final class SubjectOptions {
   @Option(names = "--from-epoch", paramLabel = "N", description = "The same, by its number.")
   @Nullable Long fromEpoch;
 
-  /** A script is compiled only once, since its jar then takes its place. */
+  private @Nullable PipelineFile compiled;
+
+  /** A script is compiled only once. */
   @Nullable Path jar() throws IOException {
-    code = PipelineFile.jarOf(code);
-    return code;
+    if (compiled == null && code != null) {
+      compiled = PipelineFile.of(code);
+    }
+    return compiled == null ? null : compiled.jar();
   }
 
   Trial.Subject subject() throws IOException {
     return new Trial.Subject(jar(), answers.read());
+  }
+
+  /** The same, with the name and digest of the jar or script that was given. */
+  Trial.Subject subjectWithFile() throws IOException {
+    Path jar = jar();
+    if (compiled == null) {
+      return subject();
+    }
+    CodeFile script = compiled.script();
+    return new Trial.Subject(
+        jar, answers.read(), script != null ? script : CodeFiles.ofJar(compiled.jar()));
   }
 }

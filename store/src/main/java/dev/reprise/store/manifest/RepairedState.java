@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters those that replaced the pipeline's own
  * @param plan the one that took the snapshots
  * @param tried whether the repair made the trials by which an upgrade checks what the state means
+ * @param file the jar or script that the code came from; null up to release 0.4.0
  */
 public record RepairedState(
     String id,
@@ -40,7 +41,8 @@ public record RepairedState(
     Map<String, String> parameters,
     Plan plan,
     List<TaskSnapshot> snapshots,
-    boolean tried) {
+    boolean tried,
+    @Nullable CodeFile file) {
   public static final String CORRECTIONS = "corrections.jsonl";
   public static final String CODE = "code.jar";
   public static final String RUNS = "state/";
