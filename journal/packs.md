@@ -1,6 +1,6 @@
 # Objects that follow nodes
 
-Times here come from a machine with two to four times more work than cores, and each is one run. No paired runs on a quiet machine were made. Counts of requests hold anyway.
+Times here come from a machine with two to four times more work than cores, and each is one run. [One section](#on-a-quiet-machine) has paired runs that were made later. Counts of requests hold anyway.
 
 ## The problem
 
@@ -55,6 +55,16 @@ So the shortest epoch now grows by the last one's queueing, up to half the targe
 | Now, 30 s | 21 | 19 | 17 | 12 | 121 | 190 |
 
 In the new runs half of the publications were a pipeline's first, which costs more, and the 30 s run had a third more of them than 0.4.0's. The folder's protocol is unchanged, and is now the largest item.
+
+## On a quiet machine
+
+`freshness.py burst=15e6` ran on `3da67a49` and `3f26ae86` in turn, three times. Other changes lie between them too.
+
+| | Before | After |
+|---|---|---|
+| p99 for 1 s on S3 | 0.81, 0.80, 0.78 | 0.84, 0.83, 0.83 |
+| Its requests a second, where the target is 92 | 345 to 347 | 98 to 101 |
+| p99 for 300 ms on the fast store | 0.27 to 0.29 | 0.25, 0.25, 0.24 |
 
 ## Misses
 
