@@ -135,6 +135,7 @@ class TimerBacklogTest {
     Files.writeString(file, AFTER_BARRIER + "\n", APPEND);
     leave(signs, "injected");
     await(signs, "read " + AFTER_BARRIER);
+    await(signs, "handling " + setter);
     Thread.sleep(PAST_PATIENCE);
     leave(signs, "go");
     run.commitInjected();
