@@ -15,7 +15,7 @@ YARDSTICK_JAVA_OPTS='-Xms36g -Xmx36g -Xmn11g' bench/suite/run --only join --roun
 
 **The rise from 1.5 times Flink to 2.0 is not shown to be a gain.** The inputs are 1.4 to 2.9 times as long, so [compiling](whole-process-cpu.md) counts for less, and the old commit was not run on them.
 
-- We aimed for runs of a little over a minute, and guessed low. Eleven of the 18 in the manual's table lasted 52 to 59 s.
+- We aimed for runs of a little over a minute, and guessed low. Ten of the 18 in the manual's table lasted 52 to 59 s.
 - Six inputs and three of Flink's heaps left 0 to 9 GB of the machine's memory free. Flink's join failed in all three rounds, and the script had cut off the reason. It ran with a larger heap on an emptier machine, so it probably lacked one or the other.
   Its two sources are not aligned, which may swell its state. Reprise's join took 3,366, 3,417 and 4,228 ns in the rounds that failed.
 - **A pipeline's first run in a round was usually its slowest, by 10 to 20%.** We did not find out why. Other inputs were still being made then, and its memory was new. Flink's run was nearly always a first one.
@@ -27,6 +27,9 @@ YARDSTICK_JAVA_OPTS='-Xms36g -Xmx36g -Xmn11g' bench/suite/run --only join --roun
 | 1, with the recorded run first | 27% | 16% | 23% | 22% | 25% | 6% |
 | 2, with the other first | -3% | 10% | 0% | -2% | 13% | -15% |
 | 3, with neither first | 18% | 4% | 17% | -1% | 19% | 13% |
+
+So we then ran three pairs of `bench/run --cores 2 --drain --store minio` at once, with `--capture all` and `none`, and swapped their cores in each round. Those agree far better.
+Our time limit cut off both of parcel-eta's pairs in the first round. The runs that ended took 59 to 86 s, which is about 30% longer than above, recorded or not. That was another virtual machine and a later commit, and we did not tell the two apart.
 
 ## Nexmark
 
@@ -44,8 +47,9 @@ bench/yardstick gen --out in --scans 30000000 && bench/fetch --in in
 ```
 
 - **The way from a line to its replay has got slower with the cluster up.** It [took 3.6 to 4.7 s](earlier-figures.md#from-a-line-to-its-replay), and now takes about as long as with the cluster down. The two builds were not run in turn, and we have not looked for the cause.
-- **The idle bill fell by only a tenth or less,** from $7.70. `many.py` measures from 45 s after the submissions, when many publications are probably still [a pipeline's first](packs.md). The old figure was taken in the same way.
+- **The idle bill fell by only 6 to 11%,** from $7.70. `many.py` measures from 45 s after the submissions, when many publications are probably still [a pipeline's first](packs.md). The old figure was taken in the same way.
   After its kill, the median new attempt began in 2.4 to 3.1 s, and the last in 18 to 44 s. The script does not tell a restart from a move for balance.
+- The slow node's figure is the last of three peaks, over seven eighths of that of `mode=even`. The first peaks were 67, 53 and 52% of that, and the second 80, 101 and 82%.
 - The peaks of `disturb.py` were 3.4 to 3.5M events a second in the first round, when the cores waited 425 s for their host. They were 4.2 to 4.9M in the others.
 
 ## Not measured
