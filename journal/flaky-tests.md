@@ -18,6 +18,10 @@ The figures are from a loaded machine, on the tests of `cluster`, `runtime`, `hi
 The agent counted the calls at each place, and slept only on the first few and then on powers of two, so that rare code got as many stalls as hot code.
 It forgot the counts every 4 s. That was a mistake for code that runs on each record: it then hardly moved, and four runs failed only by their time limits.
 
+Some tests fail only if they are quick. Linux dates files by a clock that moved every 4 ms here, and ext4 gives a new file the inode of one just deleted, so both can have one `FileId`.
+Rounding times of birth to a second or more in `FolderLister` made that certain, and failed four tests of `connect`. Two in `ReadSinceTest` have only two commits in memory between the files, and now wait for the clock.
+The others, in `FollowedFolderTest` and `LedgerTest`, handle 400,000 lines or hundreds of files in between, and were left.
+
 ## What was chosen
 
 - A closing node gave its farewell and its footprints one second each, and tests then read them. Tests now close nodes with longer `StopLimits`.

@@ -82,7 +82,7 @@ class ReadSinceTest {
   void anotherSpellingOfTheFolderOwesItsFilesToo(@TempDir Path links) throws IOException {
     Path file = Files.write(in.resolve("a"), List.of("1"));
     commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     commit();
     for (Path same : List.of(in.resolve("."), Files.createSymbolicLink(links.resolve("in"), in))) {
       inputs = Map.of("in", same + "/?follow=true");
@@ -104,7 +104,7 @@ class ReadSinceTest {
     commit();
     List<TaskSnapshot> third = run.snapshots;
     for (int n = 1; n <= since; n++) {
-      Files.delete(file);
+      FileClock.deleteOnceOlder(file);
       commit();
       Files.setLastModifiedTime(Files.write(file, List.of("1")), FileTime.fromMillis(n));
       commit();
@@ -193,7 +193,7 @@ class ReadSinceTest {
     Path file = Files.write(in.resolve("a"), List.of("1"));
     commit();
     List<TaskSnapshot> third = run.snapshots;
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     commit();
     Files.write(file, List.of("2", "3"));
     commit();
@@ -225,7 +225,7 @@ class ReadSinceTest {
   private void comeAndGo(String name) throws IOException {
     Path file = Files.write(in.resolve(name), List.of("1"));
     commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     commit();
   }
 
@@ -241,7 +241,7 @@ class ReadSinceTest {
   void aFileThatWaitsIsOwed(boolean deleted) throws IOException {
     Path file = Files.write(in.resolve("a"), List.of("1", "2", "3"));
     commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     commit();
     List<TaskSnapshot> fourth = run.snapshots;
     Files.write(file, List.of("1", "2"));
@@ -252,7 +252,7 @@ class ReadSinceTest {
         .isEqualTo(fourth);
     run.snapshots = ReadSince.addTo(fourth, history.version(), inputs, 4, run.store, history);
     if (deleted) {
-      Files.delete(file);
+      FileClock.deleteOnceOlder(file);
       assertThatThrownBy(() -> run.start(2).commit()).hasMessageContaining("lost=a ");
       run.url += "&lost=a";
     }
@@ -293,7 +293,7 @@ class ReadSinceTest {
   void recordsThatNoFileAccountsForAreNotSteppedOver() throws IOException {
     Path file = Files.write(in.resolve("a"), List.of("1"));
     run.readAll();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     // Release 0.2.0 remembered no deleted file.
     TaskSnapshot old = run.commit().snapshots.getFirst().withFiles(List.of(), List.of());
     append(new Entry.EpochCommitted(1, 2, 0, List.of(old)));
