@@ -59,7 +59,7 @@ The earlier check holds none of these, apart from exact output through a drain o
 A fifth of the records have one key, and the other keys fall off by a power. Each node has its own network. Nodes are killed, paused, cut off one way or both, and given empty disks. PostgreSQL is crashed, or its answers are dropped.
 Most faults strike the leader just after a commit. A long pause or a full cut lasts until others have published in the node's place, so a stale leader wakes each time.
 
-**The new check can fail.** After each scene, it takes one row out of each output's record, and then doubles one, and judges again. It noticed all 112 of these.
+**The new check can fail.** After each scene, it takes one row out of each output's record, and then doubles one, and judges again. It noticed all 168 of these.
 
 ## Results
 
@@ -73,27 +73,35 @@ Each scenario had a directory as its store with one seed, and S3 with the other.
 | 6214 | `d44e32c38` | All but `operators-history` | 120 | 2,720,809 | Held |
 | 6214 | `fa181dae1` | `operators-history`, after the fix | 4 | 132,732 | Held |
 | 4807 | `fa181dae1` | `operators-history`, after the fix | 6 | 169,296 | Held |
+| 6214 | `fa181dae1` | `operators-kafka` | 10 | 138,201 | Held |
 
 ### The new check
 
-Seeds 11 to 13 ran on `3f26ae868`, seed 51 on `5ec0e0c11`. Faults include planned moves. Records are those written to input files, and leave out the database's changes. The long waits of `scaling` follow the overload that it is given.
+Seeds 11 to 13 ran on `3f26ae868`, seed 51 on `5ec0e0c11`, and seed 52 on `fa181dae1`. Faults include planned moves. Records are those written to input files, and leave out the database's changes. The long waits of `scaling` follow the overload that it is given.
 
 | Scene | Store | Seed | Faults | Records | Rows read back | Longest wait, s | Result |
 |---|---|---|---|---|---|---|---|
 | heirs | S3 | 12 | 12 | 231,299 | 235,739 | 15 | Its audit was cut short |
 | heirs | Directory | 51 | 12 | 18,038 | 19,665 | 10 | Held |
+| heirs | S3 | 52 | 12 | 18,329 | 19,989 | 10 | Held |
 | lake | Directory | 12 | 8 | 57,408 | 271,865 | 17 | Held |
 | lake | S3 | 51 | 8 | 66,474 | 312,866 | 13 | Held |
+| lake | Directory | 52 | 10 | 63,060 | 301,969 | 10 | Held |
 | postgres | S3 | 12 | 8 | 75,279 | 207,175 | 20 | Held |
 | postgres | Directory | 51 | 10 | 46,377 | 144,224 | 30 | Held |
+| postgres | S3 | 52 | 9 | 41,491 | 133,062 | 21 | Held |
 | scaling | S3 | 13 | 5 | 120,467 | 128,525 | 58 | Held |
 | scaling | S3 | 51 | 5 | 110,879 | 118,306 | 85 | Held |
+| scaling | Directory | 52 | 5 | 101,766 | 108,592 | 38 | Held |
 | short | Directory | 13 | 7 | 112,062 | 113,582 | 10 | Held |
 | short | Directory | 51 | 9 | 69,425 | 70,385 | 11 | Held |
+| short | Directory | 52 | 7 | 83,755 | 84,913 | 8 | Held |
 | short | S3 | 12 | 7 | 106,396 | 107,836 | 8 | Held |
 | short | S3 | 51 | 9 | 102,427 | 103,861 | 14 | Held |
+| short | S3 | 52 | 8 | 88,426 | 89,663 | 7 | Held |
 | sql | Directory | 11 | 5 | 42,335 | 380,153 | 15 | Held |
 | sql | S3 | 51 | 9 | 59,706 | 552,283 | 10 | Held |
+| sql | Directory | 52 | 9 | 49,502 | 452,429 | 14 | Held |
 
 ### Three scenarios that ran out of time
 
@@ -114,4 +122,5 @@ The first run of the scene `heirs` shared those cores. Its output was right, but
 - **The lake:** REST catalogs, new columns, compaction by others, and types other than numbers and text.
 - **Other new promises:** tokens and roles, rolling releases, `apply`, `backup`, `restore`, `after=`, `continues=`, and outputs that go on while another is away.
 - **Older promises that only the project's own tests hold,** such as kept tests, merges of 64 channels, data formats, isolation, power cuts, wrong clocks, earlier releases' stores, and Kafka on several brokers.
+- **An outage of the store under the new features.** The new check can draw one, but these seeds did not.
 - Amazon's S3 and network file systems.
