@@ -29,7 +29,14 @@ YARDSTICK_JAVA_OPTS='-Xms36g -Xmx36g -Xmn11g' bench/suite/run --only join --roun
 | 3, with neither first | 18% | 4% | 17% | -1% | 19% | 13% |
 
 So we then ran three pairs of `bench/run --cores 2 --drain --store minio` at once, with `--capture all` and `none`, and swapped their cores in each round. Those agree far better.
-Our time limit cut off both of parcel-eta's pairs in the first round. The runs that ended took 59 to 86 s, which is about 30% longer than above, recorded or not. That was another virtual machine and a later commit, and we did not tell the two apart.
+Our time limit cut off both of parcel-eta's pairs in the first round. The runs that ended took 59 to 86 s, which is about 30% longer than above, recorded or not. That was another virtual machine and a later commit.
+
+So `3f26ae86` and `974522e3` then took turns on one more machine, with `bench/suite/run --only PIPELINE --scale 0.3 --rounds 1 -- ''`. The commits are alike, so the machines differ. Both took about twice the times of the first machine, in these shorter runs.
+
+| CPU ns an event | `3f26ae86` | `974522e3` |
+|---|---|---|
+| parcel-eta | 4,589, 3,029, 2,972 | 3,100, 3,079, 2,973 |
+| visits | 7,404, 6,378, 6,096 | 6,393, 6,103, 5,797 |
 
 ## Nexmark
 
