@@ -103,6 +103,13 @@ Seeds 11 to 13 ran on `3f26ae868`, seed 51 on `5ec0e0c11`, and seed 52 on `fa181
 | sql | S3 | 51 | 9 | 59,706 | 552,283 | 10 | Held |
 | sql | Directory | 52 | 9 | 49,502 | 452,429 | 14 | Held |
 
+### After the last fixes
+
+We ran the new check once more, with seed 5302 on `6fd4506d9`. Six scenes held, and **`scaling` broke two limits of time.** Its output and captures were right.
+
+Each record had been made to take about 6 ms, which overloaded the two tasks. The leader had chosen to grow to five, but had not switched within the 150 s allowed. A node was then killed, and no output came in the next 90 s, while `status` said that the epoch waited for the overloaded operator.
+The check had its seven cores to itself then, so this is no artefact of starved cores. Our guess, which is untested, is that a barrier waits behind all the slow records that are already queued. It is a known issue, with no case yet.
+
 ### Three scenarios that ran out of time
 
 With seed 4807, `operators`, `cold-operators` and `operators-history` had records wait 159, 207 and 76 s with no fault in force, and were ended at the check's limit of 950 s. Their 13 million lines were right, but two of them never reached their audits.
