@@ -61,7 +61,7 @@ public enum Rule {
   MESSAGE_TEXT(5);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
-  public static final int CURRENT = 5;
+  public static final int CURRENT = 6;
 
   private final int since;
 
