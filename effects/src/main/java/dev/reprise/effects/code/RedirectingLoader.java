@@ -148,7 +148,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   private byte[] rewrite(String name, byte[] bytes) {
     try {
-      byte[] named = InheritedCalls.resolve(bytes, this);
+      byte[] named = InheritedCalls.resolve(OldScripts.mend(name, bytes), this);
       // Confinement judges the calls as they were written, before any is redirected.
       byte[] redirected = Rewriter.rewrite(confined ? Confinement.addTo(named) : named);
       return MethodBodies.mendStackMaps(Initializers.enclose(Polls.addTo(redirected)), this);

@@ -63,7 +63,7 @@ record InList(RexNode sought, List<String> texts) {
     String set =
         source.constant(
             "Set<?>",
-            "new HashSet<>(Arrays.stream(%s.split(%s, -1))%s.toList())"
+            "Set.copyOf(Arrays.stream(%s.split(%s, -1))%s.toList())"
                 .formatted(
                     JavaSource.quote(String.join(SEPARATOR, texts)),
                     JavaSource.quote(SEPARATOR),

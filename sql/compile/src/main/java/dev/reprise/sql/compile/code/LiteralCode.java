@@ -28,9 +28,9 @@ final class LiteralCode {
           case BOOLEAN -> String.valueOf(literal.isAlwaysTrue());
           case CHAR, VARCHAR -> JavaSource.quote(value(literal, String.class));
           case BINARY, VARBINARY ->
-              source.constant(
-                  "byte[]",
-                  "HexFormat.of().parseHex(%s)"
+              source.member(
+                  "bytes",
+                  "private final byte[] # = HexFormat.of().parseHex(%s);"
                       .formatted(
                           JavaSource.quote(
                               HexFormat.of().formatHex(value(literal, byte[].class)))));

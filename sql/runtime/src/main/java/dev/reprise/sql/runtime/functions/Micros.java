@@ -3,6 +3,7 @@ package dev.reprise.sql.runtime.functions;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
+import java.util.List;
 
 /** Timestamps, which are microseconds since 1970 began: in UTC for TIMESTAMP_LTZ, else locally. */
 public final class Micros {
@@ -12,7 +13,7 @@ public final class Micros {
   public static final long HOUR = 60 * MINUTE;
   public static final long DAY = 24 * HOUR;
 
-  private static final long[] TICKS = {1_000_000, 100_000, 10_000, 1000, 100, 10, 1};
+  private static final List<Integer> TICKS = List.of(1_000_000, 100_000, 10_000, 1000, 100, 10, 1);
 
   private Micros() {}
 
@@ -37,6 +38,6 @@ public final class Micros {
 
   /** The microseconds in the last digit of a type with this precision. */
   static long tick(int precision) {
-    return TICKS[Math.min(precision, 6)];
+    return TICKS.get(Math.min(precision, 6));
   }
 }

@@ -1,6 +1,5 @@
 package dev.reprise.sql.runtime.functions;
 
-import dev.reprise.api.Replayable;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -8,11 +7,8 @@ import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled regular expression. As in Flink, one that is not valid gives NULL and no error. */
-@Replayable("what it remembers only saves work")
 public final class Regex {
   private final @Nullable Pattern pattern;
-  private @Nullable String lastText;
-  private @Nullable Matcher lastMatch;
 
   private Regex(@Nullable Pattern pattern) {
     this.pattern = pattern;
@@ -34,17 +30,9 @@ public final class Regex {
         : DeepStack.<@Nullable T>match(valid, () -> use.apply(valid.matcher(text)));
   }
 
-  /**
-   * The first match, or null. Queries often ask for several groups of one text, so it remembers the
-   * last. One task must then own it.
-   */
-  @SuppressWarnings("ReferenceEquality")
+  /** The first match, or null. */
   @Nullable Matcher first(String text) {
-    if (text != lastText) {
-      lastMatch = match(text, it -> it.find() ? it : null);
-      lastText = text;
-    }
-    return lastMatch;
+    return match(text, it -> it.find() ? it : null);
   }
 
   String[] split(String text, int limit) {
