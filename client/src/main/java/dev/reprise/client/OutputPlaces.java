@@ -57,17 +57,23 @@ record OutputPlaces(History history, Set<String> urls) {
    * before it ran an epoch of its own has written nothing.
    */
   static List<OutputPlaces> ofRelatives(Store store, Job job, History origin) throws IOException {
-    List<String> names = new ArrayList<>(Manifest.pipelines(store));
-    names.remove(origin.version().submission().name());
     List<OutputPlaces> found = new ArrayList<>();
-    for (History other : Parallel.map(Thread::startVirtualThread, names, it -> read(store, it))) {
-      if (other.state() != History.State.ABSENT
+    for (History other : everyPipeline(store)) {
+      if (!other.version().submission().name().equals(origin.version().submission().name())
           && (!other.ended() || other.published() > 1 || hasOutput(other))
           && isRelative(other, origin, job)) {
         found.add(of(store, other));
       }
     }
     return found;
+  }
+
+  static List<History> everyPipeline(Store store) throws IOException {
+    return Parallel.map(
+            Thread::startVirtualThread, Manifest.pipelines(store), it -> read(store, it))
+        .stream()
+        .filter(it -> it.state() != History.State.ABSENT)
+        .toList();
   }
 
   private static History read(Store store, String pipeline) throws IOException {

@@ -143,6 +143,7 @@ final class Upgrader {
         || !job.outputs().equals(current.submission().outputs())) {
       checkRestored(job);
     }
+    InputHandover.check(store, history, start, job);
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
     // What an earlier release allowed must not bar the ways out of trouble that keep its code.
@@ -334,7 +335,7 @@ final class Upgrader {
     outputs.addAll(removed);
     Map<String, String> inputs = new TreeMap<>(start.submission().inputs());
     inputs.putAll(was.inputs());
-    inputs.replaceAll((_, url) -> Connectors.inputRules(url).inherited(url, forks));
+    inputs.replaceAll((input, url) -> InputHandover.inherited(was.name(), input, url, forks));
     List<String> captured =
         was.capture().size() == current.plan().operators().size()
             ? Job.EVERY_OPERATOR

@@ -40,6 +40,11 @@ public final class Connectors {
     this.code = code;
   }
 
+  /** For what needs none of the pipeline's own connectors. */
+  public Connectors(String pipeline) {
+    this(pipeline, Connectors.class.getClassLoader());
+  }
+
   /** Whether the URL is a path or another kind of store, which needs no connector. */
   public static boolean isFolder(String url) {
     Url parts = Url.parse(url);
@@ -58,9 +63,14 @@ public final class Connectors {
   /** As {@link Connector#leftBehind}. */
   public Optional<String> leftBehind(String input, String url) {
     Connector found = isFolder(url) ? null : installed(url);
-    return found == null
-        ? Optional.empty()
-        : found.leftBehind(unresolved(input, InputUrl.parse(url).url()));
+    return found == null ? Optional.empty() : found.leftBehind(written(input, url));
+  }
+
+  /** An input as {@link InputRules} are given it, with its secrets unresolved. */
+  public Address written(String input, String url) {
+    return isFolder(url)
+        ? new Address(url, Map.of(), pipeline, input)
+        : unresolved(input, InputUrl.parse(url).url());
   }
 
   private static @Nullable Connector installed(String url) {

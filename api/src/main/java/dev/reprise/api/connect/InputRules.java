@@ -27,6 +27,20 @@ public interface InputRules {
     return url;
   }
 
+  /** The same for a fork, given the input as its parent has it. */
+  default String inheritedByFork(String url, Address parents) {
+    return inherited(url, true);
+  }
+
+  /**
+   * Refuses to read an input again from a place before its last commit, by throwing an {@link
+   * IllegalArgumentException}.
+   */
+  default void checkRewind(Address was, Address is) {}
+
+  /** Refuses in the same way to let a fork read an input beside a pipeline that has not ended. */
+  default void checkSharing(Address others, Address forks) {}
+
   /** Refuses a new URL of the same identity, by throwing an {@link IllegalArgumentException}. */
   default void checkChange(
       String input, String was, String is, List<Source.Partition> planned, Survey survey)

@@ -2,6 +2,7 @@ package dev.reprise.plugins.postgres;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Source;
 import java.util.Optional;
 
@@ -15,6 +16,11 @@ public final class PostgresCdcConnector implements Connector {
   @Override
   public Source source(Address address) {
     return new ChangeSource(address);
+  }
+
+  @Override
+  public InputRules inputRules() {
+    return new SlotRules();
   }
 
   /** It is not dropped, since a fork may yet carry on from it. */

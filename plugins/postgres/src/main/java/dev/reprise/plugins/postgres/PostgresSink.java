@@ -9,10 +9,10 @@ import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -127,25 +127,40 @@ final class PostgresSink implements BatchSink, Sink.Marks {
     use(own -> {
       begin(own.connection());
       own.advance(after, outputs.getLast());
-      var parts = new ArrayDeque<>(outputs.stream().flatMap(it -> it.parts().stream()).toList());
-      while (!parts.isEmpty()) {
-        RowLoader loader = loader(own, parts.getFirst().schema());
-        RowSchema schema = loader.fit.schema();
-        var batches =
-            new RowBatches(
-                own.connection(),
-                loader,
-                (row, reason) -> refuse(own, outputs.getLast().publisher(), row, schema, reason));
-        List<Part> alike = new ArrayList<>();
-        while (!parts.isEmpty() && schema.equals(parts.getFirst().schema())) {
-          alike.add(parts.removeFirst());
+      List<List<Part>> alike = new ArrayList<>();
+      for (Output output : outputs) {
+        boolean begun = false;
+        for (Part part : output.parts()) {
+          if (!alike.isEmpty()
+              && !Objects.equals(part.schema(), alike.getFirst().getFirst().schema())) {
+            load(own, output.publisher(), alike);
+            alike.clear();
+          }
+          if (!begun || alike.isEmpty()) {
+            alike.add(new ArrayList<>());
+          }
+          begun = true;
+          alike.getLast().add(part);
         }
-        batches.load(alike);
-        loader.finish();
+      }
+      if (!alike.isEmpty()) {
+        load(own, outputs.getLast().publisher(), alike);
       }
       commit(own.connection());
       return true;
     });
+  }
+
+  /** The parts have one schema, and are grouped by their epochs. */
+  private void load(OwnTables own, String publisher, List<List<Part>> epochs)
+      throws SQLException, IOException {
+    RowLoader loader = loader(own, epochs.getFirst().getFirst().schema());
+    new RowBatches(
+            own.connection(),
+            loader,
+            (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason))
+        .load(epochs);
+    loader.finish();
   }
 
   private void refuse(

@@ -7,6 +7,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +30,9 @@ final class RowBatches {
    */
   private static final Set<String> CAUSED_BY_ROWS = Set.of("22", "23", "44", "54", "P0");
 
+  /** What another row can cause: a breach of uniqueness or exclusion, or a trigger's objection. */
+  private static final Set<String> CLASHES = Set.of("23505", "23P01", "P0001");
+
   interface Refusal {
     void of(TableRow row, String reason) throws SQLException;
   }
@@ -37,6 +43,12 @@ final class RowBatches {
   private final List<TableRow> held = new ArrayList<>();
   private long heldBytes;
 
+  /** Each key's last deletion in the epoch, until a later row of that key is loaded. */
+  private final Map<@Nullable String, TableRow> deletions = new LinkedHashMap<>();
+
+  /** The ids of the rows that follow each of those deletions. */
+  private final Map<@Nullable String, Set<String>> outlived = new HashMap<>();
+
   RowBatches(Connection connection, RowLoader loader, Refusal refusal) throws SQLException {
     this.connection = connection;
     this.loader = loader;
@@ -46,33 +58,37 @@ final class RowBatches {
   }
 
   /** Rows stream through, and are held in memory only to find one that is refused. */
-  void load(List<Sink.Part> parts) throws SQLException, IOException {
+  void load(List<List<Sink.Part>> epochs) throws SQLException, IOException {
     int usual = connection.getNetworkTimeout();
-    for (int to = 0; to < parts.size(); ) {
+    for (int to = 0; to < epochs.size(); ) {
       int from = to;
       long rows = 0;
-      for (; to < parts.size() && rows < ROWS_A_STATEMENT; to++) {
-        rows += parts.get(to).records();
+      for (; to < epochs.size() && rows < ROWS_A_STATEMENT; to++) {
+        rows += epochs.get(to).stream().mapToLong(Sink.Part::records).sum();
       }
       connection.setNetworkTimeout(
           Runnable::run,
           usual == 0 ? 0 : Math.clamp(usual + rows * MILLIS_A_ROW, 1, Integer.MAX_VALUE));
-      List<Sink.Part> batch = parts.subList(from, to);
-      String reason =
+      List<List<Sink.Part>> batch = epochs.subList(from, to);
+      SQLException refused =
           tryToLoad(receiver -> {
-            for (Sink.Part part : batch) {
-              part.readLastRows(receiver);
+            for (List<Sink.Part> epoch : batch) {
+              for (Sink.Part part : epoch) {
+                part.readLastRows(receiver);
+              }
             }
           });
-      if (reason != null) {
-        sift(batch);
+      if (refused != null) {
+        for (List<Sink.Part> epoch : batch) {
+          sift(epoch);
+        }
       }
     }
     connection.setNetworkTimeout(Runnable::run, usual);
   }
 
   /** Returns why the database refused some row, and then has loaded none. */
-  private @Nullable String tryToLoad(CopyWriter.Rows rows) throws SQLException, IOException {
+  private @Nullable SQLException tryToLoad(CopyWriter.Rows rows) throws SQLException, IOException {
     Sql.run(connection, "SAVEPOINT batch");
     try {
       loader.load(rows);
@@ -83,13 +99,33 @@ final class RowBatches {
         throw e;
       }
       Sql.run(connection, "ROLLBACK TO batch; RELEASE batch");
-      return Sql.reason(e);
+      return e;
     }
   }
 
-  private void sift(List<Sink.Part> parts) throws IOException {
+  private @Nullable SQLException tryToLoad(List<TableRow> rows) throws SQLException, IOException {
+    return tryToLoad(receiver -> {
+      for (TableRow row : rows) {
+        receiver.accept(row);
+      }
+    });
+  }
+
+  /**
+   * Loads one epoch's rows in order, but its deletions last. A deletion that its key outlives is
+   * half of an update, which must neither cost the key its row nor spread to others.
+   */
+  private void sift(List<Sink.Part> parts) throws SQLException, IOException {
     for (Sink.Part part : parts) {
       part.readRows(row -> {
+        if (row.change() == TableRow.Change.DELETE) {
+          deletions.put(row.key(), row);
+          outlived.remove(row.key());
+          return;
+        }
+        if (deletions.containsKey(row.key())) {
+          outlived.computeIfAbsent(row.key(), _ -> new HashSet<>()).add(row.id());
+        }
         held.add(row);
         heldBytes += heapBytes(row.values());
         if (heldBytes >= MOST_HELD_BYTES) {
@@ -98,6 +134,11 @@ final class RowBatches {
       });
     }
     loadHeld();
+    List<TableRow> lasting =
+        deletions.values().stream().filter(it -> !outlived.containsKey(it.key())).toList();
+    deletions.clear();
+    outlived.clear();
+    loadByHalves(lasting);
   }
 
   private static long heapBytes(@Nullable Object value) {
@@ -133,17 +174,49 @@ final class RowBatches {
    * a key's earlier values.
    */
   private void loadByHalves(List<TableRow> rows) throws SQLException, IOException {
-    String reason =
-        tryToLoad(receiver -> {
-          for (TableRow row : rows) {
-            receiver.accept(row);
-          }
-        });
-    if (reason != null && rows.size() == 1) {
-      refusal.of(rows.getFirst(), reason);
-    } else if (reason != null && !rows.isEmpty()) {
+    SQLException refused = tryToLoad(rows);
+    if (refused != null && rows.size() > 1) {
       loadByHalves(rows.subList(0, rows.size() / 2));
       loadByHalves(rows.subList(rows.size() / 2, rows.size()));
+      return;
     }
+    for (TableRow row : rows) {
+      if (refused != null && !(CLASHES.contains(refused.getSQLState()) && makeWayAndLoad(row))) {
+        refusal.of(row, Sql.reason(refused));
+      } else if (outlived.getOrDefault(row.key(), Set.of()).contains(row.id())) {
+        outlived.remove(row.key());
+        deletions.remove(row.key());
+      }
+    }
+  }
+
+  /** Runs just those of the waiting deletions that the row needs. Returns false if none helps. */
+  private boolean makeWayAndLoad(TableRow row) throws SQLException, IOException {
+    List<TableRow> waiting = List.copyOf(deletions.values());
+    if (waiting.isEmpty() || !wouldLoadAfter(waiting, row)) {
+      return false;
+    }
+    for (int enough = waiting.size(); enough > 0; enough--) {
+      for (int tooFew = 0; enough - tooFew > 1; ) {
+        int middle = (tooFew + enough) >>> 1;
+        if (wouldLoadAfter(waiting.subList(0, middle), row)) {
+          enough = middle;
+        } else {
+          tooFew = middle;
+        }
+      }
+      if (tryToLoad(List.of(waiting.get(enough - 1))) == null && tryToLoad(List.of(row)) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean wouldLoadAfter(List<TableRow> deleted, TableRow row)
+      throws SQLException, IOException {
+    Sql.run(connection, "SAVEPOINT trial");
+    boolean loads = tryToLoad(deleted) == null && tryToLoad(List.of(row)) == null;
+    Sql.run(connection, "ROLLBACK TO trial; RELEASE trial");
+    return loads;
   }
 }

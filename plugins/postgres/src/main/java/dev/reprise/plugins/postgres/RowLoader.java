@@ -22,6 +22,10 @@ final class RowLoader {
   private final PostgresTable table;
   private final String columns;
   private final String key;
+
+  /** Whether a deletion may change other rows, as by a foreign key. It then follows the upserts. */
+  private final boolean deletionsSpread;
+
   private int turn;
   private boolean deletes;
 
@@ -31,6 +35,16 @@ final class RowLoader {
     this.fit = fit;
     columns = each(fit.columns(), "%s", ", ");
     key = each(fit.key(), "%s", ", ");
+    deletionsSpread =
+        !Sql.texts(
+                connection,
+                """
+                SELECT 1 FROM pg_class WHERE (relhastriggers OR relhasrules)
+                  AND (oid = ?::oid OR oid IN (SELECT relid FROM pg_partition_tree(?::oid::regclass)))\
+                """,
+                table.oid(),
+                table.oid())
+            .isEmpty();
     if (stages()) {
       // A deletion has nulls, which a domain might refuse. So the columns have their base types.
       Sql.run(
@@ -86,10 +100,13 @@ final class RowLoader {
     turn = 0;
     deletes = false;
     CopyWriter.copy(connection, STAGING, rows, this::stage);
-    if (deletes) {
+    if (deletes && !deletionsSpread) {
       Sql.run(connection, delete());
     }
     Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : upsert());
+    if (deletes && deletionsSpread) {
+      Sql.run(connection, delete());
+    }
   }
 
   private void stage(TableRow row, CopyWriter copy) {

@@ -449,4 +449,55 @@ class ChangeSourceTest {
         .withMessageContaining("REPLICA IDENTITY FULL");
     assertThat(sql("SELECT 1 FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'")).isEmpty();
   }
+
+  @Test
+  void aReaderAtTheStartTakesItsOwnSlotOnlyUntilThatHasMoved() throws Exception {
+    sql("CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      open(Cursor.START);
+      while (read(10) != Source.Status.CAUGHT_UP) {}
+    }
+    String place =
+        "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'";
+    List<String> first = sql(place);
+    sql("INSERT INTO # VALUES (1)");
+    while (sql(place).equals(first)) {
+      read(10);
+      source.committed(Map.of("changes", reader.cursor()));
+    }
+    open(Cursor.START);
+    assertThatIOException()
+        .isThrownBy(() -> readUpTo(changes.size() + 1))
+        .withMessageContaining("is not as this input made it");
+  }
+
+  @Test
+  void aReaderAtTheStartRefusesASlotThatAnotherMade() throws Exception {
+    sql(
+        "CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO #"
+            + " VALUES (1)");
+    sql("SELECT pg_create_logical_replication_slot('reprise_p_#', 'pgoutput')");
+    open(Cursor.START);
+    assertThatIOException()
+        .isThrownBy(() -> readUpTo(1))
+        .withMessageContaining("is not as this input made it");
+  }
+
+  @Test
+  void anInputWhoseSlotWaitsForAnOpenTransactionSaysThatItHasNotBegun() throws Exception {
+    sql("CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL");
+    try (Connection other =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + server.port() + "/postgres?user=postgres")) {
+      other.setAutoCommit(false);
+      Sql.run(other, "SELECT pg_current_xact_id()");
+      open(Cursor.START);
+      while (source.holdUp().isEmpty()) {
+        read(1);
+      }
+      assertThat(source.holdUp().orElseThrow()).contains("has not begun");
+    }
+    while (read(10) != Source.Status.CAUGHT_UP) {}
+    assertThat(source.holdUp()).isEmpty();
+  }
 }

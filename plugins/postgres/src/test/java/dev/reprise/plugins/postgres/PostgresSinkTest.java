@@ -388,4 +388,76 @@ class PostgresSinkTest {
     publish(asAnn.get(), Format.json(), Person.class, List.of(new Person(1, "a")));
     assertThat(server.sql("TABLE t")).containsExactly("1|a");
   }
+
+  record Node(long id, @Nullable Long link) {
+    static Node gone(long id) {
+      return new Node(id, Long.MIN_VALUE);
+    }
+  }
+
+  private void change(Sink sink, Node... nodes) throws IOException {
+    var format = Format.<Node>rows().key("id").deletedIf(it -> it.equals(Node.gone(it.id())));
+    publish(sink, format, Node.class, List.of(nodes));
+  }
+
+  @Test
+  void aKeyThatIsDeletedAndWrittenInOneEpochIsUpdatedOrKeepsItsRow() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, link int CHECK (link > 0), note text);
+        INSERT INTO t VALUES (1, 1, 'a'), (2, 2, 'b'), (3, 3, 'c')\
+        """);
+    change(
+        sink("t", "refused", "set-aside"),
+        Node.gone(1),
+        Node.gone(2),
+        Node.gone(3),
+        new Node(1, -1L),
+        new Node(2, 7L));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|1|a", "2|7|b");
+    assertThat(server.sql("SELECT id FROM reprise_refused")).containsExactly("e1.3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionDoesNotCascadeToRowsThatTheEpochMovesAway(boolean oneIsRefused) throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, link int REFERENCES t ON DELETE CASCADE);
+        INSERT INTO t VALUES (1, 1), (2, 2), (3, 1), (4, 3), (5, 5), (6, 5), (7, 6)\
+        """);
+    change(
+        sink("t", "refused", "set-aside"),
+        new Node(3, 2L),
+        Node.gone(1),
+        Node.gone(5),
+        new Node(2, oneIsRefused ? 99L : 2L),
+        new Node(6, 2L));
+    assertThat(server.sql("TABLE t ORDER BY id"))
+        .containsExactly("2|2", "3|2", "4|3", "6|2", "7|6");
+  }
+
+  @Test
+  void onlyTheDeletionsThatARowNeedsAreRunBeforeIt() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, link int UNIQUE CHECK (link > 0));
+        INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)\
+        """);
+    change(
+        sink("t", "refused", "set-aside"),
+        Node.gone(1),
+        Node.gone(2),
+        Node.gone(3),
+        Node.gone(4),
+        new Node(2, 3L),
+        new Node(3, 2L),
+        new Node(6, 4L),
+        new Node(7, 5L),
+        new Node(1, -1L));
+    assertThat(server.sql("TABLE t ORDER BY id"))
+        .containsExactly("1|1", "2|3", "3|2", "5|5", "6|4");
+    assertThat(server.sql("SELECT id FROM reprise_refused ORDER BY id"))
+        .containsExactly("e1.7", "e1.8");
+  }
 }

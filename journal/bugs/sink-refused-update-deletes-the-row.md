@@ -1,0 +1,17 @@
+# PostgreSQL's output deleted rows that should stay
+
+Covers `sink-refused-update-deletes-the-row.sh` and `sink-deletes-first-and-cascades.sh`.
+
+**Found by** the independent check of PostgreSQL in 0.5.0, a model.
+
+**How it showed.** A refused update of a joined row deleted its key's row. A copy of a tree lost a branch that one epoch had moved away from a parent that it then deleted.
+
+**Cause.** A deletion ran sooner than it had to. SQL writes an update as a deletion and a row, and the search for a refused row parted the two. A batch also ran all deletions before its upserts, so they cascaded along old links.
+
+**Fix.** Batches are whole epochs. Deletions come last if the table has triggers, foreign keys or rules. The search for a refused row puts off all deletions to the end of the epoch, and drops those that their keys outlive. If a row then clashes with another, it runs only the deletions that the row needs.
+
+**Test.** Three in `PostgresSinkTest`, from `aKeyThatIsDeletedAndWrittenInOneEpochIsUpdatedOrKeepsItsRow` on. Each failed before the fix.
+
+**What failed on the way.** Two ideas fell on paper. Skipping every outlived deletion refuses two rows that swap a unique value. Keeping the rows' order still cascades when a parent's key changes. An epoch that ends inside the source's transaction can still part a deletion from the rows that follow it; that was not tried.
+
+**Cost,** unmeasured. An epoch with a refused row holds its deleted keys in memory. A table with both triggers and a second unique index takes the slow search when a value passes from a deleted row to another.

@@ -1,0 +1,41 @@
+package dev.reprise.plugins.postgres;
+
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.InputRules;
+
+/** A slot has one reader at a time, and gives each change only until that is committed. */
+final class SlotRules implements InputRules {
+  /** The default name is made from the pipeline's, and the fork's position is in its parent's. */
+  @Override
+  public String inheritedByFork(String url, Address parents) {
+    return parents.options().containsKey("slot")
+        ? url
+        : url + (url.contains("?") ? "&" : "?") + "slot=" + ReplicationSlot.of(parents).name();
+  }
+
+  @Override
+  public void checkRewind(Address was, Address is) {
+    if (shareASlot(was, is) || "false".equals(is.options().get("snapshot"))) {
+      throw new IllegalArgumentException(
+          "input '%s' can't go back, since the slot %s keeps no change that has been committed. Use `reprise repair`, which needs no slot, or read the table anew, in a new pipeline or as a new input"
+              .formatted(is.name(), ReplicationSlot.of(was).name()));
+    }
+  }
+
+  @Override
+  public void checkSharing(Address others, Address forks) {
+    if (shareASlot(others, forks)) {
+      throw new IllegalArgumentException(
+          "input '%s' would move the slot %s, which %s still needs. Cancel that pipeline first. Or stop it, run SELECT pg_copy_logical_replication_slot('%2$s', 'COPY'), and add slot=COPY&publication=%s to the input's URL with --in"
+              .formatted(
+                  forks.name(),
+                  ReplicationSlot.of(others).name(),
+                  others.pipeline(),
+                  ReplicationSlot.of(others).publication()));
+    }
+  }
+
+  private static boolean shareASlot(Address one, Address other) {
+    return ReplicationSlot.of(one).name().equals(ReplicationSlot.of(other).name());
+  }
+}
