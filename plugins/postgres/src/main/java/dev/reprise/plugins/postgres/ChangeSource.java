@@ -35,7 +35,6 @@ final class ChangeSource implements Source {
   private final ChangeLog.Ignored ignored;
   private final AtomicLong committed = new AtomicLong();
   private volatile @Nullable String holdUp;
-  private volatile Instant slotDue = Instant.MAX;
   private final List<Thread> reading = new ArrayList<>();
 
   /** Where the rows ended, and so where the changes begin. */
@@ -168,7 +167,7 @@ final class ChangeSource implements Source {
     if (queue.end().isStart()) {
       var start =
           ChangePosition.first(
-              copies, beginSlot(control), TableVersion.read(control, table.quoted()));
+              copies, slot.create(control), TableVersion.read(control, table.quoted()));
       awaitOpenTransactions(control);
       queue.offer(new byte[0], () -> start);
     }
@@ -178,20 +177,6 @@ final class ChangeSource implements Source {
       new TableSnapshot(url, control, table, PrimaryKey.of(control, table), queue).run();
     }
     holdUp = null;
-  }
-
-  private long beginSlot(Connection control) throws SQLException, InterruptedException {
-    if (slot.confirmed(control).isPresent()) {
-      try (Connection replication = connect(url, FOR_REPLICATION)) {
-        return slot.checkUnused(slot.stream(replication, control), control);
-      }
-    }
-    slotDue = Instant.now().plus(RETRY);
-    try {
-      return slot.create(control);
-    } finally {
-      slotDue = Instant.MAX;
-    }
   }
 
   private void readLog(Connection control, PostgresTable table, ChangeQueue queue)
@@ -243,11 +228,7 @@ final class ChangeSource implements Source {
 
   @Override
   public Optional<String> holdUp() {
-    return Instant.now().isAfter(slotDue)
-        ? Optional.of(
-            "it has not begun to follow changes, since its slot waits for the server's open"
-                + " transactions to end")
-        : Optional.ofNullable(holdUp);
+    return Optional.ofNullable(holdUp);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.reprise.plugins.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.reprise.api.connect.Address;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -18,7 +16,7 @@ import org.postgresql.replication.PGReplicationStream;
  * The slot by which the server keeps its log for one input, and the publication that names the
  * table.
  */
-record ReplicationSlot(String name, String publication, String owner) {
+record ReplicationSlot(String name, String publication) {
   private static final String ADVICE =
       ", so changes may be missing. Read the table anew, in a new pipeline or as a new input";
   static final String LOST_CHANGES =
@@ -33,7 +31,7 @@ record ReplicationSlot(String name, String publication, String owner) {
             .replaceAll("\\W", "_");
     String name = address.options().getOrDefault("slot", usual);
     String publication = address.options().getOrDefault("publication", name);
-    return new ReplicationSlot(name, publication, address.name() + " of " + address.pipeline());
+    return new ReplicationSlot(name, publication);
   }
 
   void checkNames() {
@@ -111,54 +109,12 @@ record ReplicationSlot(String name, String publication, String owner) {
         "the publication %s does not have every change of %s".formatted(publication, table.name()));
   }
 
-  /**
-   * Makes it, and returns where its log begins. The same statement writes to that log whose it is
-   * and where it began. It waits for the transactions that are open.
-   */
+  /** Makes it unless an earlier attempt has, and returns where its log begins. */
   long create(Connection connection) throws SQLException {
-    return Sql.query(
-            connection,
-            """
-            SELECT lsn - '0/0', pg_logical_emit_message(true, 'reprise', ?::text || (lsn - '0/0'))
-            FROM pg_create_logical_replication_slot(?, 'pgoutput')\
-            """,
-            row -> row.getLong(1),
-            origin(),
-            name)
-        .getFirst();
-  }
-
-  private String origin() {
-    return "%s made the slot %s at ".formatted(owner, name);
-  }
-
-  /** Refuses a slot unless an earlier attempt made it and it has not moved. Returns its place. */
-  long checkUnused(PGReplicationStream stream, Connection control)
-      throws SQLException, InterruptedException {
-    long place = confirmed(control).orElse(0L);
-    long end = Landmark.write(control).lsn();
-    ByteBuffer origin = UTF_8.encode(origin() + place);
-    while (true) {
-      ByteBuffer message = next(stream, control);
-      int from = message.limit() - origin.limit();
-      if (message.get() == 'M' && from > 0 && message.slice(from, origin.limit()).equals(origin)) {
-        return place;
-      }
-      require(
-          stream.getLastReceiveLSN().asLong() <= end,
-          "the slot %s is not as this input made it: it is another's, or has moved, as after a step back or a restore%s"
-              .formatted(name, ADVICE));
+    if (confirmed(connection).isEmpty()) {
+      Sql.texts(connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", name);
     }
-  }
-
-  private ByteBuffer next(PGReplicationStream stream, Connection control)
-      throws SQLException, InterruptedException {
-    ByteBuffer message;
-    while ((message = stream.readPending()) == null) {
-      checkServed(control);
-      Thread.sleep(PAUSE);
-    }
-    return message;
+    return confirmed(connection).orElseThrow();
   }
 
   Optional<Long> confirmed(Connection connection) throws SQLException {
