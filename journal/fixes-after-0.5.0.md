@@ -6,7 +6,7 @@ Interruptions took most of the working time, so little of the plan landed.
 
 **Landed.** Feature level 6, the fix of SQL's timestamps, and the fixes of PostgreSQL's deletions and slots, but for the slot that starts late. No new tester has tried any of them. The open bugs' scripts are in `faults/known`, but were not run from there, and `.ci/run` does not run them yet. `faults/run`, `faults/rolling/run` and the earlier scripts were not run, and no cost was timed.
 
-**Testers,** all models, tried 0.5.0. Their finds are in `faults/known/moves`, `streams` and `tools`. Those of the last two ran only once each way. The check of a record against the promises had not reported.
+**Testers,** all models, tried 0.5.0. Their finds are in `faults/known/moves`, `streams` and `tools`. Each of the 13 ran only once each way. Records were checked against 151 of the 358 promises. Of ten shared scenarios, `lakes` met its known bug, and `sql` failed one check of `find`, which is unexplained.
 
 **Written but not landed.**
 
