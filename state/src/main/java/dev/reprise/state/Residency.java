@@ -264,7 +264,13 @@ final class Residency {
 
   /** Whether {@link #maintain} should not wait for the next batch. */
   boolean needsMaintenance() {
-    return table.bytesEverTaken() >= nextCheck;
+    return table.bytesEverTaken() >= nextCheck || hasOldView();
+  }
+
+  /** Its runs must not be read, since the store keeps only those that the last snapshot names. */
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new view.
+  private boolean hasOldView() {
+    return stack.view() != view;
   }
 
   /** Does a bounded amount of upkeep, and waits if the task is over its memory. Moves entries. */
@@ -286,9 +292,8 @@ final class Residency {
     nextCheck = table.bytesEverTaken() + GROWTH_BETWEEN_CHECKS;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Each change makes a new view.
   private void upkeep() throws IOException {
-    if (stack.view() != view) {
+    if (hasOldView()) {
       adopt();
     }
     Layers due = busy == null ? null : busy.takeDue();
