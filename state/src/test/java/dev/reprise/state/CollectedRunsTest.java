@@ -36,7 +36,9 @@ class CollectedRunsTest {
         before = named;
 
         int fired = 0;
-        for (var key = new ByteWriter(); state.firstDue(epoch - 3, key) != KeyedState.NO_WAKE; fired++) {
+        for (var key = new ByteWriter();
+            state.firstDue(epoch - 3, key) != KeyedState.NO_WAKE;
+            fired++) {
           assertThat(StateRig.get(state, key.toArray()).value()).hasSize(200);
           state.wake(KeyedState.NO_WAKE);
         }
