@@ -1,10 +1,12 @@
 package dev.reprise.formats.table;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folders such as {@code day=2027-01-31/depot=LDS/}, as Hive, Spark and Flink spell them. They put
+ * Folders such as {@code day=2027-01-31/depot=LDS/}, as Hive and Spark spell them. They put
  * an empty text in the folder for nulls, and Spark refuses a table that has {@code depot=/}. So the
  * file's own name tells the two apart: {@code .empty-1-3.} says that the first and third folders
  * above it stand for empty texts.
@@ -23,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionPath {
   private static final String DEFAULT = "__HIVE_DEFAULT_PARTITION__";
 
+  /** The second is that of Flink's filesystem connector. */
+  private static final List<String> NULLS = List.of(DEFAULT, "__DEFAULT_PARTITION__");
+
   private static final String ESCAPED = "\"#%'*/:=?\\\u007F{[]^";
-  private static final Pattern ESCAPE = Pattern.compile("%([0-7]\\p{XDigit})");
+  private static final Pattern ESCAPE = Pattern.compile("(?:%\\p{XDigit}{2})++");
   private static final String EMPTY = ".empty";
   private static final Pattern EMPTY_LEVELS =
       Pattern.compile(Pattern.quote(EMPTY) + "((?:-[0-9]+)+)(?:\\.\\w+)*$");
@@ -68,7 +73,7 @@ public final class PartitionPath {
       return escape(column) + "=" + DEFAULT;
     }
     String text = escape(text(value));
-    return escape(column) + "=" + (text.equals(DEFAULT) ? "%5F" + text.substring(1) : text);
+    return escape(column) + "=" + (NULLS.contains(text) ? "%5F" + text.substring(1) : text);
   }
 
   private static String text(Object value) {
@@ -91,7 +96,7 @@ public final class PartitionPath {
       String[] pair = names[i].split("=", 2);
       if (pair.length == 2) {
         String ofDefault = emptyLevels.contains(Integer.toString(last - i)) ? "" : null;
-        values.put(unescape(pair[0]), pair[1].equals(DEFAULT) ? ofDefault : unescape(pair[1]));
+        values.put(unescape(pair[0]), NULLS.contains(pair[1]) ? ofDefault : unescape(pair[1]));
       }
     }
     return values;
@@ -111,9 +116,13 @@ public final class PartitionPath {
   }
 
   private static String unescape(String text) {
-    return ESCAPE
-        .matcher(text)
-        .replaceAll(it ->
-            Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(it.group(1)))));
+    return ESCAPE.matcher(text).replaceAll(it -> Matcher.quoteReplacement(decode(it.group())));
+  }
+
+  /** Most writers escape the bytes of UTF-8. To Hive, an escape is a character of Latin-1. */
+  private static String decode(String escapes) {
+    byte[] bytes = HexFormat.of().withPrefix("%").parseHex(escapes);
+    String text = new String(bytes, UTF_8);
+    return Arrays.equals(text.getBytes(UTF_8), bytes) ? text : new String(bytes, ISO_8859_1);
   }
 }
