@@ -59,7 +59,7 @@ INSERT INTO o SELECT qty FROM orders;
 
 CREATE TABLE t (a INT, s STRING, r ROW<b BOOLEAN, l ARRAY<STRING>>) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
 SELECT * FROM t;
--- in: {"a":1.9,"s":{"x": [1, "é\n"]},"r":{"b":"maybe","l":[1.50,true,null]}}
+-- in: {"a":1.9,"s":{"x": [1, "é\n"]},"r":{"b":"False","l":[1.50,true,null]}}
 -- in: {"data":{"a":2,"s":"inside"}}
 --> [1, {"x":[1,"é\n"]}, (FALSE, [1.50, true, NULL])]
 --> [null, null, null]
@@ -113,3 +113,73 @@ SELECT * FROM t;
 -- in: {"after":{"price":"1234"},"op":"c"}
 --> [-123.45, 1.50, 2027-01-31, 00:00:01.002, 2027-01-31 03:00:00.000002, 2027-01-31 03:00:00.003, 2027-01-31 03:00:00.000]
 --> [-26588.24, null, null, null, null, null, null]
+
+CREATE TABLE t (p DECIMAL(9, 0), b BOOLEAN)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json', 'debezium-json.decimal.handling.mode' = 'precise');
+SELECT * FROM t;
+-- in: {"after":{"p":1250,"b":1},"op":"c"}
+-- in: {"after":{"p":"KA==","b":0},"op":"c"}
+--> [1250, TRUE]
+--> [40, FALSE]
+
+CREATE TABLE t (p DECIMAL(9, 4), ts TIMESTAMP(6), d DATE, l ARRAY<TIME(3)>, z TIMESTAMP_LTZ(3))
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json', 'debezium-json.schema-include' = 'true',
+  'debezium-json.decimal.handling.mode' = 'precise', 'debezium-json.time.precision.mode' = 'adaptive');
+SELECT * FROM t;
+-- in: {"schema":{"fields":[{"field":"after","fields":[{"field":"p","type":"bytes","parameters":{"scale":"2"}},{"field":"ts","name":"io.debezium.time.Timestamp"},{"field":"d","name":"io.debezium.time.Date"},{"field":"l","items":{"name":"io.debezium.time.NanoTime"}}]}]},"payload":{"after":{"p":"BOI=","ts":1801364400003,"d":20849,"l":[1002000000],"z":"2027-01-31T03:00:00Z"},"op":"c"}}
+--> [12.5000, 2027-01-31 03:00:00.003000, 2027-01-31, [00:00:01.002], 2027-01-31 03:00:00.000]
+
+CREATE TABLE t (p DECIMAL(9, 4), ts TIMESTAMP(6), d DATE, l ARRAY<TIME(3)>, z TIMESTAMP_LTZ(3))
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json', 'debezium-json.decimal.handling.mode' = 'double', 'debezium-json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"schema":{"fields":[{"field":"after","fields":[{"field":"p","type":"bytes","parameters":{"scale":"2"}},{"field":"ts","name":"io.debezium.time.Timestamp"},{"field":"d","name":"io.debezium.time.Date"},{"field":"l","items":{"name":"io.debezium.time.NanoTime"}}]}]},"payload":{"after":{"p":"BOI=","ts":1801364400003,"d":20849,"l":[1002000000],"z":"2027-01-31T03:00:00Z"},"op":"c"}}
+--> [12.5000, 2027-01-31 03:00:00.003000, 2027-01-31, [00:00:01.002], 2027-01-31 03:00:00.000]
+
+CREATE TABLE t (p DECIMAL(9, 2))
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+SELECT * FROM t;
+-- in: {"after":{"p":1234},"op":"c"}
+-- in: {"after":{"p":"1.25"},"op":"c"}
+--> [1.25]
+--> [1234.00]
+
+CREATE TABLE t (p DECIMAL(9, 2))
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json', 'debezium-json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"after":{"p":"1234"},"op":"c"}
+--> fails: the decimal '1234' may be in Base64; give the table Debezium's 'debezium-json.decimal.handling.mode', which by default is 'precise'
+
+CREATE TABLE t (d DATE)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json', 'debezium-json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"after":{"d":20849},"op":"c"}
+--> fails: a DATE is written as 20849; give the table Debezium's 'debezium-json.time.precision.mode', which by default is 'adaptive_time_microseconds'
+
+CREATE TABLE t (a INT)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json', 'debezium-json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"after":{"a":1},"op":"u"}
+--> fails: Debezium's record lacks its before; on PostgreSQL, give the table REPLICA IDENTITY FULL
+
+CREATE TABLE t (a INT, ts TIMESTAMP_LTZ(3) METADATA FROM 'source.timestamp')
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+SELECT * FROM t;
+--> line 2, column 24: ts differs between a row and the change that takes it back, so it can be used only if t has a PRIMARY KEY
+
+CREATE TABLE t (a BOOLEAN, b BOOLEAN, c BOOLEAN)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+SELECT * FROM t;
+-- in: 1,t,0,
+--> [TRUE, TRUE, FALSE]
+
+CREATE TABLE t (b BOOLEAN)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+SELECT * FROM t;
+-- in: maybe
+--> fails: 'maybe' is neither true nor false
+
+CREATE TABLE t (b BOOLEAN)
+  WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT * FROM t;
+-- in: {"b":"maybe"}
+--> fails: field b: expected true or false, but found "maybe"

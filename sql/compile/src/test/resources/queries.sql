@@ -112,6 +112,6 @@ SELECT * FROM t;
 -- in: {"b":1}
 -- in: {"b":"yes"}
 -- in: {"b":" True","s":[1.50,1e2]}
---> [FALSE, null]
---> [FALSE, null]
 --> [TRUE, [1.5,100.0]]
+--> [TRUE, null]
+--> [TRUE, null]

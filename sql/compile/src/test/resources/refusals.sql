@@ -105,7 +105,7 @@ SELECT * FROM t;
 
 CREATE TABLE o (cur STRING) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json');
 INSERT INTO o SELECT cur FROM rates;
---> line 3, column 1: o takes only inserts, but the query updates its rows (in rates); use the format debezium-json or the connector upsert-kafka
+--> line 3, column 1: o takes only inserts, but the query updates its rows (in rates-latest); use the format debezium-json or the connector upsert-kafka
 
 CREATE TABLE o (id INT) WITH ('connector' = 'print');
 INSERT INTO o SELECT id FROM orders;

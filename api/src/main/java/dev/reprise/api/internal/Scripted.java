@@ -23,6 +23,11 @@ public interface Scripted {
 
   List<Part> parts();
 
+  /** The operators that keep a change stream's rows, though the script did not ask for that. */
+  default Set<String> correctRetractions() {
+    return Set.of();
+  }
+
   /**
    * The operators that treat a punctual record alike at any watermark, and whether or not its key's
    * due timers have fired.

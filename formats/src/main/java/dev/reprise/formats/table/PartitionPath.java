@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folders such as {@code day=2027-01-31/depot=LDS/}, as Hive and Spark spell them. They put
- * an empty text in the folder for nulls, and Spark refuses a table that has {@code depot=/}. So the
+ * Folders such as {@code day=2027-01-31/depot=LDS/}, as Hive and Spark spell them. They put an
+ * empty text in the folder for nulls, and Spark refuses a table that has {@code depot=/}. So the
  * file's own name tells the two apart: {@code .empty-1-3.} says that the first and third folders
  * above it stand for empty texts.
  */

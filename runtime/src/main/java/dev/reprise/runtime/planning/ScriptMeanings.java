@@ -38,6 +38,13 @@ record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String>
                 + "To start it afresh, rename it with SELECT /*+ NAME('other') */ and add"
                 + " --drop %1$s. To keep its state all the same, add --keep-state %1$s")
             .formatted(part.name(), old.description(), part.description());
+      } else if (old == null && updater != null && is.correctRetractions().contains(part.name())) {
+        return ("%1$s (%2$s) is new, and lacks the rows that %3$s has already given. If %3$s never"
+                + " repeats a change and always has the whole old row, and no query uses a change's"
+                + " time or place, begin the script with SET"
+                + " 'table.exec.source.cdc-events-duplicate' = 'false'. Otherwise the state may be"
+                + " wrong already, so submit the script as a new pipeline, with empty outputs")
+            .formatted(part.name(), part.description(), updater);
       } else if (updater != null
           && !kept.contains(part.name())
           && (old == null ? !part.output() : !old.updates().equals(part.updates()))) {

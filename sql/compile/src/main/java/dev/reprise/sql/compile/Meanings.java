@@ -57,6 +57,9 @@ final class Meanings {
     if (step instanceof PlanStep.Calc calc && Rex.column(calc.values().get(index)) >= 0) {
       return inputs.get(Rex.column(calc.values().get(index)));
     }
+    if (step instanceof PlanStep.Normalize it && it.onlyCorrects()) {
+      return inputs.get(index);
+    }
     String meaning =
         switch (step) {
           case PlanStep.Scan it ->
@@ -90,6 +93,7 @@ final class Meanings {
       known =
           switch (step) {
             case PlanStep.Scan it -> it.table().name();
+            case PlanStep.Normalize it when it.onlyCorrects() -> rows(it.input());
             case PlanStep.Calc it when it.condition().isAlwaysTrue() -> rows(it.input());
             default -> digest(work(step) + step.inputs().stream().map(this::rows).toList());
           };

@@ -53,6 +53,7 @@ final class Translator implements Translation {
   private final Map<String, PipelineOutline.Feed> feeds = new HashMap<>();
   private final Deque<Frame> underWay = new ArrayDeque<>();
   private final List<String> askOnlyWhetherLate = new ArrayList<>();
+  private final List<String> correctRetractions = new ArrayList<>();
   private ScriptSettings settings;
 
   private record NamedReader(String name, TableReader reader) {}
@@ -218,22 +219,30 @@ final class Translator implements Translation {
         feeds.put(rows.variable(), new PipelineOutline.Feed(name, List.of()));
         yield rows;
       }
-      case PlanStep.Normalize it -> {
-        RowFlow upserts = translate(it.input(), new TreeSet<>(it.key()), true);
-        yield upsertKey != null
-            ? upserts
-            : flow(
-                    upserts.row(),
-                    "Changelogs.normalize(%s, %s, %s, %s)"
-                        .formatted(
-                            RowKey.keyBy(upserts, it.key()),
-                            operator("latest", "each key's row"),
-                            ttl(),
-                            upserts.row().token()))
-                .withRoles(upserts.roles(), null);
-      }
+      case PlanStep.Normalize it -> normalize(it, upsertKey != null);
       default -> StatefulSteps.translate(step, upsertKey, this);
     };
+  }
+
+  private RowFlow normalize(PlanStep.Normalize step, boolean upsertsWillDo) {
+    RowFlow upserts = upserts(step.input(), new TreeSet<>(step.key()));
+    if (upsertsWillDo) {
+      return upserts;
+    }
+    String name = operator("latest", "each key's row");
+    if (step.onlyCorrects()) {
+      correctRetractions.add(name);
+    }
+    return flow(
+            upserts.row(),
+            "Changelogs.normalize(%s, %s, %s, %s, %s)"
+                .formatted(
+                    RowKey.keyBy(upserts, step.key()),
+                    name,
+                    step.onlyCorrects() ? "StateTtl.NONE" : ttl(),
+                    !settings.stateTtl().isZero(),
+                    upserts.row().token()))
+        .withRoles(upserts.roles(), null);
   }
 
   /**
@@ -407,6 +416,10 @@ final class Translator implements Translation {
         return List.of(%s);
       }
 
+      public Set<String> correctRetractions() {
+        return Set.of(%s);
+      }
+
       public Set<String> askOnlyWhetherLate() {
         return Set.of(%s);
       }
@@ -417,6 +430,7 @@ final class Translator implements Translation {
             imports,
             String.join("", statements),
             parts,
+            JavaSource.list(correctRetractions),
             JavaSource.list(askOnlyWhetherLate),
             source.members());
   }

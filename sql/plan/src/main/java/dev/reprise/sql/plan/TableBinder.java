@@ -42,12 +42,23 @@ final class TableBinder {
     var origin = new StepOrigin(table.place(), table.name());
     PlanStep rows = PlanStep.Scan.whole(table);
     if (table.changes() == Table.Changes.UPSERTS
-        || (table.changes() == Table.Changes.RETRACTIONS && settings.repeatsChanges())) {
+        || (table.changes() == Table.Changes.RETRACTIONS
+            && Boolean.TRUE.equals(settings.repeatsChanges()))) {
       if (table.primaryKey().isEmpty()) {
         throw new SqlRefused(
             table.place(), table.name() + " needs a PRIMARY KEY, since its changes go by key");
       }
-      rows = new PlanStep.Normalize(origin, rows, table.primaryKey());
+      rows =
+          new PlanStep.Normalize(
+              origin, rows, table.primaryKey(), PlanStep.Normalize.Need.DECLARED);
+    } else if (table.changes() == Table.Changes.RETRACTIONS && !table.primaryKey().isEmpty()) {
+      boolean exact = table.hasExactChanges() || settings.repeatsChanges() != null;
+      rows =
+          new PlanStep.Normalize(
+              origin,
+              rows,
+              table.primaryKey(),
+              exact ? PlanStep.Normalize.Need.METADATA : PlanStep.Normalize.Need.INEXACT);
     }
     return Calcs.project(origin, rows, table.columns(), table.columnNames());
   }

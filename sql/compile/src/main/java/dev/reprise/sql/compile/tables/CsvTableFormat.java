@@ -61,9 +61,7 @@ final class CsvTableFormat implements TableFormat {
         SqlTypeUtil.isString(scalar) || SqlTypeUtil.isBoolean(scalar)
             ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
             : wire;
-    if (texts.ignoresErrors()) {
-      cell = nullIf(cell, "CsvMender.MISSING");
-    }
+    cell = source.strict(cell, it -> JavaValue.nullable("CsvMender.cell(" + it + ")", it.type()));
     if (nullLiteral != null) {
       cell = nullIf(cell, JavaSource.quote(nullLiteral));
     }
@@ -102,10 +100,8 @@ final class CsvTableFormat implements TableFormat {
 
   @Override
   public String reader(RowClass wire, RelDataType declared) {
-    return texts.ignoresErrors()
-        ? "Format.mended(%s, new CsvMender((char) %s, %s))"
-            .formatted(writer(wire), (int) separator, wire.fields().size())
-        : writer(wire);
+    return "Format.mended(%s, new CsvMender((char) %s, %s, %s))"
+        .formatted(writer(wire), (int) separator, wire.fields().size(), texts.ignoresErrors());
   }
 
   @Override

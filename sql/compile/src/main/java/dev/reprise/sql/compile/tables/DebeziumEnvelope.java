@@ -8,10 +8,9 @@ import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
-import dev.reprise.sql.plan.syntax.Place;
-import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.TypeParser;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.calcite.rel.type.RelDataType;
@@ -48,30 +47,40 @@ final class DebeziumEnvelope {
   final RelDataType declared;
   private final JavaSource source;
   private final RelDataType type;
-  private final boolean inPayload;
 
-  DebeziumEnvelope(WireRecord rows, boolean withMetadata) {
+  private DebeziumEnvelope(WireRecord rows, List<Field> others) {
     source = rows.row.source();
-    inPayload = rows.format instanceof JsonTableFormat json && json.isInPayload();
-    type = around(rows.type(), withMetadata);
-    declared = around(rows.declared, withMetadata);
+    type = around(rows.type(), others);
+    declared = around(rows.declared, others);
     row = source.record(type);
   }
 
-  private RelDataType around(RelDataType rows, boolean withMetadata) {
-    RelDataType change =
-        WireRecord.rowOf(
-            PlanStep.concat(
-                List.of(
-                    new Field("before", rows),
-                    new Field("after", rows),
-                    new Field("op", TextValues.STRING)),
-                withMetadata
-                    ? List.of(
-                        new Field("ts_ms", SqlTypes.of(SqlTypeName.BIGINT)),
-                        new Field("source", SOURCE))
-                    : List.of()));
-    return inPayload ? WireRecord.rowOf(List.of(new Field("payload", change))) : change;
+  static DebeziumEnvelope toRead(WireRecord rows, boolean withMetadata) {
+    List<Field> others = new ArrayList<>();
+    if (withMetadata) {
+      others.add(new Field("ts_ms", SqlTypes.of(SqlTypeName.BIGINT)));
+      others.add(new Field("source", SOURCE));
+    }
+    if (rows.format instanceof JsonTableFormat) {
+      // The parser refuses an object here, and so leaves Kafka Connect's wrapper to the mender,
+      // which goes by the schema in it.
+      others.add(new Field("payload", TextValues.STRING));
+    }
+    return new DebeziumEnvelope(rows, others);
+  }
+
+  static DebeziumEnvelope toWrite(WireRecord rows) {
+    return new DebeziumEnvelope(rows, List.of());
+  }
+
+  private static RelDataType around(RelDataType rows, List<Field> others) {
+    return WireRecord.rowOf(
+        PlanStep.concat(
+            List.of(
+                new Field("before", rows),
+                new Field("after", rows),
+                new Field("op", TextValues.STRING)),
+            others));
   }
 
   static boolean hasMetadata(String key) {
@@ -81,7 +90,7 @@ final class DebeziumEnvelope {
   /** {@code path} is the names of fields, with dots between them. */
   JavaValue get(String record, String path) {
     JavaValue value = JavaValue.notNull(record, type);
-    for (String name : ((inPayload ? "payload." : "") + path).split("\\.", -1)) {
+    for (String name : path.split("\\.", -1)) {
       value = NestedCode.field(source, value, value.type().getFieldNames().indexOf(name));
     }
     return value;
@@ -100,9 +109,6 @@ final class DebeziumEnvelope {
 
   /** As in Flink, an update is written as a deletion and a creation. */
   String write(String wire, String weight) {
-    if (inPayload) {
-      throw SqlRefused.unsupported(Place.UNKNOWN, "writing with the option 'schema-include'");
-    }
     return "%s > 0 ? %s : %s"
         .formatted(
             weight,

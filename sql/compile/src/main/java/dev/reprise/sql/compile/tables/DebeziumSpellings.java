@@ -11,17 +11,19 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 /**
  * How Debezium's settings have it write decimals and times.
  *
- * @param timeMode {@code text} if times are spelt as in Flink's own JSON
+ * @param decimalMode empty if the table does not say
+ * @param timeMode {@code text} if times are spelt as in Flink's own JSON, and empty if the table
+ *     does not say
  */
-record DebeziumSpellings(boolean preciseDecimals, String timeMode) {
-  static final DebeziumSpellings NONE = new DebeziumSpellings(false, "text");
+record DebeziumSpellings(String decimalMode, String timeMode) {
+  /** Those of plain JSON. */
+  static final DebeziumSpellings NONE = new DebeziumSpellings("double", "text");
 
   static DebeziumSpellings of(TableOptions options, String prefix) {
     return new DebeziumSpellings(
-        options
-            .oneOf(prefix + "decimal.handling.mode", "string", "double", "precise")
-            .equals("precise"),
-        options.oneOf(
+        mode(options, prefix + "decimal.handling.mode", "string", "double", "precise"),
+        mode(
+            options,
             prefix + "time.precision.mode",
             "text",
             "adaptive",
@@ -31,10 +33,22 @@ record DebeziumSpellings(boolean preciseDecimals, String timeMode) {
             "nanoseconds"));
   }
 
+  private static String mode(TableOptions options, String key, String... choices) {
+    return options.get(key) == null ? "" : options.oneOf(key, choices);
+  }
+
+  boolean canBeWritten() {
+    return !decimalMode.equals("precise") && !countsTimes();
+  }
+
+  private boolean countsTimes() {
+    return !timeMode.isEmpty() && !timeMode.equals("text");
+  }
+
   boolean cover(RelDataType scalar) {
     return switch (scalar.getSqlTypeName()) {
-      case DECIMAL -> preciseDecimals;
-      case DATE, TIME, TIMESTAMP -> !timeMode.equals("text");
+      case DECIMAL -> !decimalMode.equals("double");
+      case DATE, TIME, TIMESTAMP -> countsTimes();
       default -> false;
     };
   }
@@ -43,16 +57,38 @@ record DebeziumSpellings(boolean preciseDecimals, String timeMode) {
     return SqlTypeUtil.isDecimal(scalar) ? TextValues.STRING : SqlTypes.of(SqlTypeName.BIGINT);
   }
 
-  JavaValue decode(JavaValue wire, RelDataType scalar) {
+  /** The code of the mender for a decimal or a time. */
+  String mender(RelDataType scalar) {
     if (SqlTypeUtil.isDecimal(scalar)) {
-      return CastCode.fitted(
-          JavaValue.notNull(
-              "DebeziumValues.decimal(%s, %s)".formatted(wire, scalar.getScale()), scalar),
-          scalar);
+      return cover(scalar) ? "DebeziumMenders.decimal()" : "DebeziumMenders.number()";
     }
+    String type = SqlTypes.text(scalar).replaceFirst("[( ].*", "");
+    return "DebeziumMenders.time(\"%s\", %s, %s)"
+        .formatted(type, cover(scalar) ? fractionDigits(scalar) : 0, !timeMode.isEmpty());
+  }
+
+  JavaValue decode(JavaValue wire, RelDataType scalar, TextValues texts) {
+    if (!SqlTypeUtil.isDecimal(scalar)) {
+      return texts.read(wire, it -> time(it, scalar));
+    }
+    return CastCode.fitted(
+        texts
+            .translation()
+            .source()
+            .strict(
+                wire,
+                it ->
+                    JavaValue.nullable(
+                        "DebeziumValues.decimal(%s, %s, \"%s\", %s)"
+                            .formatted(it, scalar.getScale(), decimalMode, texts.ignoresErrors()),
+                        scalar)),
+        scalar);
+  }
+
+  private JavaValue time(JavaValue wire, RelDataType scalar) {
     String template =
         switch (scalar.getSqlTypeName()) {
-          case DATE -> "Math.toIntExact(%s)";
+          case DATE -> "DebeziumValues.date(%s)";
           case TIME -> "DebeziumValues.time(%s, %s)";
           default -> "DebeziumValues.timestamp(%s, %s)";
         };

@@ -82,7 +82,8 @@ final class FormattedSource implements RecordSource {
     }
     envelope =
         table.changes() == Table.Changes.RETRACTIONS
-            ? new DebeziumEnvelope(rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata))
+            ? DebeziumEnvelope.toRead(
+                rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata))
             : null;
     whole = keys != null || !inPath.isEmpty() || (kafka && !metadata.isEmpty());
   }
@@ -103,7 +104,7 @@ final class FormattedSource implements RecordSource {
             + rows.format.reader(value, envelope == null ? rows.declared : envelope.declared);
     String corrupt =
         envelope != null && rows.format instanceof JsonTableFormat json && json.ignoresErrors()
-            ? " || TableChecks.fault(%s, %s, %s) != null"
+            ? " || TableChecks.isCorrupt(%s, %s, %s)"
                 .formatted(
                     envelope.get("v", "op"),
                     envelope.get("v", "before"),

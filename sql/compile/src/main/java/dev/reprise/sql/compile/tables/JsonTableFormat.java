@@ -12,6 +12,7 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
@@ -19,7 +20,8 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class JsonTableFormat implements TableFormat {
   private final TextValues texts;
   private final boolean inPayload;
-  private final DebeziumSpellings spellings;
+  private final DebeziumSpellings declaredSpellings;
+  private DebeziumSpellings spellings = DebeziumSpellings.NONE;
   private final boolean plain;
 
   /**
@@ -32,7 +34,7 @@ final class JsonTableFormat implements TableFormat {
         options.oneOf(prefix + "timestamp-format.standard", "SQL", "ISO-8601").equals("SQL");
     texts =
         new TextValues(translation, sql ? ' ' : 'T', options.flag(prefix + "ignore-parse-errors"));
-    spellings =
+    declaredSpellings =
         prefix.contains("debezium")
             ? DebeziumSpellings.of(options, prefix)
             : DebeziumSpellings.NONE;
@@ -42,11 +44,6 @@ final class JsonTableFormat implements TableFormat {
     options.oneOf(prefix + "encode.ignore-null-fields", "false");
     options.oneOf(prefix + "map-null-key.mode", "FAIL");
     options.ignore(prefix + "encode.decimal-as-plain-number", prefix + "decode.json-parser.");
-  }
-
-  /** Whether each record lies in Kafka Connect's wrapper. */
-  boolean isInPayload() {
-    return inPayload;
   }
 
   boolean ignoresErrors() {
@@ -63,6 +60,7 @@ final class JsonTableFormat implements TableFormat {
 
   @Override
   public TableFormat forReading() {
+    spellings = declaredSpellings;
     parsesTimestamps = plain && !ignoresErrors();
     return this;
   }
@@ -75,7 +73,12 @@ final class JsonTableFormat implements TableFormat {
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
     if (spellings.cover(scalar)) {
-      return texts.read(wire, it -> spellings.decode(it, scalar));
+      return spellings.decode(wire, scalar, texts);
+    } else if (!plain && SqlTypes.isTimestamp(scalar)) {
+      // Debezium writes a T, whichever standard the table names.
+      return texts.read(
+          wire,
+          it -> new TextValues(texts.translation(), texts.beforeTime(), false).read(it, scalar));
     } else if (SqlTypeUtil.isDecimal(scalar)) {
       return CastCode.fitted(wire, scalar);
     }
@@ -89,7 +92,9 @@ final class JsonTableFormat implements TableFormat {
 
   @Override
   public String writer(RowClass wire) {
-    if (!spellings.equals(DebeziumSpellings.NONE)) {
+    if (inPayload) {
+      throw SqlRefused.unsupported(Place.UNKNOWN, "writing with the option 'schema-include'");
+    } else if (!declaredSpellings.canBeWritten()) {
       throw SqlRefused.unsupported(Place.UNKNOWN, "writing Debezium's own decimals and times");
     }
     return "Format.json()";
@@ -98,24 +103,35 @@ final class JsonTableFormat implements TableFormat {
   @Override
   public String reader(RowClass wire, RelDataType declared) {
     RelDataType type = WireRecord.rowOf(wire.fields());
+    String mender = mender(type, declared, hasDecimal(type, declared), wire.source());
     return "Format.mended(Format.json(), %s.ofRecords(%s))"
-        .formatted(mender(type, declared, hasDecimal(type), wire.source()), ignoresErrors());
+        .formatted(plain ? mender : "DebeziumMenders.unwrapping(" + mender + ")", ignoresErrors());
   }
 
-  private static boolean hasDecimal(RelDataType type) {
-    return SqlTypeUtil.isDecimal(type)
-        || SqlTypes.parts(type).stream().anyMatch(JsonTableFormat::hasDecimal);
+  private static boolean hasDecimal(RelDataType type, RelDataType declared) {
+    List<RelDataType> parts = SqlTypes.parts(type);
+    return SqlTypeUtil.isDecimal(declared)
+        || IntStream.range(0, parts.size())
+            .anyMatch(i -> hasDecimal(parts.get(i), declaredPart(type, declared, i)));
+  }
+
+  /** What one part of a wire type stands for. */
+  private static RelDataType declaredPart(RelDataType type, RelDataType declared, int index) {
+    return SqlTypes.parts(declared)
+        .get(
+            type.isStruct()
+                ? declared.getFieldNames().indexOf(type.getFieldNames().get(index))
+                : index);
   }
 
   private String mender(
       RelDataType type, RelDataType declared, boolean decimals, JavaSource source) {
+    if (!plain && (SqlTypeUtil.isDecimal(declared) || SqlTypeUtil.isDatetime(declared))) {
+      return spellings.mender(declared);
+    }
     List<String> parts = new ArrayList<>();
     for (RelDataType part : SqlTypes.parts(type)) {
-      int index =
-          type.isStruct()
-              ? declared.getFieldNames().indexOf(type.getFieldNames().get(parts.size()))
-              : parts.size();
-      parts.add(mender(part, SqlTypes.parts(declared).get(index), decimals, source));
+      parts.add(mender(part, declaredPart(type, declared, parts.size()), decimals, source));
     }
     return "JsonMender."
         + switch (type.getSqlTypeName()) {

@@ -13,6 +13,7 @@ import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Pruner;
+import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,9 @@ public final class TableReader {
 
   /** {@code upserts} is whether the consumer keeps only the latest row of each primary key. */
   public RowFlow scan(PlanStep.Scan scan, boolean upserts) {
+    if (table.changes() == Table.Changes.RETRACTIONS && table.primaryKey().isEmpty()) {
+      refuseMetadataOfChanges(scan);
+    }
     boolean tombstones = table.changes() == Table.Changes.UPSERTS;
     List<Field> declared = scan.fields();
     List<Field> fields =
@@ -124,6 +128,18 @@ public final class TableReader {
     return translation
         .flow(row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(variable, row.token(), body))
         .asUpserts(row.weighted() && (upserts || tombstones));
+  }
+
+  private void refuseMetadataOfChanges(PlanStep.Scan scan) {
+    for (int column : scan.columns()) {
+      if (table.isOfTheChange(column)) {
+        var name = table.stored().get(column).name();
+        throw new SqlRefused(
+            name.place(),
+            "%s differs between a row and the change that takes it back, so it can be used only if %s has a PRIMARY KEY"
+                .formatted(name.text(), table.name()));
+      }
+    }
   }
 
   private List<JavaValue> checked(RecordSource.Change change, List<Field> fields) {

@@ -160,7 +160,7 @@ public final class TableWriter {
     RowClass type = wire.row;
     String value = wire.write(values(rows, layout.value()));
     if (table.changes() == Table.Changes.RETRACTIONS) {
-      var envelope = new DebeziumEnvelope(wire, false);
+      var envelope = DebeziumEnvelope.toWrite(wire);
       type = envelope.row;
       value = envelope.write(value, rows.row().weight("r"));
     }

@@ -30,6 +30,7 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
     }
     String template =
         switch (type.getSqlTypeName()) {
+          case BOOLEAN -> "WireTruths.read(%s)";
           case DATE -> "TimeObjects.from(LocalDate.parse(%s))";
           case TIME -> "WireTimes.readTime(%s)";
           case TIMESTAMP -> timestamps("") + ".read(%s)";

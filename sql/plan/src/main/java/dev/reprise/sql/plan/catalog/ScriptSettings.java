@@ -6,12 +6,14 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a script has chosen with SET.
  *
  * @param idleTimeout zero if a quiet partition is to hold the watermark back for good
  * @param stateTtl zero if state never expires
+ * @param repeatsChanges null unless it was set
  * @param parallelism zero unless it was set
  * @param epoch zero unless a checkpoint interval was set
  */
@@ -19,11 +21,12 @@ public record ScriptSettings(
     ZoneId zone,
     Duration idleTimeout,
     Duration stateTtl,
-    boolean repeatsChanges,
+    @Nullable Boolean repeatsChanges,
     boolean dropsNulls,
     int parallelism,
     Duration epoch) {
   private static final String ZONE = "table.local-time-zone";
+  private static final String REPEATS = "table.exec.source.cdc-events-duplicate";
 
   public static ScriptSettings of(List<Statement.Setting> settings) {
     var options = new TableOptions(Place.UNKNOWN, settings);
@@ -54,7 +57,7 @@ public record ScriptSettings(
             zone(options),
             options.duration("table.exec.source.idle-timeout"),
             options.duration("table.exec.state.ttl"),
-            options.flag("table.exec.source.cdc-events-duplicate"),
+            options.get(REPEATS) == null ? null : options.flag(REPEATS),
             options.oneOf("table.exec.sink.not-null-enforcer", "ERROR", "DROP").equals("DROP"),
             Math.clamp(options.number("parallelism.default", 0), 0, Integer.MAX_VALUE),
             options.duration("execution.checkpointing.interval"));

@@ -84,11 +84,23 @@ public record Table(
         watermark);
   }
 
+  /** Whether its connector is known to give each change once, with the whole of the old row. */
+  public boolean hasExactChanges() {
+    return options().get("connector", "").equalsIgnoreCase("postgres-cdc");
+  }
+
+  /** Whether a stored column tells of a change, and so differs between a row and its retraction. */
+  public boolean isOfTheChange(int column) {
+    String key = stored.get(column).metadataKey();
+    return key != null
+        && !key.matches("topic|(value\\.)?(source\\.)?(database|schema|table)(_name)?");
+  }
+
   public Changes changes() {
     TableOptions options = options();
     if (options.get("connector", "").equalsIgnoreCase("upsert-kafka")) {
       return Changes.UPSERTS;
-    } else if (options.get("connector", "").equalsIgnoreCase("postgres-cdc")) {
+    } else if (hasExactChanges()) {
       return Changes.RETRACTIONS;
     }
     return options.get("format", options.get("value.format", "")).equalsIgnoreCase("debezium-json")

@@ -85,7 +85,23 @@ public sealed interface PlanStep {
       implements PlanStep {}
 
   /** Turns upserts and deletions by key into retractions of whole rows. */
-  record Normalize(StepOrigin origin, PlanStep input, List<Integer> key) implements Unary {
+  record Normalize(StepOrigin origin, PlanStep input, List<Integer> key, Need need)
+      implements Unary {
+    /** Why each key's row is kept. */
+    public enum Need {
+      /** The table has upserts, or the script says that changes are repeated. */
+      DECLARED,
+      /** The table's own retractions may be repeated, or may have only the key. */
+      INEXACT,
+      /** They are exact but for their metadata, so the step goes if that is not used. */
+      METADATA
+    }
+
+    /** Whether it only corrects its input's retractions. Its rows then never expire. */
+    public boolean onlyCorrects() {
+      return need != Need.DECLARED;
+    }
+
     @Override
     public List<Field> fields() {
       return input.fields();

@@ -137,9 +137,15 @@ public final class Pruner {
                   it.inputs().stream().map(in -> exactly(in, needed).step).toList(),
                   needed.stream().map(it.fields()::get).toList()),
               needed);
+      case PlanStep.Normalize it
+          when it.need() == PlanStep.Normalize.Need.METADATA
+              && it.input() instanceof PlanStep.Scan scan
+              && needed.stream().map(scan.columns()::get).noneMatch(scan.table()::isOfTheChange) ->
+          exactly(scan, needed);
       case PlanStep.Normalize it -> {
         Pruned in = exactly(it.input(), needed, it.key());
-        yield new Pruned(new PlanStep.Normalize(origin, in.step, in.at(it.key())), in.kept);
+        yield new Pruned(
+            new PlanStep.Normalize(origin, in.step, in.at(it.key()), it.need()), in.kept);
       }
       case PlanStep.Unnest it -> {
         Pruned in = exactly(it.input(), needed, Rex.used(List.of(it.collection())));

@@ -52,7 +52,7 @@ public final class JsonTree {
   }
 
   /** As {@link #parse}, but like Flink's functions it ignores what follows the value. */
-  static @Nullable Object parseFirst(String text) {
+  public static @Nullable Object parseFirst(String text) {
     var in = new JsonTree(text);
     Object value = in.root();
     boolean closed = value != null && !(value instanceof Atom);

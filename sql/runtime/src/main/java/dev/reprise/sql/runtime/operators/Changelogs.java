@@ -15,9 +15,11 @@ public final class Changelogs {
   /**
    * Turns upserts into retractions, by keeping each key's row. A row of weight 1 replaces that row,
    * and one of weight -1 deletes it, whatever its other columns hold.
+   *
+   * @param renews whether a row that has not changed is sent again, so that later state lasts
    */
   public static <K, R extends Weighted<R>> Flow<R> normalize(
-      KeyedFlow<K, R> upserts, String name, StateTtl ttl, Class<R> type) {
+      KeyedFlow<K, R> upserts, String name, StateTtl ttl, boolean renews, Class<R> type) {
     return ttl.process(
         upserts,
         List.of(),
@@ -26,9 +28,7 @@ public final class Changelogs {
         type,
         (row, state, out) -> {
           R old = state.get();
-          if (row.equals(old)) {
-            state.set(row); // Renews it.
-
+          if (!renews && row.equals(old)) {
             return;
           }
           if (old != null) {

@@ -1,26 +1,58 @@
 package dev.reprise.sql.runtime.tables;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For {@code csv.ignore-parse-errors}: fills up a row that has too few cells, and passes over any
- * other bad one.
+ * Takes a row that ends with the separator. With {@code ignoring}, it also fills up a row that has
+ * too few cells, and passes over any other bad one. What may be several rows is left for the parser
+ * to refuse.
  */
-public record CsvMender(char separator, int columns)
+public record CsvMender(char separator, int columns, boolean ignoring)
     implements Function<byte[], byte @Nullable []> {
-  /** The text of a cell that a row lacked, which stands for NULL. */
-  public static final String MISSING = "\0";
+  /** The text of a cell that a row lacked. */
+  static final String MISSING = "\0missing";
+
+  /** A cell's text, or null if its row lacked it. */
+  public static @Nullable String cell(String text) {
+    // UTF-16 and UTF-32 have a zero byte beside each separator.
+    if (text.equals(MISSING)) {
+      return null;
+    } else if (text.startsWith("\0") && text.endsWith("\0")) {
+      throw Misdeclared.encoding();
+    }
+    return text;
+  }
 
   @Override
   public byte @Nullable [] apply(byte[] bytes) {
-    String row = new String(bytes, UTF_8).replaceFirst("[\r\n]+\\z", "");
-    String unquoted = row.replaceAll("\"[^\"]*\"", "");
-    int missing = columns - 1 - (int) unquoted.chars().filter(it -> it == separator).count();
-    return missing < 0 || unquoted.contains("\"")
-        ? null
-        : (row + (separator + MISSING).repeat(missing)).getBytes(UTF_8);
+    // With a character for each byte, those that are not UTF-8 reach the parser as they were.
+    String row = new String(bytes, ISO_8859_1).replaceAll("\\A\\xEF\\xBB\\xBF|[\r\n]+\\z", "");
+    int cells = 1;
+    boolean inQuotes = false;
+    boolean sound = true;
+    for (int at = 0, start = 0; at < row.length(); at++) {
+      char each = row.charAt(at);
+      boolean quoted = row.charAt(start) == '"';
+      if (quoted && each == '"') {
+        inQuotes = !inQuotes;
+      } else if (!inQuotes && (each == '\r' || each == '\n')) {
+        return bytes;
+      } else if (!inQuotes && each == separator) {
+        cells++;
+        start = at + 1;
+      } else if (!inQuotes && quoted) {
+        sound = false;
+      }
+    }
+    sound &= !inQuotes;
+    if (sound && cells == columns + 1 && row.charAt(row.length() - 1) == separator) {
+      return row.substring(0, row.length() - 1).getBytes(ISO_8859_1);
+    } else if (ignoring && sound && cells <= columns) {
+      return (row + (separator + MISSING).repeat(columns - cells)).getBytes(ISO_8859_1);
+    }
+    return ignoring && (sound || !row.contains("\n")) ? null : bytes;
   }
 }

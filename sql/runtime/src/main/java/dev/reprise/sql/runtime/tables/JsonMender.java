@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.runtime.functions.JsonTree;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,34 +18,57 @@ import org.jspecify.annotations.Nullable;
  */
 @FunctionalInterface
 public interface JsonMender {
-  /**
-   * {@code value} is a {@link JsonTree}'s. With {@code ignoring}, parts of it that don't fit become
-   * null.
-   */
-  Object mend(Object value, boolean ignoring);
+  /** {@code value} is a {@link JsonTree}'s. */
+  Object mend(Object value, Mending how);
 
   /**
    * Mends whole records. One that can't be is left for the parser to refuse, or with {@code
    * ignoring} passed over.
    */
   default Function<byte[], byte @Nullable []> ofRecords(boolean ignoring) {
+    var how = new Mending(ignoring, Map.of());
     return bytes -> {
+      String text = decoded(bytes);
       try {
-        return JsonTree.print(
-                mend(requireNonNull(JsonTree.parse(new String(bytes, UTF_8))), ignoring))
-            .getBytes(UTF_8);
+        return JsonTree.print(mend(requireNonNull(JsonTree.parse(text)), how)).getBytes(UTF_8);
+      } catch (Misdeclared e) {
+        throw e;
       } catch (RuntimeException _) {
-        // Flink reads an array as many rows, so passing over one would lose them.
-        return ignoring && !new String(bytes, UTF_8).matches("(?s)\\s*\\[\\s*\\{.*") ? null : bytes;
+        return ignoring && !isLaidOutOtherwise(text.strip()) ? null : bytes;
       }
     };
   }
 
-  private @Nullable Object part(@Nullable Object value, boolean ignoring) {
+  private static String decoded(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    // UTF-16 and UTF-32 have zero bytes beside the opening brace.
+    if (!Arrays.equals(text.getBytes(UTF_8), bytes)
+        || text.matches("(?s)[\\x00\\s\\[]*\\{\\x00.*")) {
+      throw Misdeclared.encoding();
+    }
+    return text.startsWith("\uFEFF") ? text.substring(1) : text;
+  }
+
+  /**
+   * Whether a line is of sound JSON that does not have one row on each line: an array, several
+   * objects, or the start of an indented one. Passing over those would lose good rows.
+   */
+  private static boolean isLaidOutOtherwise(String line) {
+    if (line.matches("(?s)[\\[{]|[\\[,]\\s*\\{.*")) {
+      return true;
+    }
     try {
-      return value == null ? null : mend(value, ignoring);
+      return JsonTree.parseFirst(line) instanceof Map;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private @Nullable Object part(@Nullable Object value, Mending how) {
+    try {
+      return value == null ? null : mend(value, how);
     } catch (RuntimeException e) {
-      if (ignoring) {
+      if (how.ignoring() && !(e instanceof Misdeclared)) {
         return null;
       }
       throw e;
@@ -95,7 +119,7 @@ public interface JsonMender {
 
   /** A number loses its fraction, but text must have none. */
   static JsonMender whole(Function<String, Object> parser) {
-    return (value, ignoring) ->
+    return (value, how) ->
         scalar(parser)
             .mend(
                 value instanceof JsonTree.Atom number && number.isFraction()
@@ -103,12 +127,11 @@ public interface JsonMender {
                         .toBigInteger()
                         .toString()
                     : value,
-                ignoring);
+                how);
   }
 
-  /** Whatever is not {@code true}, or its text in any case, is false. */
   static JsonMender truth() {
-    return (value, _) -> new JsonTree.Atom(Boolean.valueOf(textOf(value).trim()).toString());
+    return (value, _) -> new JsonTree.Atom(Boolean.toString(WireTruths.read(textOf(value))));
   }
 
   /** {@code ending} is a Z, or nothing. */
@@ -118,26 +141,32 @@ public interface JsonMender {
   }
 
   static JsonMender array(JsonMender element) {
-    return (value, ignoring) ->
-        ((List<?>) value).stream().map(it -> element.part(it, ignoring)).toList();
+    return (value, how) ->
+        ((List<?>) value)
+            .stream()
+                .map(it -> element.part(it, how.describedBy(how.schema().get("items"))))
+                .toList();
   }
 
   static JsonMender map(JsonMender values) {
-    return (value, ignoring) -> {
+    return (value, how) -> {
       Map<Object, @Nullable Object> mended = new LinkedHashMap<>();
       for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
-        mended.put(entry.getKey(), values.part(entry.getValue(), ignoring));
+        mended.put(
+            entry.getKey(),
+            values.part(entry.getValue(), how.describedBy(how.schema().get("values"))));
       }
       return mended;
     };
   }
 
   static JsonMender row(List<String> names, JsonMender... fields) {
-    return (value, ignoring) -> {
+    return (value, how) -> {
       var object = (Map<?, ?>) value;
       Map<String, @Nullable Object> mended = new LinkedHashMap<>();
       for (int i = 0; i < fields.length; i++) {
-        mended.put(names.get(i), fields[i].part(object.get(names.get(i)), ignoring));
+        mended.put(
+            names.get(i), fields[i].part(object.get(names.get(i)), how.ofField(names.get(i))));
       }
       return mended;
     };

@@ -23,8 +23,14 @@ public final class TableChecks {
     return "u".equals(operation) || "d".equals(operation);
   }
 
+  /** Whether {@code ignore-parse-errors} passes over it. An update with no old row is sound. */
+  public static boolean isCorrupt(
+      @Nullable String operation, @Nullable Object before, @Nullable Object after) {
+    return fault(operation, "u".equals(operation) ? after : before, after) != null;
+  }
+
   /** What is wrong with Debezium's record, if anything is. */
-  public static @Nullable String fault(
+  private static @Nullable String fault(
       @Nullable String operation, @Nullable Object before, @Nullable Object after) {
     if (operation == null || operation.length() != 1 || !"crud".contains(operation)) {
       return "must have c, r, u or d as its op, not " + operation;

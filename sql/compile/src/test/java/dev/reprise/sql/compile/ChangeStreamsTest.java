@@ -1,0 +1,106 @@
+package dev.reprise.sql.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.junit.TestPipeline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Tag("slow")
+class ChangeStreamsTest {
+  private static final String EXACT = "SET 'table.exec.source.cdc-events-duplicate' = 'false';\n";
+  private static final String TABLE =
+      """
+      CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, n INT, ts TIMESTAMP_LTZ(3) METADATA FROM 'source.timestamp')
+        WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+      """;
+
+  /**
+   * Unless the history is exact, runs of its events are repeated, and deletions have only a key.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void eachRetractionEqualsARowThatWasAdded(boolean exact, boolean timed) {
+    var random = new Random(1);
+    Map<Integer, String> rows = new HashMap<>();
+    Map<Integer, String> expected = new HashMap<>();
+    List<String> log = new ArrayList<>();
+    List<String> sent = new ArrayList<>();
+    for (int second = 0; second < 500; second++) {
+      int id = random.nextInt(12);
+      int n = random.nextInt(4);
+      String before = rows.remove(id);
+      expected.remove(id);
+      String op = before == null ? "c" : random.nextBoolean() ? "u" : "d";
+      if (!op.equals("d")) {
+        rows.put(id, "{\"id\":%d,\"n\":%d}".formatted(id, n));
+        if (n > 0) {
+          expected.put(id, List.of(n, timed ? second % 60 : 0).toString());
+        }
+      } else if (!exact) {
+        before = "{\"id\":" + id + "}";
+      }
+      log.add(
+          "{\"before\":%s,\"after\":%s,\"op\":\"%s\",\"source\":{\"ts_ms\":%d}}"
+              .formatted(before, rows.get(id), op, second * 1000));
+      sent.add(log.getLast());
+      if (!exact && second % 20 == 19) {
+        sent.addAll(log.subList(log.size() - random.nextInt(20), log.size()));
+      }
+    }
+    String query = "SELECT n, " + (timed ? "EXTRACT(SECOND FROM ts)" : "0") + " FROM t WHERE n > 0";
+    try (var test =
+        TestPipeline.of(SqlScript.of((exact ? EXACT : "") + TABLE + query)).parallelism(1)) {
+      List<String> result = new ArrayList<>();
+      for (String change : test.sendLines("t", String.join("\n", sent)).lines("result")) {
+        String row = change.substring(2);
+        assertThat(change.startsWith("+") ? result.add(row) : result.remove(row))
+            .as(change)
+            .isTrue();
+      }
+      assertThat(result).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected.values());
+    }
+  }
+
+  @Test
+  void aScriptOfRelease050IsToldHowToKeepItsState() throws IOException {
+    String script = Files.readString(Path.of("src/test/resources/compiled-by-0.5.0.sql"));
+    String row = "{\"id\":%d,\"shop\":\"york\",\"amount\":%<d}";
+    try (var old = PipelineCode.load(Path.of("src/test/resources/compiled-by-0.5.0.jar"));
+        var test = TestPipeline.of(old)) {
+      for (int id : List.of(5, 7)) {
+        test.sendLines("t", "{\"op\":\"c\",\"after\":" + row.formatted(id) + "}").run();
+      }
+      assertThatThrownBy(() -> test.upgrade(SqlScript.of(script)))
+          .hasMessageContaining("'table.exec.source.cdc-events-duplicate' = 'false'")
+          .hasMessageNotContaining("--keep-state");
+      test.upgrade(SqlScript.of(EXACT + script));
+      test.sendLines("t", "{\"op\":\"d\",\"before\":" + row.formatted(5) + "}");
+      assertThat(test.lines("result")).last().isEqualTo("+I[york, 7]");
+    }
+  }
+
+  @Test
+  void aCopyByTheTablesOwnKeyKeepsNoRowsAndSoCarriesOn() {
+    String copy =
+        TABLE
+            + "CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, n INT) WITH ('connector' = 'url',"
+            + " 'url' = 'own://o'); INSERT INTO o SELECT id, n FROM t";
+    try (var test = TestPipeline.of(SqlScript.of(EXACT + copy))) {
+      test.sendLines("t", "{\"op\":\"c\",\"after\":{\"id\":1}}").run().upgrade(SqlScript.of(copy));
+      assertThat(test.sendLines("t", "{\"op\":\"c\",\"after\":{\"id\":2}}").lines("o")).hasSize(2);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.reprise.sql.runtime.tables;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MendersTest {
+  private static final JsonMender ROW = JsonMender.row(List.of("s"), JsonMender.text(false));
+  private static final CsvMender CSV = new CsvMender(',', 3, true);
+
+  private static String mended(Function<byte[], byte[]> mender, String record) {
+    byte[] bytes = mender.apply(record.getBytes(UTF_8));
+    return bytes == null ? "passed over" : new String(bytes, UTF_8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherEncodingIsNeverGarbledOrPassedOver(boolean ignoring) {
+    for (var charset : List.of(ISO_8859_1, UTF_16, UTF_16LE)) {
+      assertThatThrownBy(() -> ROW.ofRecords(ignoring).apply("{\"s\":\"ö\"}".getBytes(charset)))
+          .hasMessageContaining("UTF-8");
+    }
+    assertThatThrownBy(() -> ROW.ofRecords(ignoring).apply("{}".getBytes(UTF_16LE)))
+        .hasMessageContaining("UTF-8");
+    assertThatThrownBy(() -> CsvMender.cell("\0a\0")).hasMessageContaining("UTF-8");
+    assertThat(mended(ROW.ofRecords(ignoring), "\uFEFF{\"s\":1}")).isEqualTo("{\"s\":\"1\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"[{\"s\":1}]", "[", "{", "{\"s\":1},", "{\"s\":1}]", "{\"s\":1}\r{\"s\":2}"})
+  void jsonThatIsNotOneObjectALineIsLeftForTheParserToRefuse(String line) {
+    assertThat(mended(ROW.ofRecords(true), line)).isEqualTo(line);
+  }
+
+  @Test
+  void csvIsCutIntoCellsAsTheParserCutsIt() {
+    assertThat(mended(CSV, "1,a,2,")).isEqualTo("1,a,2");
+    assertThat(mended(new CsvMender(',', 3, false), "1,a,2,\r")).isEqualTo("1,a,2");
+    assertThat(mended(CSV, "1,5\" disk")).isEqualTo("1,5\" disk," + CsvMender.MISSING);
+    assertThat(mended(CSV, "\uFEFF\"a,\"\"\r\",ö"))
+        .isEqualTo("\"a,\"\"\r\",ö," + CsvMender.MISSING);
+    assertThat(mended(CSV, "1,a,2\r2,b,3\r")).isEqualTo("1,a,2\r2,b,3\r");
+    assertThat(List.of("1,\"a\"b,2", "1, \"a,b\",2", "1,2,3,4", "1,\"a"))
+        .allMatch(it -> mended(CSV, it).equals("passed over"));
+  }
+}
