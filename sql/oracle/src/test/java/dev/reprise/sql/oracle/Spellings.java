@@ -39,6 +39,14 @@ final class Spellings {
   private static final List<String> NESTED =
       List.of("ARRAY<BOOLEAN>", "ARRAY<INT>", "MAP<STRING, BOOLEAN>", "ROW<a BOOLEAN, b TINYINT>");
 
+  /** The manual's reading of a boolean, for the spellings that Flink takes for false. */
+  private static final String TRUTH =
+      """
+      CASE WHEN id NOT LIKE 'BOOLEAN%' THEN c0
+        WHEN REGEXP(LOWER(id), ' of [ '']*(t|yes|y|1)[ '']*$') THEN TRUE
+        WHEN REGEXP(LOWER(id), ' of [ '']*(true|false|f|no|n|0|)[ '']*$') THEN c0 END AS c0\
+      """;
+
   private Spellings() {}
 
   static List<Question> questions(Path dir) throws IOException {
@@ -53,7 +61,12 @@ final class Spellings {
         if (spelling.startsWith("[")
             ? id.matches("(ARRAY|STRING).*")
             : !spelling.startsWith("{") || id.matches("(MAP|ROW|STRING).*")) {
-          json.add("{\"id\":\"%s\",\"c%d\":%s}".formatted(id, column, spelling));
+          // Within a nested value, only the booleans that Flink reads rightly are compared.
+          String value =
+              id.matches(".+BOOLEAN.* of [\\[{].*")
+                  ? spelling.replaceAll("yes|\\\\u00e9|\\d[.\\de]*", "0")
+                  : spelling;
+          json.add("{\"id\":\"%s\",\"c%d\":%s}".formatted(id, column, value));
         }
         if (column < SCALARS.size() && !spelling.matches("[\\[{].*")) {
           csv.add(
@@ -93,8 +106,10 @@ final class Spellings {
 
   private static Question question(String name, Path folder, List<String> types, String options) {
     var columns = new StringJoiner(", ");
+    var expected = new StringJoiner(", ", "id, ", ", tail");
     for (int i = 0; i < types.size(); i++) {
       columns.add("c" + i + " " + types.get(i));
+      expected.add(i == 0 ? TRUTH : "c" + i);
     }
     String table =
         """
@@ -103,9 +118,8 @@ final class Spellings {
         """
             .formatted(columns, folder, name.replaceFirst("-.*", ""), options);
     // Flink also loses its place after bad Base64, and drops the row.
+    String from = " FROM spelt WHERE id NOT LIKE 'BYTES%' OR c12 IS NOT NULL";
     return new Question(
-        "spellings-" + name,
-        List.of(table),
-        "SELECT * FROM spelt WHERE id NOT LIKE 'BYTES%' OR c12 IS NOT NULL");
+        "spellings-" + name, List.of(table), "SELECT *" + from, "SELECT " + expected + from);
   }
 }

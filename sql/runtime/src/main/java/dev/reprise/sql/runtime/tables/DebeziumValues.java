@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.tables;
 
+import dev.reprise.sql.runtime.functions.Micros;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Base64;
@@ -50,7 +51,7 @@ public final class DebeziumValues {
   }
 
   public static int date(long days) {
-    if (Math.absExact(days) >= TimeUnit.MICROSECONDS.toDays(MICROS_UNTIL_YEAR_10000)) {
+    if (Math.absExact(days) >= MICROS_UNTIL_YEAR_10000 / Micros.DAY) {
       throw new IllegalArgumentException(days + " is too large for a date's count of days");
     }
     return (int) days;
