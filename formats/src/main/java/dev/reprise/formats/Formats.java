@@ -202,25 +202,37 @@ public final class Formats {
   /**
    * Avro has no unsigned numbers, and its readers would take Protobuf's large ones for negative.
    */
-  public static <T> LineWriter<T> refusingWhatTurnsNegative(
-      LineWriter<T> writer, Format<?> format, Class<T> type) {
-    Format<?> values = format instanceof Format.Enveloped<?> it ? it.value() : format;
-    if (!(values instanceof Format.Avro || values instanceof Format.RegistryAvro)
-        || StandIn.unsigned(type) == null) {
-      return writer;
-    }
-    StandIn checked = StandIn.fitting(type);
-    return (value, out) -> {
-      checked.toOutput(value);
-      writer.write(value, out);
-    };
+  public static <T> Format<? super T> refusingWhatTurnsNegative(
+      Format<? super T> format, Class<T> type, int rules) {
+    var inner = Innermost.of(format, type, rules);
+    return Rule.ENCODING.isIn(rules)
+            && (inner.format() instanceof Format.Avro
+                || inner.format() instanceof Format.RegistryAvro)
+            && StandIn.unsigned(inner.type()) != null
+        ? fitting(format, type)
+        : format;
   }
 
-  /** Whether an output of this format publishes Protobuf. */
+  @SuppressWarnings("unchecked") // A format of a type's supertype suits the type.
+  private static <T> Format<T> fitting(Format<? super T> format, Class<T> type) {
+    if ((Format<T>) format instanceof Format.Enveloped<T> it) {
+      return Format.envelope(fitting(it.value(), type), it.address());
+    } else if (format instanceof Format.Converted) {
+      var it = (Format.Converted<T, Object>) format;
+      return Format.converted(it.valueType(), it.toValue(), fitting(it.value(), it.valueType()));
+    }
+    StandIn checked = StandIn.fitting(type);
+    return Format.<T, T>converted(
+        type,
+        value -> {
+          checked.toOutput(value);
+          return value;
+        },
+        format);
+  }
+
   public static boolean isProtobuf(Format<?> format) {
-    return format instanceof Format.Enveloped<?> enveloped
-        ? isProtobuf(enveloped.value())
-        : format instanceof Format.Protobuf || format instanceof Format.RegistryProtobuf;
+    return format instanceof Format.Protobuf || format instanceof Format.RegistryProtobuf;
   }
 
   /**

@@ -69,7 +69,7 @@ class KotlinObjectsTest {
   void anObjectThatInheritsPropertiesStaysTheOnlyInstance() {
     assertThat(stored(Open.INSTANCE)).isSameAs(Open.INSTANCE);
     assertThat(stored(Unknown)).isSameAs(Unknown);
-    assertThat(Mutability.mayChangeAsMade(Open.class)).isFalse();
+    assertThat(Mutability.of(Open.class).asMade()).isFalse();
   }
 
   @Test

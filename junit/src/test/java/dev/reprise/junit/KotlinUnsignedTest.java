@@ -141,8 +141,9 @@ class KotlinUnsignedTest {
   @Test
   void avroTakesNoneThatItWouldHaveAsNegative() {
     var avro =
-        Formats.refusingWhatTurnsNegative(
-            Formats.writer(Format.avro(), Reading.class), Format.avro(), Reading.class);
+        Formats.writer(
+            Formats.refusingWhatTurnsNegative(Format.avro(), Reading.class, Rule.CURRENT),
+            Reading.class);
     Reading value = read("{\"a\":1,\"b\":1,\"c\":-1,\"d\":1,\"e\":1}");
     assertThatThrownBy(() -> avro.write(value, new ByteWriter()))
         .hasMessageContaining("Reading.c has 4294967295");

@@ -7,10 +7,25 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.regex.Pattern;
 
-/** Says from a type's declaration whether code could change any of its values. */
-public final class Mutability {
-  private static final Mutability CONSTANT = new Mutability(false, false, false, false);
-  private static final Mutability UNKNOWN = new Mutability(true, true, true, false);
+/**
+ * Says from a type's declaration whether code could change any of its values.
+ *
+ * @param asDeclared whether it has a part that can always be changed, such as a plain class or an
+ *     array
+ * @param asDecoded whether a value that a codec made could be changed. A record's collections
+ *     can't, unless its constructor replaces them
+ * @param asMade whether a value that the pipeline's code made could be changed. Its collections may
+ *     be any
+ * @param asWritten whether writing a value shows a part of it to one of the pipeline's converters
+ */
+public record Mutability(
+    boolean asDeclared,
+    boolean asDecoded,
+    boolean asMade,
+    boolean asWritten,
+    boolean hasAvroFixed) {
+  private static final Mutability CONSTANT = new Mutability(false, false, false, false, false);
+  private static final Mutability UNKNOWN = new Mutability(true, true, true, false, false);
 
   /** Calls that give a record's constructor no collection that can be changed. */
   private static final Pattern GIVES_NO_OPEN_COLLECTION =
@@ -33,25 +48,14 @@ public final class Mutability {
         }
       };
 
-  private final boolean asDeclared;
-  private final boolean asDecoded;
-  private final boolean asMade;
-  private final boolean asWritten;
-
-  private Mutability(boolean asDeclared, boolean asDecoded, boolean asMade, boolean asWritten) {
-    this.asDeclared = asDeclared;
-    this.asDecoded = asDecoded;
-    this.asMade = asMade;
-    this.asWritten = asWritten;
-  }
-
   private static Mutability of(TypeGraph graph) {
     boolean asDeclared = graph.mayChange(true);
     boolean asMade = graph.mayChange(false);
     boolean asDecoded =
         asDeclared
             || (asMade && graph.namedTypes().stream().anyMatch(it -> mayReplaceParts(it.type())));
-    return new Mutability(asDeclared, asDecoded, asMade, graph.hasOwnConverter);
+    return new Mutability(
+        asDeclared, asDecoded, asMade, graph.hasOwnConverter, graph.hasAvroFixed());
   }
 
   private static boolean mayReplaceParts(Class<?> type) {
@@ -78,26 +82,15 @@ public final class Mutability {
     };
   }
 
-  /** Whether the type has a part that can always be changed, such as a plain class or an array. */
-  public static boolean hasMutableParts(Class<?> type) {
-    return ALL.get(type).asDeclared;
+  public static Mutability of(Class<?> type) {
+    return of(type, true);
   }
 
-  /**
-   * Whether a value that a codec made could be changed. A record's collections can't, unless its
-   * constructor replaces them.
-   */
-  public static boolean mayChangeAsDecoded(Class<?> type) {
-    return ALL.get(type).asDecoded;
-  }
-
-  /** Whether a value that the pipeline's code made could be changed. Its collections may be any. */
-  public static boolean mayChangeAsMade(Class<?> type) {
-    return ALL.get(type).asMade;
-  }
-
-  /** Whether writing a value shows a part of it to one of the pipeline's converters. */
-  public static boolean mayChangeAsWritten(Class<?> type) {
-    return ALL.get(type).asWritten;
+  /** Release 0.5.0 did not see that the bytes of an Avro fixed can be changed. */
+  public static Mutability of(Class<?> type, boolean seesAvroFixed) {
+    Mutability it = ALL.get(type);
+    return seesAvroFixed && it.hasAvroFixed
+        ? new Mutability(true, true, true, it.asWritten, true)
+        : it;
   }
 }

@@ -321,6 +321,12 @@ public final class TypeGraph {
                     || it.fields.stream().anyMatch(TypeNode::isMutable));
   }
 
+  boolean hasAvroFixed() {
+    return Stream.concat(Stream.of(root), all.stream().flatMap(it -> it.fields.stream()))
+        .anyMatch(field ->
+            field.has(node -> Reflected.extendsClass(node.type().raw(), AvroClasses.FIXED)));
+  }
+
   /** Unlike {@link #isMutable}, this counts bytes, and whatever the codecs would refuse. */
   boolean mayChange(boolean decoded) {
     return isMutable()

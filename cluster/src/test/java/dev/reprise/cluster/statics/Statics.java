@@ -5,13 +5,16 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import java.io.File;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
@@ -21,6 +24,8 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.zip.ZipFile;
+import javax.xml.parsers.DocumentBuilderFactory;
 
 /**
  * Uses static fields and the like in many ways. Each way has a class, loaded only if it is used.
@@ -92,6 +97,45 @@ public final class Statics implements PipelineDefinition, Function<String, Objec
     }
   }
 
+  private static final class Scanned {
+    static final boolean FOUND = look();
+
+    static boolean look() {
+      try (var _ = new Scanner(Path.of("settings"))) {
+        return true;
+      } catch (IOException _) {
+        return false;
+      }
+    }
+  }
+
+  private static final class Unzipped {
+    static final boolean FOUND = look();
+
+    static boolean look() {
+      try (var _ = new ZipFile("settings")) {
+        return true;
+      } catch (IOException _) {
+        return false;
+      }
+    }
+  }
+
+  private static final class Parsed {
+    static final boolean FOUND = look();
+
+    static boolean look() {
+      try {
+        return DocumentBuilderFactory.newDefaultInstance()
+            .newDocumentBuilder()
+            .parse("settings")
+            .hasChildNodes();
+      } catch (Exception _) {
+        return false;
+      }
+    }
+  }
+
   private static final class Pooled {
     static Object start() {
       return List.of(CompletableFuture.runAsync(() -> {}));
@@ -123,6 +167,9 @@ public final class Statics implements PipelineDefinition, Function<String, Objec
       case "clock" -> Dated.START;
       case "random" -> Drawn.ID;
       case "file" -> Configured.SETTING;
+      case "scanner" -> Scanned.FOUND;
+      case "zip" -> Unzipped.FOUND;
+      case "xml" -> Parsed.FOUND;
       case "property" -> System.setProperty("seen", way);
       case "thread" -> Thread.ofVirtual().unstarted(() -> {});
       case "pool" -> Pooled.start();

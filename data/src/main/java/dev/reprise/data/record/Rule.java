@@ -58,7 +58,14 @@ public enum Rule {
   /** An output of late records counts among those that would lose a message's unknown fields. */
   LATE_OUTPUTS(5),
   /** Keys and headers become text, and text becomes them, exactly or not at all. */
-  MESSAGE_TEXT(5);
+  MESSAGE_TEXT(5),
+  /** The guards on an output's values know of its conversions. */
+  CONVERSIONS(6),
+  /**
+   * A change is seen in an Avro fixed, in a list that a record made, and in a session's late
+   * record.
+   */
+  HIDDEN_CHANGES(6);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
   public static final int CURRENT = 6;

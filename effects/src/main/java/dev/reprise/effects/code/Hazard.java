@@ -20,6 +20,9 @@ public enum Hazard {
       "ask through pipeline.lookup, which is recorded; pack a fixed file into the jar",
       "java/io/(File(Input|Output)Stream|FileReader|FileWriter|RandomAccessFile)\\.<init>"
           + "|java/io/File\\.(exists|is(File|Directory)|length|list\\w*|lastModified|delete|mkdirs?)"
+          + "|java/util/(zip/ZipFile|jar/JarFile)\\.<init>"
+          + "|java/util/Scanner\\.<init>\\(Ljava/(io/File|nio/file/Path);.*"
+          + "|(javax/xml|org/xml/sax)/.*\\.parse\\(Ljava/(io/File|lang/String);.*"
           + "|java/nio/file/Files\\..*|java/nio/channels/\\w+Channel\\.open"
           + "|java/net/(\\w*Socket\\.(<init>|connect)|URL\\.open\\w+|InetAddress\\.get(All)?(ByName"
           + "|LocalHost)|http/HttpClient\\.send\\w*)|javax?/sql/\\w+\\.(getConnection|execute\\w*)"
@@ -62,9 +65,10 @@ public enum Hazard {
   }
 
   /** The hazard of a method, given as {@code java/lang/System.nanoTime}. */
-  static @Nullable Hazard ofCalling(String method) {
+  static @Nullable Hazard ofCalling(String method, String descriptor) {
     for (Hazard hazard : values()) {
-      if (hazard.calls.matcher(method).matches()) {
+      if (hazard.calls.matcher(method).matches()
+          || hazard.calls.matcher(method + descriptor).matches()) {
         return hazard;
       }
     }

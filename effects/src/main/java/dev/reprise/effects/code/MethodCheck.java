@@ -209,7 +209,7 @@ final class MethodCheck {
     boolean draws = name.startsWith("next") && method.contains("Random");
     check.visit(target, defining, visit.excused() && name.startsWith("lambda$"), all);
 
-    Hazard hazard = Hazard.ofCalling(method);
+    Hazard hazard = Hazard.ofCalling(method, target.type().stringValue());
     if (hazard != null && !receiver.is(EXCUSED)) {
       report(hazard, "calls " + shown);
     } else if (defining && READS_CLOCK.matcher(method).matches()) {

@@ -14,6 +14,8 @@ import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.jar.Manifest;
@@ -43,11 +45,13 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   @SuppressWarnings("this-escape") // It reads nothing until classes have been loaded.
   private final ReuseCheck reuse = new ReuseCheck(this);
 
+  private final OpenJars open;
   private volatile boolean confined;
 
   /** If {@code confined}, the classes can change nothing outside the process. */
   public RedirectingLoader(boolean confined, URL... jars) {
     super("pipeline", jars, new ApiOnly());
+    open = new OpenJars(jars);
     this.confined = confined || Confined.isAlways();
     if (this.confined) {
       Confined.confine(compartment);
@@ -83,7 +87,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   @Override
   public void close() throws IOException {
-    try {
+    try (open) {
       compartment.close();
     } finally {
       super.close();
@@ -99,6 +103,18 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
         || DECODED_COLLECTIONS.contains(name);
   }
 
+  @Override
+  public @Nullable URL findResource(String name) {
+    URL found = super.findResource(name);
+    return found == null ? null : open.tie(found);
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    return Collections.enumeration(
+        Collections.list(super.findResources(name)).stream().map(open::tie).toList());
+  }
+
   /** The JDK's loaders share one open copy of a jar, which the first to be closed closes. */
   @Override
   public @Nullable InputStream getResourceAsStream(String name) {
@@ -111,7 +127,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
       connection.setUseCaches(false);
       return connection.getInputStream();
     } catch (IOException e) {
-      return null;
+      throw new UncheckedIOException(e);
     }
   }
 

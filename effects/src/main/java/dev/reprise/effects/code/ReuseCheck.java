@@ -39,7 +39,9 @@ final class ReuseCheck {
           "java/.*\\.(now|currentTimeMillis|nanoTime|getenv|random\\w*|shuffle|identityHashCode)"
               + "|java/(lang/(Thread|Runtime)|time/(Clock|InstantSource)|security/.*"
               + "|util/(Date|\\w*Calendar.*|.*Random.*|ServiceLoader.*|ResourceBundle))\\.[^.]*"
-              + "|javax/crypto/.*");
+              + "|javax/crypto/.*"
+              // A parser takes the name of a file, and a document can name another.
+              + "|javax/xml/(?!namespace/).*|org/(w3c/dom|xml/sax)/.*");
 
   /** Calls that leave code running on the JDK's threads, or that make classes out of sight. */
   private static final Pattern ESCAPES =

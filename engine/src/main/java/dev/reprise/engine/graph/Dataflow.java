@@ -19,6 +19,7 @@ public final class Dataflow {
   private final Set<String> askOnlyWhetherLate;
   private final List<Stage> stages;
   private final List<Class<?>> lookupTypes;
+  private final List<Runnable> checksOfCodecs;
   private final String chosen;
   private final ParameterUse parameterUse;
 
@@ -27,7 +28,9 @@ public final class Dataflow {
       String chosen,
       List<Stage> stages,
       List<Class<?>> lookupTypes,
+      List<Runnable> checksOfCodecs,
       ParameterUse parameterUse) {
+    this.checksOfCodecs = checksOfCodecs;
     this.chosen = chosen;
     this.parameterUse = parameterUse;
     this.lookupTypes = lookupTypes;
@@ -67,6 +70,7 @@ public final class Dataflow {
         parameters.getOrDefault(PipelineChoice.PARAMETER, definition.getClass().getName()),
         builder.finish(),
         builder.lookupTypes(),
+        builder.checksOfCodecs,
         builder.parameterUse());
   }
 
@@ -77,6 +81,7 @@ public final class Dataflow {
   public void checkAsNew() {
     PipelineChoice.find(chosen, List.of(definedBy));
     stages.forEach(TypeChecks::check);
+    checksOfCodecs.forEach(Runnable::run);
     RevisionCheck.check(this);
     Plan plan = plan(1, Map.of());
     for (Stage stage : stages) {

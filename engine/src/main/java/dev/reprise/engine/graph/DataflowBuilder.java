@@ -39,6 +39,7 @@ final class DataflowBuilder implements Pipeline {
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,47}");
 
   final MutableValues mutableValues = new MutableValues();
+  final List<Runnable> checksOfCodecs = new ArrayList<>();
   private final Map<String, String> parameters;
   private final @Nullable Plan ran;
   private final List<Stage> stages = new ArrayList<>();
@@ -111,6 +112,9 @@ final class DataflowBuilder implements Pipeline {
 
   @Override
   public <T> Format.Custom<T> codec(Class<T> type, Format<? super T> format) {
+    if (asked != null) {
+      checksOfCodecs.add(() -> TypeChecks.checkCodec(format, type));
+    }
     return new SingleValues<>(type, format);
   }
 

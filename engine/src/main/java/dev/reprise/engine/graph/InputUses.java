@@ -3,6 +3,7 @@ package dev.reprise.engine.graph;
 import dev.reprise.api.Format;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
+import dev.reprise.formats.Innermost;
 import dev.reprise.formats.protobuf.InputUse;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.types.ProtobufClasses;
@@ -44,8 +45,11 @@ public final class InputUses {
         List<? extends FusedStep> ends =
             Rule.LATE_OUTPUTS.isIn(rules) ? stage.sinks() : FusedStep.leaves(stage.steps());
         for (FusedStep step : ends) {
-          if (step instanceof FusedStep.ToSink<?> sink && Formats.isProtobuf(sink.format())) {
-            published.addAll(ProtobufClasses.messagesIn(sink.type()));
+          if (step instanceof FusedStep.ToSink<?> sink) {
+            var written = Innermost.of(sink.format(), sink.type(), rules);
+            if (Formats.isProtobuf(written.format())) {
+              published.addAll(ProtobufClasses.messagesIn(written.type()));
+            }
           }
         }
       }

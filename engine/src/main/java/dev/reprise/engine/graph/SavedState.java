@@ -24,7 +24,12 @@ record SavedState(LogHeader start) {
   }
 
   private boolean mayChange(Class<?> type) {
-    return start.follows(Rule.COPIES) ? Mutability.hasMutableParts(type) : StandIn.isMutable(type);
+    if (start.follows(Rule.HIDDEN_CHANGES)) {
+      return Mutability.of(type).asDecoded();
+    }
+    return start.follows(Rule.COPIES)
+        ? Mutability.of(type, false).asDeclared()
+        : StandIn.isMutable(type);
   }
 
   private <K, T, S, R> Logic saving(Logic.Processed<K, T, S, R> it) {

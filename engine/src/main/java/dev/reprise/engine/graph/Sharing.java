@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Format;
+import dev.reprise.data.record.Rule;
 import dev.reprise.types.Mutability;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -14,14 +15,16 @@ import java.util.stream.IntStream;
  */
 public final class Sharing {
   private final Stage stage;
+  private final int rules;
 
   /** The lists of steps whose records could be changed. */
   private final Set<List<FusedStep>> exposed = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final Set<List<FusedStep>> frozen = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  public Sharing(Stage stage) {
+  public Sharing(Stage stage, int rules) {
     this.stage = stage;
+    this.rules = rules;
     if (givesFrozenInput()) {
       exposeBehindFunctions(stage.steps());
     } else {
@@ -42,7 +45,7 @@ public final class Sharing {
 
   private void expose(List<FusedStep> steps) {
     Class<?> type = stage.typeOf(steps);
-    if (type != null && Mutability.mayChangeAsMade(type)) {
+    if (type != null && Mutability.of(type, Rule.HIDDEN_CHANGES.isIn(rules)).asMade()) {
       exposed.add(steps);
     }
     steps.forEach(step -> expose(step.next()));
@@ -106,10 +109,24 @@ public final class Sharing {
     };
   }
 
-  private static boolean runsCode(Format<?> format) {
-    return format instanceof Format.Custom
-        || format instanceof Format.Messages
-        || format instanceof Format.TableRows
-        || format instanceof Format.Enveloped;
+  private boolean runsCode(Format<?> format) {
+    return switch (format) {
+      case Format.Custom<?> _,
+          Format.Messages<?, ?> _,
+          Format.TableRows<?> _,
+          Format.Enveloped<?> _ ->
+          true;
+      case Format.Converted<?, ?> _ -> Rule.CONVERSIONS.isIn(rules);
+      // Its function sees only bytes.
+      case Format.Mended<?> it -> runsCode(it.format());
+      case Format.Json _,
+          Format.Text _,
+          Format.Csv _,
+          Format.Avro _,
+          Format.RegistryAvro _,
+          Format.Protobuf _,
+          Format.RegistryProtobuf _ ->
+          false;
+    };
   }
 }

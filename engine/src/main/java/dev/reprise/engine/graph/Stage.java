@@ -23,7 +23,7 @@ public final class Stage {
   private final List<Plan.Port> ports = new ArrayList<>();
   private final List<TableHandle<?, ?>> tables = new ArrayList<>();
   private final IdentityHashMap<List<FusedStep>, Class<?>> types = new IdentityHashMap<>();
-  private Predicate<Class<?>> mayChange = Mutability::mayChangeAsDecoded;
+  private Predicate<Class<?>> mayChange = type -> Mutability.of(type).asDecoded();
 
   Stage(String name, Logic logic) {
     this.name = name;
@@ -40,7 +40,10 @@ public final class Stage {
     if (types.containsKey(steps)) {
       own.types.put(own.steps, types.get(steps));
     }
-    own.mayChange = start.follows(Rule.COPIES) ? mayChange : StandIn::isMutable;
+    own.mayChange =
+        start.follows(Rule.COPIES)
+            ? type -> Mutability.of(type, start.follows(Rule.HIDDEN_CHANGES)).asDecoded()
+            : StandIn::isMutable;
     return own;
   }
 

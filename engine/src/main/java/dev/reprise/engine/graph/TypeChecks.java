@@ -3,7 +3,9 @@ package dev.reprise.engine.graph;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Format;
 import dev.reprise.api.StateField;
+import dev.reprise.data.record.Rule;
 import dev.reprise.formats.ForeignAnnotations;
+import dev.reprise.formats.Innermost;
 import dev.reprise.types.NewTypeCheck;
 import dev.reprise.types.ProtobufClasses;
 import java.util.HashMap;
@@ -19,9 +21,7 @@ final class TypeChecks {
   static void check(Stage stage) {
     for (FusedStep.ToSink<?> it : stage.sinks()) {
       ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
-      Format<?> format =
-          it.format() instanceof Format.Enveloped<?> outer ? outer.value() : it.format();
-      checkEncoded(format, it.type());
+      checkEncoded(it.format(), it.type());
     }
     if (stage.logic() instanceof Logic.Source<?> source) {
       ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
@@ -33,13 +33,18 @@ final class TypeChecks {
     }
   }
 
+  /** A codec both writes and reads. */
+  static void checkCodec(Format<?> format, Class<?> type) {
+    ForeignAnnotations.refuse(format, type, true, "of pipeline.codec");
+    ForeignAnnotations.refuse(format, type, false, "of pipeline.codec");
+    checkEncoded(format, type);
+    checkDecoded(format, type);
+  }
+
   private static void checkEncoded(Format<?> format, Class<?> type) {
-    if (format instanceof Format.Converted<?, ?> it) {
-      checkEncoded(it.value(), it.valueType());
-    } else if (format instanceof Format.TableRows<?> it) {
-      checkEncoded(it.value(), type);
-    } else if (!(format instanceof Format.Custom)) {
-      NewTypeCheck.asEncoded(type);
+    var written = Innermost.of(format, type, Rule.CURRENT);
+    if (!(written.format() instanceof Format.Custom)) {
+      NewTypeCheck.asEncoded(written.type());
     }
   }
 

@@ -46,7 +46,7 @@ final class Totals<T> {
 
   /** Whether a function could change any of the totals. */
   boolean mayChange() {
-    return aggregates.stream().anyMatch(it -> Mutability.mayChangeAsMade(it.type()));
+    return aggregates.stream().anyMatch(it -> Mutability.of(it.type()).asMade());
   }
 
   /** The totals as they would come back from state. */

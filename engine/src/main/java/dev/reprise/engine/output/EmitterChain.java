@@ -46,7 +46,7 @@ public final class EmitterChain {
   private final boolean oneRoute;
   private final boolean oldRules;
   private final Sharing sharing;
-  private final boolean checksNumbers;
+  private final int rulesOfRefusals;
   private final @Nullable String recordedState;
 
   public EmitterChain(Dataflow dataflow, Plan recorded, LogHeader start) {
@@ -62,15 +62,13 @@ public final class EmitterChain {
     this.spreadsInLine =
         Logic.PassingLate.isInLine(recorded.operator(start.operator()), start.rules());
     this.oldRules = start.hasOldRules();
-    this.sharing = new Sharing(stage);
+    this.sharing = new Sharing(stage, start.rules());
     this.remaking =
         start.follows(Rule.COPIES) && sharing.mayRemake()
-            ? new Remaking(outbox::countRemake)
+            ? new Remaking(outbox::countRemake, seesHiddenChanges())
             : null;
     // A pipeline from an earlier release goes on as it was until it is upgraded.
-    this.checksNumbers =
-        Rule.ENCODING.isIn(recorded.operator(start.operator()).rules())
-            && start.follows(Rule.ENCODING);
+    this.rulesOfRefusals = Math.min(recorded.operator(start.operator()).rules(), start.rules());
     this.recordedState = recorded.operator(start.operator()).stateSchema();
   }
 
@@ -82,6 +80,10 @@ public final class EmitterChain {
   /** Whether each function that is given a record of the input must have its own. */
   public boolean keepsInputApart() {
     return start.follows(Rule.COPIES) && stage.inputMayChange();
+  }
+
+  public boolean seesHiddenChanges() {
+    return start.follows(Rule.HIDDEN_CHANGES);
   }
 
   /** An emitter for the operator's results. */
@@ -124,7 +126,7 @@ public final class EmitterChain {
     }
     // A second run skips this output, so a later check must not see what its converter changed.
     if (steps.get(index) instanceof FusedStep.ToSink<?> sink
-        && Mutability.mayChangeAsWritten(sink.type())
+        && Mutability.of(sink.type()).asWritten()
         && (needed
             || IntStream.range(index + 1, steps.size())
                 .anyMatch(later -> check(steps, later, false) != Guard.Check.NONE))) {
@@ -189,13 +191,10 @@ public final class EmitterChain {
   private <T> Emitter<Object> link(FusedStep.ToSink<T> sink) {
     LineWriter<T> writer =
         Formats.writer(
-            sink.format(),
+            Formats.refusingWhatTurnsNegative(sink.format(), sink.type(), rulesOfRefusals),
             sink.type(),
             start.rules(),
             start.writesFiles(ports.get(sink.port()).target()));
-    if (checksNumbers) {
-      writer = Formats.refusingWhatTurnsNegative(writer, sink.format(), sink.type());
-    }
     return specialized.create(
         SinkWriter.class,
         oldRules ? ScalarText.withOldRules(writer) : writer,

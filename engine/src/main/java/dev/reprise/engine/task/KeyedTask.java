@@ -159,7 +159,9 @@ public final class KeyedTask implements Task {
               slot,
               outbox,
               out,
-              chain.link(sessions.lateSteps()));
+              own == null || !chain.seesHiddenChanges()
+                  ? chain.link(sessions.lateSteps())
+                  : own.givenTo(chain.link(sessions.lateSteps())));
       case BroadcastTable<?, ?, ?> table -> new TableLogic<>(table, chain, inputSchema, slot);
       case Joined<?, ?, ?, ?> join ->
           JoinLogic.of(join, new JoinLogic.Setting(chain, inputSchema, slot, out));

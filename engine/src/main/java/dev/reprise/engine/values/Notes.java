@@ -62,6 +62,7 @@ final class Notes {
   private static final long[] NO_NUMBERS = {};
   private static final @Nullable Object[] NO_REFERENCES = {};
 
+  private final PartReaders readers;
   private final boolean follows;
   private final @Nullable Set<Object> seen;
   private final long budget;
@@ -76,7 +77,8 @@ final class Notes {
   private int referenceCount;
   private List<Iterator<?>> iterators = List.of();
 
-  private Notes(long budget, boolean follows, boolean eachOnce) {
+  private Notes(PartReaders readers, long budget, boolean follows, boolean eachOnce) {
+    this.readers = readers;
     this.budget = budget;
     this.stepsLeft = budget;
     this.follows = follows;
@@ -89,8 +91,8 @@ final class Notes {
    * @param budget how many references it may follow
    * @param eachOnce whether to remember the objects, which is slow but copes with cycles
    */
-  static Notes of(@Nullable Object value, long budget, boolean eachOnce) {
-    var notes = new Notes(budget, true, eachOnce);
+  static Notes of(PartReaders readers, @Nullable Object value, long budget, boolean eachOnce) {
+    var notes = new Notes(readers, budget, true, eachOnce);
     notes.follow(value);
     for (Part part = notes.first; part != null; part = part.next) {
       part.firstNumber = notes.numberCount;
@@ -101,8 +103,8 @@ final class Notes {
   }
 
   /** Reads one object of any size, with its constants, and nothing that it refers to. */
-  static Notes ofObject(Object object, PartReader reader) {
-    var notes = new Notes(Long.MAX_VALUE, false, false);
+  static Notes ofObject(PartReaders readers, Object object, PartReader reader) {
+    var notes = new Notes(readers, Long.MAX_VALUE, false, false);
     if (!reader.isFrozen()) {
       reader.readVariables(object, notes);
     }
@@ -114,10 +116,10 @@ final class Notes {
   Notes asItWas(Object object, PartReader reader) {
     Part part = reader.isFrozen() ? null : find(object);
     if (part == null) {
-      return ofObject(object, reader);
+      return ofObject(readers, object, reader);
     }
     Part next = part.next;
-    var notes = new Notes(Long.MAX_VALUE, false, false);
+    var notes = new Notes(readers, Long.MAX_VALUE, false, false);
     for (int i = part.firstNumber; i < (next == null ? numberCount : next.firstNumber); i++) {
       notes.number(numbers[i]);
     }
@@ -168,7 +170,7 @@ final class Notes {
   /** Reads the same parts again. If their references are as they were, no other part is reached. */
   boolean stillHold() {
     checkStructures();
-    var later = new Notes(budget, false, false);
+    var later = new Notes(readers, budget, false, false);
     later.references = new Object[referenceCount];
     later.numbers = new long[numberCount];
     for (Part part = first; part != null; part = part.next) {
@@ -241,7 +243,7 @@ final class Notes {
     if (held == null || !follows) {
       return;
     }
-    PartReader reader = PartReaders.of(held);
+    PartReader reader = readers.of(held);
     if (reader == PartReaders.FIXED
         || (first != null && first.object == held)
         || (seen != null && !seen.add(held))) {
@@ -261,7 +263,7 @@ final class Notes {
 
   /** Follows an object whose declared type shows that its elements can't change. */
   void followHolderOfFixed(@Nullable Object held) {
-    if (follows && held != null && PartReaders.of(held) != StockReaders.FROZEN_HOLDER) {
+    if (follows && held != null && readers.of(held) != StockReaders.FROZEN_HOLDER) {
       follow(held);
     }
   }

@@ -35,7 +35,11 @@ final class PartReaders {
   private static final int NOTES = 2;
   private static final int SNAPSHOT = 2;
 
-  private static final ClassValue<PartReader> ALL =
+  static final PartReaders CURRENT = new PartReaders(true);
+  static final PartReaders BLIND_TO_AVRO_FIXED = new PartReaders(false);
+
+  private final boolean seesAvroFixed;
+  private final ClassValue<PartReader> all =
       new ClassValue<>() {
         @Override
         protected PartReader computeValue(Class<?> type) {
@@ -44,22 +48,22 @@ final class PartReaders {
             return stock;
           }
           try {
-            return Mutability.mayChangeAsMade(type) && !ProtobufClasses.isImmutable(type)
-                ? generate(type)
-                : FIXED;
+            return !isFixed(type) && !ProtobufClasses.isImmutable(type) ? generate(type) : FIXED;
           } catch (RuntimeException | LinkageError _) {
             return OPAQUE; // A library's class may have fields whose classes are not in the jar.
           }
         }
       };
 
-  private PartReaders() {}
-
-  static PartReader of(Object part) {
-    return part instanceof String || part instanceof Long ? FIXED : ALL.get(part.getClass());
+  private PartReaders(boolean seesAvroFixed) {
+    this.seesAvroFixed = seesAvroFixed;
   }
 
-  private static PartReader generate(Class<?> type) {
+  PartReader of(Object part) {
+    return part instanceof String || part instanceof Long ? FIXED : all.get(part.getClass());
+  }
+
+  private PartReader generate(Class<?> type) {
     List<Field> fields =
         Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
             .flatMap(it -> Stream.of(it.getDeclaredFields()))
@@ -174,12 +178,13 @@ final class PartReaders {
   }
 
   /** Whether a field is declared as a collection of fixed values, such as a list of strings. */
-  private static boolean holdsFixed(Field field) {
+  private boolean holdsFixed(Field field) {
     return field.getGenericType() instanceof ParameterizedType it
-        && Stream.of(it.getActualTypeArguments()).allMatch(PartReaders::isFixed);
+        && Stream.of(it.getActualTypeArguments()).allMatch(this::isFixed);
   }
 
-  private static boolean isFixed(Type declared) {
-    return declared instanceof Class<?> it && (it.isPrimitive() || !Mutability.mayChangeAsMade(it));
+  private boolean isFixed(Type declared) {
+    return declared instanceof Class<?> it
+        && (it.isPrimitive() || !Mutability.of(it, seesAvroFixed).asMade());
   }
 }

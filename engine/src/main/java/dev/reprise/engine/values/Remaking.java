@@ -60,6 +60,7 @@ public final class Remaking {
 
   private final Abandoned unwinding = new Abandoned();
   private final HandedRecords deliveries = new HandedRecords();
+  private final PartReaders readers;
   private final Runnable onRemake;
   private Guard[] guards = {};
   private CallTape tape = new CallTape();
@@ -79,7 +80,8 @@ public final class Remaking {
   /** The last record that this run has made again. It needs no more comparing. */
   private @Nullable Object repeated;
 
-  public Remaking(Runnable onRemake) {
+  public Remaking(Runnable onRemake, boolean seesAvroFixed) {
+    readers = seesAvroFixed ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
     this.onRemake = onRemake;
   }
 
@@ -262,7 +264,7 @@ public final class Remaking {
   }
 
   private Witness witness(@Nullable Object record) {
-    return Witness.of(record, (long) WITNESS_BUDGET + next);
+    return Witness.of(readers, record, (long) WITNESS_BUDGET + next);
   }
 
   /** Ends a delivery, whose steps threw {@code failure} unless that is null. */

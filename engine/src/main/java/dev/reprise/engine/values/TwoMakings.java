@@ -23,13 +23,15 @@ final class TwoMakings {
   /** Objects are remembered, so that a cycle ends, only after this many. Remembering is slow. */
   private static final int FEW_OBJECTS = 256;
 
+  private final PartReaders readers;
   private final @Nullable Notes ofFirst;
   private final Set<Object> compared = Collections.newSetFromMap(new IdentityHashMap<>(0));
   private int count;
   private final Deque<Pair> waiting = new ArrayDeque<>();
 
   /** The notes, if any, say how the first making was before a step had it. */
-  TwoMakings(@Nullable Notes ofFirst) {
+  TwoMakings(PartReaders readers, @Nullable Notes ofFirst) {
+    this.readers = readers;
     this.ofFirst = ofFirst;
   }
 
@@ -61,7 +63,7 @@ final class TwoMakings {
     if (first instanceof Notes.Contents contents) {
       return contents.matches(second);
     }
-    PartReader reader = PartReaders.of(first);
+    PartReader reader = readers.of(first);
     if (reader == PartReaders.FIXED) {
       return first.equals(second);
     }
@@ -73,8 +75,9 @@ final class TwoMakings {
         && size(second) > LONGEST_VIEW) {
       return size(first) == size(second);
     }
-    Notes was = ofFirst == null ? Notes.ofObject(first, reader) : ofFirst.asItWas(first, reader);
-    Notes is = Notes.ofObject(second, reader);
+    Notes was =
+        ofFirst == null ? Notes.ofObject(readers, first, reader) : ofFirst.asItWas(first, reader);
+    Notes is = Notes.ofObject(readers, second, reader);
     if (!was.isShapedLike(is)) {
       return false;
     }
@@ -89,11 +92,11 @@ final class TwoMakings {
   }
 
   /** The order of a set or a map may follow from the identity of its keys. */
-  private static boolean hasRepeatableOrder(Object part) {
+  private boolean hasRepeatableOrder(Object part) {
     if (!(part instanceof Set || part instanceof Map) || StockReaders.of(part.getClass()) == null) {
       return true;
     }
     Set<?> keys = part instanceof Map<?, ?> map ? map.keySet() : (Set<?>) part;
-    return keys.stream().allMatch(it -> it == null || PartReaders.of(it) == PartReaders.FIXED);
+    return keys.stream().allMatch(it -> it == null || readers.of(it) == PartReaders.FIXED);
   }
 }

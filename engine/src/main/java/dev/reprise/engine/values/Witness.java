@@ -9,22 +9,27 @@ import org.jspecify.annotations.Nullable;
  * @param notes null if it has a snapshot, or could not read all of the value
  * @param snapshot the value as it was, if it is flat
  */
-record Witness(@Nullable Object value, @Nullable Notes notes, @Nullable Snapshot snapshot) {
+record Witness(
+    PartReaders readers,
+    @Nullable Object value,
+    @Nullable Notes notes,
+    @Nullable Snapshot snapshot) {
   record Snapshot(FlatReader reader, Object copy) {}
 
-  static Witness of(@Nullable Object value, long budget) {
-    return value != null && PartReaders.of(value) instanceof FlatReader flat
-        ? new Witness(value, null, new Snapshot(flat, flat.snapshot(value)))
-        : of(value, budget, false);
+  static Witness of(PartReaders readers, @Nullable Object value, long budget) {
+    return value != null && readers.of(value) instanceof FlatReader flat
+        ? new Witness(readers, value, null, new Snapshot(flat, flat.snapshot(value)))
+        : of(readers, value, budget, false);
   }
 
-  private static Witness of(@Nullable Object value, long budget, boolean eachOnce) {
+  private static Witness of(
+      PartReaders readers, @Nullable Object value, long budget, boolean eachOnce) {
     try {
-      return new Witness(value, Notes.of(value, budget, eachOnce), null);
+      return new Witness(readers, value, Notes.of(readers, value, budget, eachOnce), null);
     } catch (RuntimeException e) {
       return e instanceof Notes.Incomplete it && it.spent && !eachOnce
-          ? of(value, budget, true)
-          : new Witness(value, null, null);
+          ? of(readers, value, budget, true)
+          : new Witness(readers, value, null, null);
     }
   }
 
@@ -55,6 +60,6 @@ record Witness(@Nullable Object value, @Nullable Notes notes, @Nullable Snapshot
       "ReferenceEquality") // An object that both makings hold is one that the code keeps.
   boolean contradicts(@Nullable Object other) {
     return value != other
-        && new TwoMakings(notes).differ(snapshot == null ? value : snapshot.copy, other);
+        && new TwoMakings(readers, notes).differ(snapshot == null ? value : snapshot.copy, other);
   }
 }

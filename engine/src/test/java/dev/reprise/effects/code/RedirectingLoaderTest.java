@@ -16,12 +16,7 @@ class RedirectingLoaderTest {
   @Test
   void closingOneLoaderOfAJarLeavesAnothersResourceReadable(@TempDir Path folder)
       throws IOException {
-    Path jar = folder.resolve("code.jar");
-    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
-      out.putNextEntry(new JarEntry("resource"));
-      out.write(new byte[] {1, 2, 3});
-    }
-    URL url = jar.toUri().toURL();
+    URL url = jarIn(folder).toUri().toURL();
     try (var loader = new RedirectingLoader(false, url);
         var in = requireNonNull(loader.getResourceAsStream("resource"))) {
       try (var other = new RedirectingLoader(false, url)) {
@@ -29,5 +24,28 @@ class RedirectingLoaderTest {
       }
       assertThat(in.readAllBytes()).containsExactly(1, 2, 3);
     }
+  }
+
+  @Test
+  void aJarThatIsDeletedOnceItIsOpenKeepsItsResources(@TempDir Path folder) throws IOException {
+    Path jar = jarIn(folder);
+    try (var loader = new RedirectingLoader(false, jar.toUri().toURL())) {
+      assertThat(loader.getResourceAsStream("absent")).isNull();
+      Files.delete(jar);
+      assertThat(loader.getResourceAsStream("resource")).hasBinaryContent(new byte[] {1, 2, 3});
+      assertThat(requireNonNull(loader.getResource("resource")).openStream())
+          .hasBinaryContent(new byte[] {1, 2, 3});
+      assertThat(loader.getResources("resource").nextElement().openStream())
+          .hasBinaryContent(new byte[] {1, 2, 3});
+    }
+  }
+
+  private static Path jarIn(Path folder) throws IOException {
+    Path jar = folder.resolve("code.jar");
+    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+      out.putNextEntry(new JarEntry("resource"));
+      out.write(new byte[] {1, 2, 3});
+    }
+    return jar;
   }
 }

@@ -45,8 +45,10 @@ class FlatWitnessTest {
     var random = new Random(1);
     for (int i = 0; i < 5000; i++) {
       Flat value = new Flat(0).changed(random);
-      Witness flat = Witness.of(value, 100);
-      var general = new Witness(value, Notes.of(value, 100, false), null);
+      Witness flat = Witness.of(PartReaders.CURRENT, value, 100);
+      var general =
+          new Witness(
+              PartReaders.CURRENT, value, Notes.of(PartReaders.CURRENT, value, 100, false), null);
       assertThat(flat.snapshot()).isNotNull();
       value.changed(random);
       Flat again = random.nextInt(8) == 0 ? value : new Flat(random.nextInt(8) / 7).changed(random);

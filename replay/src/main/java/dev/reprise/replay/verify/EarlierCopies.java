@@ -61,7 +61,7 @@ public final class EarlierCopies {
   public static boolean wereMade(LogHeader log, Stage stage) {
     return log.follows(Rule.COPIES)
         && !log.follows(Rule.REMAKING)
-        && new Sharing(stage).mayRemake();
+        && new Sharing(stage, log.rules()).mayRemake();
   }
 
   public static boolean wereMade(Frame.Opening opening, Supplier<PipelineDefinition> code) {

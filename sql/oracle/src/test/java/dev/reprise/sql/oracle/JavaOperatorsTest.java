@@ -2,6 +2,7 @@ package dev.reprise.sql.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -127,5 +129,74 @@ class JavaOperatorsTest {
         .mapToObj(
             i -> new Bid("item" + random.nextInt(5), random.nextInt(30), i + random.nextInt(10)))
         .toList();
+  }
+
+  /** An entity, which equals every other version of itself. */
+  static final class Product {
+    String id = "";
+    long price;
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Product it && id.equals(it.id);
+    }
+
+    @Override
+    public int hashCode() {
+      return id.hashCode();
+    }
+
+    long takePrice() {
+      long taken = price;
+      price = -1;
+      return taken;
+    }
+  }
+
+  private static List<String> changes(Function<KeyedFlow<String, Product>, Flow<String>> operator) {
+    PipelineDefinition definition =
+        it ->
+            operator
+                .apply(it.read("in", Product.class).untimed().keyBy(product -> product.id))
+                .writeTo("out");
+    try (var test = TestPipeline.of(() -> definition)) {
+      for (int price : List.of(20, 10, 30)) {
+        test.sendLines("in", "{\"id\":\"p\",\"price\":" + price + "}\n").run();
+      }
+      return test.output("out", String.class);
+    }
+  }
+
+  @Test
+  void bestGoesByNoClassesEqualsAndLetsItsFunctionsChangeTheirRecords() {
+    assertThat(
+            changes(products ->
+                Deduplication.best(
+                    products,
+                    "best",
+                    Product.class,
+                    (next, kept) -> next.takePrice() > kept.takePrice(),
+                    String.class,
+                    (it, kind) -> kind + " " + it.takePrice())))
+        .containsExactly("INSERT 20", "UPDATE_BEFORE 20", "UPDATE_AFTER 30");
+  }
+
+  @Test
+  void ranksGoByNoClassesEqualsAndLetTheResultChangeItsRecord() {
+    assertThat(
+            changes(products ->
+                new TopN<>(Product.class, (it, key) -> key.descending(it.price), 2)
+                    .ranked(
+                        products,
+                        "top",
+                        String.class,
+                        (it, rank, kind) -> kind + " " + rank + ":" + it.takePrice())))
+        .containsExactly(
+            "INSERT 1:20",
+            "INSERT 2:10",
+            "UPDATE_BEFORE 1:20",
+            "UPDATE_AFTER 1:30",
+            "UPDATE_BEFORE 2:10",
+            "UPDATE_AFTER 2:20");
   }
 }

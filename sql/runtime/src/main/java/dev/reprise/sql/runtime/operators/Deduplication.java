@@ -105,19 +105,21 @@ public final class Deduplication {
       BiPredicate<T, T> replaces,
       Class<O> resultType,
       Result<T, O> result) {
+    Copies<T> copies = Copies.forType(type);
     return ttl.process(
         records,
-        List.of(),
+        copies.fields(),
         name,
         type,
         resultType,
         (record, state, out) -> {
           T kept = state.get();
           if (kept == null) {
-            Weights.emit(out, result.of(state.set(record), RowKind.INSERT));
-          } else if (replaces.test(record, kept) && !state.set(record).equals(kept)) {
+            Weights.emit(out, result.of(copies.of(state.set(record), state), RowKind.INSERT));
+          } else if (replaces.test(copies.of(record, state), copies.of(kept, state))
+              && !Weights.cancel(kept, state.set(record))) {
             Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
-            Weights.emit(out, result.of(record, RowKind.UPDATE_AFTER));
+            Weights.emit(out, result.of(copies.of(record, state), RowKind.UPDATE_AFTER));
           }
         });
   }

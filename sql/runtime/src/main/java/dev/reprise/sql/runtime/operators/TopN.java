@@ -86,7 +86,9 @@ public record TopN<T>(
         (moved, size, entered, left, inserted, out) -> {
           List<T> now = new ArrayList<>();
           moved.forEach(entry -> now.add(entry.getValue()));
-          List<T> before = new ArrayList<>(now);
+          // Each is read anew, since the result's function may change it.
+          List<T> before = new ArrayList<>();
+          moved.forEach(entry -> before.add(entry.getValue()));
           if (entered != null) {
             before.remove(inserted ? 0 : before.size() - 1);
           }
@@ -99,7 +101,7 @@ public record TopN<T>(
               Weights.emit(out, result.of(now.get(i), firstRank + i, RowKind.INSERT));
             } else if (i == now.size()) {
               Weights.emit(out, result.of(before.get(i), firstRank + i, RowKind.DELETE));
-            } else if (!now.get(i).equals(before.get(i))) {
+            } else if (!Weights.cancel(before.get(i), now.get(i))) {
               Weights.emit(out, result.of(before.get(i), firstRank + i, RowKind.UPDATE_BEFORE));
               Weights.emit(out, result.of(now.get(i), firstRank + i, RowKind.UPDATE_AFTER));
             }

@@ -1,6 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.Emitter;
+import dev.reprise.sql.runtime.ScriptRow;
 import dev.reprise.sql.runtime.Weighted;
 import org.jspecify.annotations.Nullable;
 
@@ -28,5 +29,12 @@ final class Weights {
     if (result != null) {
       out.emit(result);
     }
+  }
+
+  /**
+   * Whether an update would change nothing. Another class's {@code equals} may compare an id alone.
+   */
+  static boolean cancel(Object before, Object after) {
+    return before instanceof ScriptRow && before.equals(after);
   }
 }
