@@ -11,6 +11,7 @@ import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
+import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Sharing;
@@ -42,22 +43,25 @@ class ConvertedOutputTest {
     long cents;
   }
 
+  private static Flow<Balance> balances(Pipeline pipeline) {
+    return pipeline
+        .read("in", Long.class)
+        .untimed()
+        .keyBy(_ -> "key")
+        .process(
+            "sum",
+            Balance.class,
+            Balance.class,
+            (cents, state, out) -> {
+              Balance balance = state.set(state.orElse(new Balance()));
+              balance.cents += cents;
+              out.emit(balance);
+            });
+  }
+
   private static final PipelineDefinition BALANCES =
       pipeline -> {
-        Flow<Balance> balances =
-            pipeline
-                .read("in", Long.class)
-                .untimed()
-                .keyBy(_ -> "key")
-                .process(
-                    "sum",
-                    Balance.class,
-                    Balance.class,
-                    (cents, state, out) -> {
-                      Balance balance = state.set(state.orElse(new Balance()));
-                      balance.cents += cents;
-                      out.emit(balance);
-                    });
+        Flow<Balance> balances = balances(pipeline);
         balances.writeTo(
             "pounds",
             Format.converted(
@@ -81,7 +85,10 @@ class ConvertedOutputTest {
 
   @Test
   void aCaptureOfTheLastReleaseIsReplayedWithoutThatGuard() {
-    var stage = Dataflow.of(BALANCES, Map.of()).stage("sum");
+    PipelineDefinition alone =
+        it -> balances(it).writeTo("out", Wrapping.ONCE.around(Balance.class, Format.json()));
+    var stage = Dataflow.of(alone, Map.of()).stage("sum");
+    assertThat(new Sharing(stage, 6).mayRemake()).isTrue();
     assertThat(new Sharing(stage, 5).mayRemake()).isFalse();
   }
 

@@ -1,5 +1,7 @@
 package dev.reprise.cluster.statics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
@@ -101,7 +103,7 @@ public final class Statics implements PipelineDefinition, Function<String, Objec
     static final boolean FOUND = look();
 
     static boolean look() {
-      try (var _ = new Scanner(Path.of("settings"))) {
+      try (var _ = new Scanner(Path.of("settings"), UTF_8)) {
         return true;
       } catch (IOException _) {
         return false;

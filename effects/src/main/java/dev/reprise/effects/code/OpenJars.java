@@ -91,7 +91,7 @@ final class OpenJars extends URLStreamHandler implements Closeable {
         return open().getManifest();
       }
 
-      /** The caller may close it, so it is not the shared copy. */
+      // The caller may close it, so it is not the shared copy.
       @Override
       public JarFile getJarFile() throws IOException {
         return new JarFile(open().getName());
