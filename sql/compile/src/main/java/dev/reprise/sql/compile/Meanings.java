@@ -54,7 +54,9 @@ final class Meanings {
   }
 
   private String column(PlanStep step, int index, Field field, List<String> inputs) {
-    if (step instanceof PlanStep.Calc calc && Rex.column(calc.values().get(index)) >= 0) {
+    if (step instanceof PlanStep.Shared) {
+      return inputs.get(index);
+    } else if (step instanceof PlanStep.Calc calc && Rex.column(calc.values().get(index)) >= 0) {
       return inputs.get(Rex.column(calc.values().get(index)));
     }
     if (step instanceof PlanStep.Normalize it && it.onlyCorrects()) {
@@ -94,6 +96,7 @@ final class Meanings {
           switch (step) {
             case PlanStep.Scan it -> it.table().name();
             case PlanStep.Normalize it when it.onlyCorrects() -> rows(it.input());
+            case PlanStep.Shared it -> rows(it.input());
             case PlanStep.Calc it when it.condition().isAlwaysTrue() -> rows(it.input());
             default -> digest(work(step) + step.inputs().stream().map(this::rows).toList());
           };

@@ -20,7 +20,6 @@ import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.SqlRefused;
-import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -45,6 +44,7 @@ final class Translator implements Translation {
   private final List<String> statements = new ArrayList<>();
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
+  private final StepIdentities identities = new StepIdentities();
   private final Meanings meanings = new Meanings();
   private final List<PlanStep.Scan> scans = new ArrayList<>();
   private final Map<Table, NamedReader> readers = new HashMap<>();
@@ -170,7 +170,7 @@ final class Translator implements Translation {
   private RowFlow translate(PlanStep step, @Nullable Set<Integer> wanted, boolean exact) {
     Set<Integer> upsertKey = wanted != null && wanted.equals(UniqueKey.of(step)) ? wanted : null;
     String identity =
-        structure(step)
+        identities.of(step)
             + upsertKey
             + (exact || !(step instanceof PlanStep.Calc))
             + settings.zone()
@@ -190,15 +190,6 @@ final class Translator implements Translation {
     return flow;
   }
 
-  /** Equal for steps that give the same rows, whatever their columns are called. */
-  private static String structure(PlanStep step) {
-    return Meanings.digest(
-        new StepText(it -> "$" + it).of(step)
-            + (step instanceof PlanStep.Scan scan ? scan.table().place() + "" + scan.paths() : "")
-            + step.fields().stream().map(it -> SqlTypes.text(it.type())).toList()
-            + step.inputs().stream().map(Translator::structure).toList());
-  }
-
   private RowFlow dispatch(PlanStep step, @Nullable Set<Integer> upsertKey, boolean exact) {
     var stateless = new StatelessSteps(this);
     return switch (step) {
@@ -210,6 +201,7 @@ final class Translator implements Translation {
         yield stateless.calc(it, rows, reader.columns(scan));
       }
       case PlanStep.Calc it -> stateless.calc(it, upsertKey, exact);
+      case PlanStep.Shared it -> translate(it.input());
       case PlanStep.Union it -> stateless.union(it);
       case PlanStep.Unnest it -> stateless.unnest(it);
       case PlanStep.Values it -> {

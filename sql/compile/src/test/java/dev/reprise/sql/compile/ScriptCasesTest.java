@@ -76,7 +76,7 @@ class ScriptCasesTest {
     }
   }
 
-  private static Stream<String> folded(List<String> changes) {
+  static Stream<String> folded(List<String> changes) {
     List<String> rows = new ArrayList<>();
     changes.stream().filter(it -> it.startsWith("+I")).forEach(it -> rows.add(it.substring(2)));
     changes.stream()

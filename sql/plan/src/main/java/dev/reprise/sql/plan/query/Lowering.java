@@ -4,6 +4,7 @@ import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.EmptyTotals;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Repeatable;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.steps.WindowGrouping;
@@ -43,6 +44,10 @@ final class Lowering {
     StepOrigin origin = Objects.requireNonNullElse(OriginHints.read(node), outer);
     return switch (node) {
       case StepRel it -> it.rows();
+      case SharedRel it -> {
+        PlanStep rows = of(it.getInput(), origin);
+        yield Repeatable.is(rows) ? rows : new PlanStep.Shared(origin, rows);
+      }
       case WindowRel it ->
           new PlanStep.Window(it.origin, of(it.getInput(), origin), it.spec, it.time, it.partition);
       case LogicalValues it ->

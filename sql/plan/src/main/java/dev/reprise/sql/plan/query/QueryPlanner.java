@@ -24,27 +24,17 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.jdbc.CalciteSchema;
-import org.apache.calcite.plan.Contexts;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.RelOptTable;
-import org.apache.calcite.plan.hep.HepPlanner;
-import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Uncollect;
-import org.apache.calcite.rel.logical.LogicalCorrelate;
-import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalProject;
-import org.apache.calcite.rel.logical.LogicalSnapshot;
 import org.apache.calcite.rel.metadata.DefaultRelMetadataProvider;
 import org.apache.calcite.rel.metadata.ProxyingMetadataHandlerProvider;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
-import org.apache.calcite.rel.rules.CoreRules;
-import org.apache.calcite.rel.rules.FilterProjectTransposeRule;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.schema.TemporalTable;
 import org.apache.calcite.schema.TranslatableTable;
@@ -56,48 +46,13 @@ import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.util.SqlOperatorTables;
-import org.apache.calcite.sql2rel.RelDecorrelator;
-import org.apache.calcite.tools.RelBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Plans queries over the tables and views that it has been given. */
 public final class QueryPlanner {
-  private static final HepProgram SUBQUERIES =
-      HepProgram.builder()
-          .addRuleCollection(
-              List.of(
-                  CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
-                  CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE))
-          .build();
-
-  /** A fixed list of rules and no costs, so that one script always gives one plan. */
-  private static final HepProgram REWRITES =
-      HepProgram.builder()
-          .addRuleCollection(
-              List.of(
-                  CoreRules.INTERSECT_TO_DISTINCT,
-                  CoreRules.MINUS_TO_DISTINCT,
-                  CoreRules.AGGREGATE_GROUPING_SETS_TO_UNION))
-          .addRuleCollection(
-              List.of(
-                  CoreRules.FILTER_INTO_JOIN,
-                  CoreRules.JOIN_CONDITION_PUSH,
-                  CoreRules.FILTER_MERGE,
-                  FilterProjectTransposeRule.Config.DEFAULT
-                      .withOperandFor(
-                          LogicalFilter.class,
-                          it -> !RexUtil.containsCorrelation(it.getCondition()),
-                          LogicalProject.class,
-                          it ->
-                              it.getProjects().stream()
-                                  .allMatch(value -> Rex.varying(value).isEmpty()))
-                      .toRule()))
-          .addRuleInstance(CoreRules.JOIN_PUSH_EXPRESSIONS)
-          .build();
-
   private final CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
   private final Map<String, RelNode> relations = new HashMap<>();
-  private final RelOptCluster cluster = RelOptCluster.create(rewriter(REWRITES), SqlTypes.REX);
+  private final RelOptCluster cluster = RelOptCluster.create(Rewrites.planner(), SqlTypes.REX);
   private final SqlOperatorTable operators;
   private final CalciteCatalogReader catalog =
       new CalciteCatalogReader(
@@ -116,41 +71,6 @@ public final class QueryPlanner {
     // planning.
     var handlers = new ProxyingMetadataHandlerProvider(DefaultRelMetadataProvider.INSTANCE);
     cluster.setMetadataQuerySupplier(() -> new RelMetadataQuery(handlers));
-  }
-
-  private static HepPlanner rewriter(HepProgram rules) {
-    return new HepPlanner(rules, Contexts.of(QueryConverter.AS_WRITTEN));
-  }
-
-  private static RelNode rewrite(RelNode plan, HepProgram rules) {
-    HepPlanner rewriter = rewriter(rules);
-    rewriter.setRoot(plan);
-    return rewriter.findBestExp();
-  }
-
-  /**
-   * Makes joins of subqueries. A plan that has none is left alone, since UNNEST is a correlation
-   * too.
-   */
-  private RelNode withoutSubqueries(RelNode plan) {
-    RelNode joined = rewrite(plan, SUBQUERIES);
-    return joined.deepEquals(plan) && !hasLateralSubquery(plan)
-        ? plan
-        : RelDecorrelator.decorrelateQuery(
-            joined, RelBuilder.proto(QueryConverter.AS_WRITTEN).create(cluster, null));
-  }
-
-  private static boolean hasLateralSubquery(RelNode node) {
-    if (node instanceof LogicalCorrelate join) {
-      RelNode right = join.getRight();
-      while (right instanceof LogicalFilter || right instanceof LogicalProject) {
-        right = right.getInput(0);
-      }
-      if (!(right instanceof LogicalSnapshot || right instanceof Uncollect)) {
-        return true;
-      }
-    }
-    return node.getInputs().stream().anyMatch(QueryPlanner::hasLateralSubquery);
   }
 
   /**
@@ -201,7 +121,7 @@ public final class QueryPlanner {
     var origin = new StepOrigin(Place.of(query), owner);
     RelNode converted = convert(query, owner);
     return refusing(
-        origin.place(), () -> Lowering.of(rewrite(withoutSubqueries(converted), REWRITES), origin));
+        origin.place(), () -> Lowering.of(new Rewrites(origin).of(converted), origin));
   }
 
   /** Plans one expression over these columns. */

@@ -48,7 +48,7 @@ public final class EmptyTotals {
                 node,
                 ref ->
                     orEmpty(
-                        columns.get(split + ref.getIndex()), totals.calls().get(ref.getIndex())));
+                        columns.get(split + ref.getIndex()), totals.calls().get(ref.getIndex()).function()));
     List<RexNode> values =
         PlanStep.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
     RexNode condition =
@@ -63,8 +63,9 @@ public final class EmptyTotals {
         : Calcs.of(join.origin(), padded, condition, values, Calcs.names(join));
   }
 
-  private static RexNode orEmpty(RexNode total, PlanStep.Call call) {
-    if (!call.function().equals("COUNT")) {
+  /** A total that is NULL if there were no rows, as that function has it for none. */
+  public static RexNode orEmpty(RexNode total, String function) {
+    if (!function.equals("COUNT")) {
       return total;
     }
     RexBuilder rex = SqlTypes.REX;

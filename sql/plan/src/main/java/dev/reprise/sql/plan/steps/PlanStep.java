@@ -108,6 +108,17 @@ public sealed interface PlanStep {
     }
   }
 
+  /**
+   * Passes on rows that several steps must get alike, though they are not {@link Repeatable}. It
+   * keeps all of their columns, so that each copy of its input is equal, and is run once.
+   */
+  record Shared(StepOrigin origin, PlanStep input) implements Unary {
+    @Override
+    public List<Field> fields() {
+      return input.fields();
+    }
+  }
+
   /** Keeps the rows for which {@code condition} is true, and computes other columns from them. */
   record Calc(
       StepOrigin origin,

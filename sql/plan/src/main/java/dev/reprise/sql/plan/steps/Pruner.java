@@ -114,6 +114,10 @@ public final class Pruner {
       case PlanStep.Scan it ->
           scan(it, needed.stream().map(Rex.columns(it.fields())::get).toList());
       case PlanStep.Values _ -> new Pruned(step, Rex.range(0, width));
+      case PlanStep.Shared it -> {
+        Pruned in = exactly(it.input(), Rex.range(0, width));
+        yield new Pruned(new PlanStep.Shared(origin, in.step), in.kept);
+      }
       case PlanStep.Calc it -> {
         List<RexNode> values = needed.stream().map(it.values()::get).toList();
         List<RexNode> all = PlanStep.concat(values, List.of(it.condition()));

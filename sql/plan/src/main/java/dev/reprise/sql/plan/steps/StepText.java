@@ -43,6 +43,7 @@ public record StepText(IntFunction<String> column) {
           "select "
               + values(it.values())
               + (it.condition().isAlwaysTrue() ? "" : " where " + text(it.condition()));
+      case PlanStep.Shared _ -> "shared";
       case PlanStep.Union _ -> "union all";
       case PlanStep.Unnest it ->
           (it.outer() ? "outer unnest " : "unnest ")

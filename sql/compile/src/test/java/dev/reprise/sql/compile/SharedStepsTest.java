@@ -1,0 +1,54 @@
+package dev.reprise.sql.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.junit.TestPipeline;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Steps that differ are never taken for one, and one that varies is never run twice. */
+@Tag("slow")
+class SharedStepsTest {
+  private static final String TABLE =
+      """
+      CREATE TABLE t (id INT, k INT, luck AS RAND())
+        WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+      """;
+
+  @Test
+  void aHintedReadHasItsOwnRows() {
+    String query = "SELECT id FROM t UNION ALL SELECT id FROM t /*+ OPTIONS('path' = 'other') */";
+    try (var test = TestPipeline.of(SqlScript.of(TABLE + query))) {
+      test.sendLines("t", "{\"id\":1}").sendLines("t-2", "{\"id\":2}").finish();
+      assertThat(test.lines("result")).containsExactlyInAnyOrder("+I[1]", "+I[2]");
+    }
+  }
+
+  @Test
+  void eachSetOfARollupCountsTheSameSample() {
+    List<String> rows =
+        overManyRows("SELECT id, COUNT(*) FROM t WHERE RAND() < 0.5 GROUP BY id, ROLLUP(k)");
+    assertThat(rows).isNotEmpty().hasSize(2 * (int) rows.stream().distinct().count());
+  }
+
+  @Test
+  void aSubquerySeesTheRandomValueOfItsOuterRow() {
+    assertThat(
+            overManyRows(
+                """
+                SELECT id FROM t o
+                WHERE NOT EXISTS (SELECT 1 FROM t i WHERE i.k = o.k AND i.id > o.luck)
+                """))
+        .containsExactly("[0]");
+  }
+
+  private static List<String> overManyRows(String query) {
+    try (var test = TestPipeline.of(SqlScript.of(TABLE + query))) {
+      for (int id = 0; id < 200; id++) {
+        test.sendLines("t", "{\"id\":%d,\"k\":%d}\n".formatted(id, id));
+      }
+      return ScriptCasesTest.folded(test.finish().lines("result")).toList();
+    }
+  }
+}
