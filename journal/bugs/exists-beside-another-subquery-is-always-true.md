@@ -1,0 +1,11 @@
+# Subqueries lost conditions, and dropped or doubled rows
+
+**Found.** The independent check of SQL's queries, a model, found it with `exists-beside-another-subquery-is-always-true.sh`, `in-of-two-columns-doubles-rows.sh`, `not-in-of-two-columns-drops-rows.sh`, `not-in-after-a-left-join-drops-rows.sh`, `nested-subquery-loses-its-condition.sh` and `not-exists-within-not-exists-keeps-every-row.sh`.
+
+**Cause.** Every subquery went to Calcite's rules and its decorrelator, which give wrong plans for some shapes without saying so.
+
+**Fix.** `PlainSubqueries` lists the shapes that still go to Calcite, so that their plans and state stay as they were. `SubqueryJoins` plans any other query by one general method: it answers each subquery for each distinct value of the outer columns, and joins each row with its answer.
+
+**Test.** `SubqueriesTest` has PostgreSQL judge written and random queries. It was written after the fix. In a longer run of 432 queries, 429 agreed. In the other three, an `IS NULL` of a NOT NULL column took an input out of the plan, so the test could not send its rows, and they were not judged. Empty results were not counted apart.
+
+**Cost.** The general plan has more operators and state; its speed was not measured. A query outside the list that 0.5.0 answered rightly also gets the new plan, and can't keep its state.
