@@ -1,8 +1,8 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.functions.UserFunction;
-import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;

@@ -120,8 +120,8 @@ final class OuterValues {
     List<AggregateCall> calls =
         node.getAggCallList().stream()
             .map(it -> it.transform(shift))
-            .map(it ->
-                it.adaptTo(input, it.getArgList(), it.filterArg, node.hasEmptyGroup(), false))
+            .map(
+                it -> it.adaptTo(input, it.getArgList(), it.filterArg, node.hasEmptyGroup(), false))
             .toList();
     ImmutableBitSet keys = ImmutableBitSet.range(width).union(node.getGroupSet().shift(width));
     RelNode groups = LogicalAggregate.create(input, node.getHints(), keys, null, calls);

@@ -92,7 +92,8 @@ final class PlainSubqueries {
   /** Whether the outer rows of one of the node's subqueries come from a join. */
   private static boolean joins(RelNode node) {
     return Rels.subqueries(node).size() > 1
-        || Rels.all(node.getInput(0)).anyMatch(it -> it instanceof LogicalJoin || Rels.hasSubquery(it));
+        || Rels.all(node.getInput(0))
+            .anyMatch(it -> it instanceof LogicalJoin || Rels.hasSubquery(it));
   }
 
   /** Whether the outer row is used in one WHERE alone, in comparisons that no NULL passes. */

@@ -120,8 +120,7 @@ public final class QueryPlanner {
   public PlanStep plan(SqlNode query, String owner) {
     var origin = new StepOrigin(Place.of(query), owner);
     RelNode converted = convert(query, owner);
-    return refusing(
-        origin.place(), () -> Lowering.of(new Rewrites(origin).of(converted), origin));
+    return refusing(origin.place(), () -> Lowering.of(new Rewrites(origin).of(converted), origin));
   }
 
   /** Plans one expression over these columns. */

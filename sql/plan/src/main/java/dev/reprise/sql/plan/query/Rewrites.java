@@ -128,7 +128,9 @@ record Rewrites(StepOrigin origin) {
         && rows.getInputs().stream().allMatch(this::mayCopy);
   }
 
-  /** Each set of GROUPING SETS becomes an aggregate of its own, and all must count the same rows. */
+  /**
+   * Each set of GROUPING SETS becomes an aggregate of its own, and all must count the same rows.
+   */
   private RelNode sharedByGroupings(RelNode plan) {
     RelNode node = Rels.withInputs(plan, this::sharedByGroupings);
     return node instanceof LogicalAggregate it

@@ -48,7 +48,8 @@ public final class EmptyTotals {
                 node,
                 ref ->
                     orEmpty(
-                        columns.get(split + ref.getIndex()), totals.calls().get(ref.getIndex()).function()));
+                        columns.get(split + ref.getIndex()),
+                        totals.calls().get(ref.getIndex()).function()));
     List<RexNode> values =
         PlanStep.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
     RexNode condition =
