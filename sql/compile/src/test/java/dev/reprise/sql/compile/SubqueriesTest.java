@@ -76,7 +76,8 @@ class SubqueriesTest {
             .toList();
     String tables =
         TABLES.keySet().stream()
-            .map(it -> "CREATE TABLE %s (id INT NOT NULL, x INT, y INT) WITH ('connector' = 'filesystem', 'path' = '%1$s', 'format' = 'json');"
+            .map(it ->
+                "CREATE TABLE %s (id INT NOT NULL, x INT, y INT) WITH ('connector' = 'filesystem', 'path' = '%1$s', 'format' = 'json');"
                     .formatted(it))
             .collect(joining());
     try (var test = TestPipeline.of(SqlScript.of(tables + query))) {
