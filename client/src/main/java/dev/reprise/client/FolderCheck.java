@@ -1,10 +1,10 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.folder.OutputFolder;
-import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -30,18 +30,23 @@ final class FolderCheck {
     return folders;
   }
 
+  private static Map<String, OutputUrl> outputFolders(Job job) {
+    Map<String, OutputUrl> folders = new TreeMap<>();
+    job.outputs().forEach((name, url) -> folders.put(name, OutputUrl.parse(url)));
+    folders.values().removeIf(url -> !url.makesFiles());
+    return folders;
+  }
+
   /** Checks where the folders are, without listing any. */
   static void checkPlaces(Job job, Store store) {
-    Map<String, String> outputs = new TreeMap<>(job.outputs());
-    outputs.replaceAll((_, url) -> RollingOptions.folderIn(url));
-    for (var output : folders(outputs).entrySet()) {
+    for (var output : outputFolders(job).entrySet()) {
       String name = output.getKey();
-      OutputUrl to = OutputUrl.parse(output.getValue());
+      OutputUrl to = output.getValue();
       if (to.atOnce()) {
         throw new IllegalArgumentException(
             "output '%s' is a folder, which has no choice of delivery".formatted(name));
       }
-      try (Store folder = Stores.open(to.url())) {
+      try (Store folder = Stores.open(to.folder())) {
         checkNotAFile(name, folder);
         if (STORES_OWN.stream().anyMatch(own -> within(folder, store, own))) {
           throw new IllegalArgumentException(
@@ -59,28 +64,44 @@ final class FolderCheck {
    * submitted at once, the first to claim the folder has it.
    */
   static void claim(Job job, Store store, Predicate<String> isNew) throws IOException {
-    for (var output : folders(job.outputs()).entrySet()) {
-      if (!isNew.test(output.getValue())) {
+    for (var output : outputFolders(job).entrySet()) {
+      OutputUrl to = output.getValue();
+      if (!isNew.test(to.url())) {
         continue;
       }
-      try (Store folder = Stores.open(OutputUrl.parse(output.getValue()).url())) {
-        for (Store.Listed file : folder.list(job.name() + "-e", "")) {
-          if (Layout.isPublished(job.name(), file.name())) {
-            throw new IllegalArgumentException(
-                "%s already has output of a pipeline called %s, such as %s; choose another folder or another name"
-                    .formatted(folder.url(), job.name(), file.name()));
-          }
-        }
-        try {
-          if (OutputFolder.claim(store, job.name(), output.getKey(), folder).used()) {
-            throw new OutputFolder.Taken(folder, job.name());
-          }
-        } catch (OutputFolder.Taken e) {
-          throw new IllegalArgumentException(e.getMessage(), e);
-        } catch (AccessDeniedException _) {
-          // Only nodes need to write there, and the leader claims it before it publishes.
+      try (Store folder = Stores.open(to.folder())) {
+        claim(store, job.name(), output.getKey(), folder);
+      } catch (OutputFolder.Taken e) {
+        throw new IllegalArgumentException(e.getMessage(), e);
+      } catch (IOException e) {
+        // A node has already tried one that rolls, and the command need not be able to reach it.
+        if (!to.rolls()) {
+          throw e;
         }
       }
+    }
+  }
+
+  private static void claim(Store store, String pipeline, String output, Store folder) throws IOException {
+    for (Store.Listed file : folder.list(pipeline + "-e", "")) {
+      if (Layout.isPublished(pipeline, file.name())) {
+        throw new IllegalArgumentException(
+            "%s already has output of a pipeline called %s, such as %s; choose another folder or another name"
+                .formatted(folder.url(), pipeline, file.name()));
+      }
+    }
+    try {
+      String roll = FolderFootprints.unclaimedRollOf(folder, pipeline);
+      if (roll != null) {
+        throw new IllegalArgumentException(
+            "%s already has output of a pipeline called %s; choose another folder or another name, or delete its files and %s there if it is gone for good"
+                .formatted(folder.url(), pipeline, roll));
+      }
+      if (OutputFolder.claim(store, pipeline, output, folder).used()) {
+        throw new OutputFolder.Taken(folder, pipeline);
+      }
+    } catch (AccessDeniedException _) {
+      // Only nodes need to write there, and the leader claims it before it publishes.
     }
   }
 

@@ -1,10 +1,12 @@
 package dev.reprise.client;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.reprise.connect.OutputUrl;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.Message;
-import dev.reprise.connect.Connectors;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
@@ -68,6 +70,12 @@ public final class LastValues {
 
   private static Count read(Path folder, Map<String, String> urls, Taker taker) throws IOException {
     var count = new Count(new TreeMap<>(), new TreeMap<>());
+    Set<String> files = new HashSet<>();
+    urls.forEach((output, url) -> {
+ if (OutputUrl.parse(url).makesFiles()) {
+ files.add(output);
+ }
+ });
     try (var all =
         Json.MAPPER
             .readerFor(JsonNode.class)
@@ -75,8 +83,7 @@ public final class LastValues {
       while (all.hasNextValue()) {
         JsonNode next = all.nextValue();
         String output = next.path("output").asText();
-        String url = urls.get(output);
-        if (!next.has("key") || (url != null && Connectors.isFolder(url))) {
+        if (!next.has("key") || files.contains(output)) {
           count.left.merge(output, 1L, Long::sum);
         } else if (next.path("action").asText().equals("add") && !next.has("superseded")) {
           count.keys.merge(output, 1L, Long::sum);

@@ -1,5 +1,6 @@
 package dev.reprise.connect;
 
+import dev.reprise.connect.rolling.FileSink;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.FileFormat;
@@ -53,7 +54,9 @@ final class ConnectorGuard {
   }
 
   Sink around(Sink sink) {
-    if (sink instanceof PreparingSink) {
+    if (sink instanceof FileSink) {
+      return around(FileSink.class, sink);
+    } else if (sink instanceof PreparingSink) {
       return around(PreparingSink.class, sink);
     } else if (sink instanceof BatchSink) {
       return around(BatchSink.class, sink);

@@ -1,5 +1,6 @@
 package dev.reprise.connect;
 
+import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.formats.Compression;
 import java.util.Locale;
 
@@ -34,5 +35,23 @@ public record OutputUrl(String url, boolean atOnce, Compression compression, lon
             ? Compression.NONE
             : Compression.valueOf(compression.toUpperCase(Locale.ROOT)),
         lost == null ? 0 : Long.parseLong(lost));
+  }
+
+  /**
+   * Whether its records become files in a folder, rolling or not. Files only add records, have no
+   * place for a key, and end a record of text at a line feed.
+   */
+  public boolean makesFiles() {
+    return Connectors.isFolder(folder());
+  }
+
+  /** Whether it makes files that each cover many epochs. */
+  public boolean rolls() {
+    return makesFiles() && !Connectors.isFolder(url);
+  }
+
+  /** The URL of the store that has its files, if it makes any. */
+  public String folder() {
+    return RollingOptions.folderIn(url);
   }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.runtime;
 
+import java.util.function.Predicate;
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.connect.Connectors;
 import dev.reprise.store.manifest.Submission;
@@ -31,14 +33,14 @@ public final class JvmSettings {
   public static Map<String, String> withFolders(
       Map<String, String> settings, Submission submission) {
     Map<String, String> environment = new TreeMap<>(settings);
-    environment.put(LogHeader.FOLDERS, folders(submission.outputs()));
-    environment.put(LogHeader.INPUT_FOLDERS, folders(submission.inputs()));
+    environment.put(LogHeader.FOLDERS, names(submission.outputs(), url -> OutputUrl.parse(url).makesFiles()));
+    environment.put(LogHeader.INPUT_FOLDERS, names(submission.inputs(), Connectors::isFolder));
     return environment;
   }
 
-  private static String folders(Map<String, String> urls) {
+  private static String names(Map<String, String> urls, Predicate<String> chosen) {
     return urls.entrySet().stream()
-        .filter(it -> Connectors.isFolder(it.getValue()))
+        .filter(it -> chosen.test(it.getValue()))
         .map(Map.Entry::getKey)
         .sorted()
         .collect(Collectors.joining(","));

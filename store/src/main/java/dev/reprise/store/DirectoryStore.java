@@ -277,6 +277,10 @@ public final class DirectoryStore implements RenamingStore {
       inFolderOf(
           to,
           () -> {
+            // A move that fails for want of its folder would hide the file from a rival for a moment.
+            if (Files.notExists(folderOf(to)) && Files.exists(from)) {
+              throw new NoSuchFileException(folderOf(to).toString());
+            }
             if (!new NotedMove(from).to(to)) {
               bounds.checkThere();
               absent.add(name.getKey());

@@ -198,9 +198,11 @@ final class EpochDelivery {
         parts.put(
             name,
             OutgoingPart.asFiles(parts.get(name), files, it -> it.name(submission.name(), epoch)));
+      } else if (parts.containsKey(name) && target.makesFiles()) {
+        parts.put(name, OutgoingPart.apartByEncoding(parts.get(name)));
       }
-      if (parts.containsKey(name) && rescuesMessages(to, target)) {
-        parts.put(name, OutgoingPart.withStagedLines(parts.get(name)));
+      if (parts.containsKey(name) && rescuesMessages(version, target)) {
+        parts.put(name, OutgoingPart.withStagedLines(parts.get(name), target.isFolder()));
       }
     }
     return parts;
@@ -213,12 +215,12 @@ final class EpochDelivery {
   }
 
   /** Whether messages have been redirected to files, which hold values alone. */
-  private static boolean rescuesMessages(Version to, Target target) {
-    Map<String, Long> redirected = to.submission().redirected();
-    return Connectors.isFolder(target.url())
+  private static boolean rescuesMessages(Version own, Target target) {
+    Map<String, Long> redirected = target.submission().redirected();
+    return target.makesFiles()
         && redirected != null
         && redirected.containsKey(target.output())
-        && to.plan().operators().stream()
+        && own.plan().operators().stream()
             .flatMap(operator -> operator.ports().stream())
             .anyMatch(port -> port.enveloped() && port.target().equals(target.output()));
   }

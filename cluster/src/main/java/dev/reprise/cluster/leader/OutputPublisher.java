@@ -110,7 +110,10 @@ final class OutputPublisher {
           showingMillis = context.env.monotonicMillis() - begunAt - result.tidyingMillis();
           if (result.reachedSink()) {
             batchInterval = result.batchInterval();
-            deliveredAt = context.now();
+            // One that had to leave epochs for later would never catch up if it waited again.
+            if (result.after().of(output).position() == history.lastEpoch()) {
+              deliveredAt = context.now();
+            }
           }
           done.accept(result.after());
         });
@@ -167,7 +170,7 @@ final class OutputPublisher {
   private boolean claim(History history, OutputSinks open) {
     try {
       Target target = Target.of(history.version().submission(), output, history.pedigree());
-      if (target.isFolder()) {
+      if (target.makesFiles()) {
         open.use(
             history,
             target,

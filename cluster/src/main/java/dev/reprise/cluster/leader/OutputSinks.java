@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.connect.sink.RollingFolderSink;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
@@ -41,6 +42,10 @@ final class OutputSinks {
 
     boolean isFolder() {
       return Connectors.isFolder(url());
+    }
+
+    boolean makesFiles() {
+      return OutputUrl.parse(url()).makesFiles();
     }
 
     String output() {
@@ -153,15 +158,27 @@ final class OutputSinks {
   }
 
   private PartSink open(History history, Target target) throws IOException {
-    return target.isFolder()
-        ? new FolderSink(
-            env.outputs(),
-            env.open(OutputUrl.parse(target.url()).url()),
-            target.to,
-            inherited(history, target),
-            history,
-            env.threads())
-        : new ConnectorSink(env.outputs(), env::sink, target.submission, target.to, env.threads());
+    if (target.isFolder()) {
+      return folder(history, target);
+    }
+    var sink = new ConnectorSink(env.outputs(), env::sink, target.submission, target.to, env.threads());
+    try {
+      return target.makesFiles() ? new RollingFolderSink(env.store(), folder(history, target), sink) : sink;
+    } catch (IOException | RuntimeException e) {
+      try (sink) {
+        throw e;
+      }
+    }
+  }
+
+  private FolderSink folder(History history, Target target) throws IOException {
+    return new FolderSink(
+        env.outputs(),
+        env.open(OutputUrl.parse(target.url()).folder()),
+        target.to,
+        inherited(history, target),
+        history,
+        env.threads());
   }
 
   /** Whether an earlier release may have published to the place. */

@@ -1,5 +1,6 @@
 package dev.reprise.connect.folder;
 
+import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     have, unseen. Release 0.3.0 left it out
  * @param progress how far followed folders had been read by then, which only the cluster can read.
  *     It outlasts a store that is restored
- * @param stamp which commit it is. Release 0.4.0 left it out
+ * @param stamp which commit it is, or for a roll perhaps a later one. Release 0.4.0 left it out
  */
 record EpochMark(
     long committedMillis,
@@ -47,15 +48,15 @@ record EpochMark(
   }
 
   static EpochMark of(
-      Footprint commit, SortedMap<String, String> tickets, @Nullable String witness) {
+      PublishedEpoch epoch, @Nullable Footprint commit, SortedMap<String, String> tickets, @Nullable String witness) {
     return new EpochMark(
-        commit.stamp().committedMillis(),
+        epoch.committed().toEpochMilli(),
         System.currentTimeMillis(),
         tickets,
         tickets.isEmpty() ? null : tickets.firstKey(),
         witness,
-        commit.read(),
-        commit.stamp());
+        commit == null ? null : commit.read(),
+        commit == null ? null : commit.stamp());
   }
 
   /** {@code files} are the epoch's, if its tickets are wanted. */

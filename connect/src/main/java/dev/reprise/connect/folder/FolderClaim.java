@@ -3,12 +3,10 @@ package dev.reprise.connect.folder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.store.Anchors;
-import dev.reprise.store.Deferring;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoreIdentity;
-import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,7 +43,7 @@ final class FolderClaim {
   FolderClaim(Store store, String pipeline, Store folder) {
     this.store = store;
     this.pipeline = pipeline;
-    this.folder = folder instanceof RenamingStore directory ? directory.withoutLinks() : folder;
+    this.folder = OutputFolder.withoutLinks(folder);
     note = Layout.folders(pipeline) + UUID.nameUUIDFromBytes(folder.url().getBytes(UTF_8));
   }
 
@@ -85,11 +83,7 @@ final class FolderClaim {
       // Otherwise the probe's draft would change the top directory's time, which is evidence.
       folder = directory.anchoredAt(anchor);
     }
-    String probe = hidden(pipeline) + ".probe-" + UUID.randomUUID();
-    Stores.probeCreate(folder, probe, "publish an epoch");
-    if (folder instanceof Deferring deferring) {
-      new Tickets(deferring).probe(probe);
-    }
+    OutputFolder.probe(folder, hidden(pipeline) + ".probe-" + UUID.randomUUID());
     if (noted == null) {
       folder.create(owner(), StoreIdentity.of(store).getBytes(UTF_8));
     }

@@ -1,8 +1,8 @@
 package dev.reprise.connect.folder;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
-import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Layout;
@@ -29,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  * .left           empty: the pipeline has gone on elsewhere, and may have read more than is noted
  * </pre>
  *
+ * <p>A rolling folder also has the stamp of each output's last roll in {@code .reprise/marks/FAMILY/}.
+ *
  * @param complete whether every pipeline that left them kept them up to date for as long as it ran
  */
 public record FolderFootprints(List<Footprint> all, boolean complete) {
   static final String COMMIT = ".commit-";
   static final String LEFT = ".left";
+  private static final String ROLLS = FolderClaim.HIDDEN + "marks/";
 
   /** The output under whose name release 0.4.0 noted that a fork had taken over. */
   private static final String OLD_FORK = ".fork";
@@ -50,7 +53,7 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
 
   /** Notes that the pipelines which left these footprints, or their forks, go on elsewhere. */
   public static void noteLeft(Store place, List<Footprint> footprints) throws IOException {
-    Store folder = place instanceof RenamingStore directory ? directory.withoutLinks() : place;
+    Store folder = OutputFolder.withoutLinks(place);
     List<String> writers = footprints.stream().map(it -> it.stamp().pipeline()).toList();
     for (String writer : folder.folders(FolderClaim.HIDDEN)) {
       if (writers.contains(writer)) {
@@ -59,7 +62,58 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
     }
   }
 
+  public static String ofRolls(String family) {
+    return ROLLS + family + "/";
+  }
+
+  /** The stamps of all the footprints, as a sink gives its marks. */
+  public static List<String> asMarks(Store folder, String pipeline, String family) throws IOException {
+    List<String> marks = stampsOfRolls(folder, family);
+    for (Footprint each : ofPipelines(folder, pipeline, family).all) {
+      if (!each.stamp().output().equals(OLD_FORK)) {
+        marks.add(new String(Json.bytes(each.stamp()), UTF_8));
+      }
+    }
+    return marks;
+  }
+
+  /** The name of a stamp that shows rolls by a pipeline with no claim, as in release 0.5.0. */
+  public static @Nullable String unclaimedRollOf(Store place, String pipeline) throws IOException {
+    Store folder = OutputFolder.withoutLinks(place);
+    for (Store.Listed mark : folder.list(ROLLS, "")) {
+      String name = mark.name();
+      if (name.startsWith(pipeline, name.lastIndexOf('/') + 1)
+          && Json.parse(folder.read(name), Stamp.class).pipeline().equals(pipeline)) {
+        return folder.list(FolderClaim.hidden(pipeline), "").isEmpty() ? name : null;
+      }
+    }
+    return null;
+  }
+
+  private static List<String> stampsOfRolls(Store folder, String family) throws IOException {
+    List<String> stamps = new ArrayList<>();
+    for (Store.Listed mark : folder.list(ofRolls(family), "")) {
+      stamps.add(new String(folder.read(mark.name()), UTF_8));
+    }
+    return stamps;
+  }
+
   static FolderFootprints in(Store folder, Store store, String pipeline, String family)
+      throws IOException {
+    FolderFootprints found = ofPipelines(folder, pipeline, family);
+    List<Footprint> all = new ArrayList<>(found.all);
+    Predicate<Footprint> oldFork = it -> it.stamp().output().equals(OLD_FORK);
+    if (all.stream().anyMatch(oldFork) && store.has(Layout.forks(pipeline) + "handover")) {
+      all.removeIf(oldFork); // The store knows of that fork.
+    }
+    List<String> rolls = stampsOfRolls(folder, family);
+    for (String stamp : rolls) {
+      all.add(new Footprint(Json.parse(stamp.getBytes(UTF_8), Stamp.class), null));
+    }
+    return new FolderFootprints(all, found.complete && rolls.isEmpty() && all.stream().noneMatch(oldFork));
+  }
+
+  private static FolderFootprints ofPipelines(Store folder, String pipeline, String family)
       throws IOException {
     List<Footprint> all = new ArrayList<>();
     boolean complete = true;
@@ -78,11 +132,7 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
       complete &= found.isEmpty() || !folder.has(FolderClaim.hidden(writer) + LEFT);
       all.addAll(found);
     }
-    Predicate<Footprint> oldFork = it -> it.stamp().output().equals(OLD_FORK);
-    if (all.stream().anyMatch(oldFork) && store.has(Layout.forks(pipeline) + "handover")) {
-      all.removeIf(oldFork); // The store knows of that fork.
-    }
-    return new FolderFootprints(all, complete && all.stream().noneMatch(oldFork));
+    return new FolderFootprints(all, complete);
   }
 
   /** Marks that have no stamp count as {@code family}'s, or are left out if that is null. */

@@ -1,5 +1,6 @@
 package dev.reprise.connect.folder;
 
+import java.util.regex.Pattern;
 import dev.reprise.connect.folder.OutputFolder.Outcome;
 import dev.reprise.store.Content;
 import dev.reprise.store.Damaged;
@@ -15,6 +16,9 @@ import java.util.concurrent.Executor;
 
 /** Files called {@code MARK-ID}, which are renamed into view. A ticket is that hidden name. */
 record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
+  /** A name in the folder itself, or in those of its partitions. */
+  private static final Pattern FILE = Pattern.compile("([^/.][^/]*=[^/]*/)*\\w[^/]*");
+
   @Override
   public String hide(String mark, String file, Content content) throws IOException {
     String hidden = mark + "-" + UUID.randomUUID();
@@ -48,7 +52,7 @@ record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
       throws IOException {
     Map<String, String> moves = new LinkedHashMap<>();
     for (var ticket : new TreeMap<>(tickets).entrySet()) {
-      if (!OutputFolder.isNoteOf(mark, ticket.getValue()) || !ticket.getKey().matches("\\w[^/]*")) {
+      if (!OutputFolder.isNoteOf(mark, ticket.getValue()) || !FILE.matcher(ticket.getKey()).matches()) {
         throw new Damaged(mark + " in " + folder.url() + " names a file that is not its own");
       }
       moves.put(ticket.getValue(), ticket.getKey());

@@ -1,5 +1,9 @@
 package dev.reprise.connect.folder;
 
+import static java.util.Objects.requireNonNull;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Stamp;
+import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.Json;
@@ -47,7 +51,7 @@ public final class OutputFolder {
   /** What follows {@link #marks} in the name of a mark, or of what belongs to one. */
   private static final Pattern NOTE = Pattern.compile("\\d{" + Layout.DIGITS + "}(-[^/]+)?");
 
-  private final FolderClaim claim;
+  private final @Nullable FolderClaim claim;
   private final Store folder;
   private final Hiding hiding;
   private final String hidden;
@@ -62,8 +66,13 @@ public final class OutputFolder {
 
   private OutputFolder(FolderClaim claim, String pipeline, String output, MarksUnderWay underWay)
       throws IOException {
+    this(claim, claim.folder(), pipeline, output, underWay);
+  }
+
+  private OutputFolder(@Nullable FolderClaim claim, Store folder, String pipeline, String output, MarksUnderWay underWay)
+      throws IOException {
     this.claim = claim;
-    folder = claim.folder();
+    this.folder = folder;
     this.underWay = underWay;
     hidden = FolderClaim.hidden(pipeline);
     marks = hidden + output + "/.";
@@ -185,6 +194,38 @@ public final class OutputFolder {
     return new OutputFolder(claim, pipeline, output, new MarksUnderWay());
   }
 
+  /** Opens a folder for a writer that has no store, and so can claim nothing. */
+  public static OutputFolder unclaimed(String pipeline, String output, Store folder) throws IOException {
+    return new OutputFolder(null, withoutLinks(folder), pipeline, output, new MarksUnderWay());
+  }
+
+  /** The only view in which to use an output folder, since others write to it too. */
+  public static Store withoutLinks(Store folder) {
+    return folder instanceof RenamingStore directory ? directory.withoutLinks() : folder;
+  }
+
+  /** Throws if the folder could show a file twice. No other object may have that hidden name. */
+  public static void probe(Store folder, String name) throws IOException {
+    Stores.probeCreate(folder, name, "publish an epoch");
+    if (folder instanceof Deferring deferring) {
+      new Tickets(deferring).probe(name);
+    }
+  }
+
+  /** The way to the folder, which can't lead elsewhere if it has been claimed. */
+  public Store store() {
+    return folder;
+  }
+
+  /** The epoch of the newest mark, whose files may not all be out. Null if that is not known. */
+  public @Nullable PublishedEpoch lastMarked() throws IOException {
+    String newest = newestMark(notes());
+    Instant committed = newest.isEmpty() ? null : read(newest, Set.of()).committed();
+    return committed == null
+        ? null
+        : new PublishedEpoch(Long.parseLong(newest.substring(marks.length())), committed);
+  }
+
   /** Whether anything has been published here, even if it has been moved away. */
   public boolean used() throws IOException {
     return !newestMark(notes()).isEmpty();
@@ -233,8 +274,31 @@ public final class OutputFolder {
       Helpers helpers,
       Executor threads)
       throws IOException {
-    claim.note();
-    long epoch = commit.stamp().epoch();
+    Stamp stamp = commit.stamp();
+    var last = new PublishedEpoch(stamp.epoch(), Instant.ofEpochMilli(stamp.committedMillis()));
+    publish(last, stamp.token(), commit, files, commits, helpers, threads);
+  }
+
+  /** The same for files that cover all the epochs since the last mark. */
+  public void publishUpTo(
+      PublishedEpoch last, @Nullable Footprint commit, Map<String, Content> files, Commits commits, Executor threads)
+      throws IOException {
+    publish(last, null, commit, files, commits, Map::of, threads);
+  }
+
+  private void publish(
+      PublishedEpoch last,
+      @Nullable String token,
+      @Nullable Footprint commit,
+      Map<String, Content> files,
+      Commits commits,
+      Helpers helpers,
+      Executor threads)
+      throws IOException {
+    if (claim != null) {
+      claim.note();
+    }
+    long epoch = last.epoch();
     String mark = mark(epoch);
     // An old listing is as safe as a new one, since a leader may stall after either.
     boolean follows = alone && !hiding.isAPath() && newestMark(left).compareTo(mark) < 0;
@@ -253,7 +317,7 @@ public final class OutputFolder {
     MarksUnderWay.OfMark memory =
         underWay.of(
             folder.url() + marks,
-            mark + " " + commit.stamp().token() + " " + commit.stamp().committedMillis());
+            mark + " " + token + " " + last.committed());
     var showing = new Showing(folder, hiding, mark, notes, memory);
     boolean allHelped = false;
     EpochMark own = null;
@@ -274,7 +338,7 @@ public final class OutputFolder {
       tickets.keySet().retainAll(due.keySet());
       var made =
           EpochMark.of(
-              commit,
+ last, commit,
               tickets,
               tickets.isEmpty() ? null : memory.gathered().get(Showing.witness(mark)));
       memory.unused().addAll(made.tickets().values());
@@ -296,7 +360,7 @@ public final class OutputFolder {
       }
     } else if (newest.equals(mark) && named.committed() == null && Showing.asked(mark, notes)) {
       // An operator has emptied the mark, which must say whose it is before the question goes.
-      folder.put(mark, ByteBuffer.wrap(Json.bytes(EpochMark.of(commit, new TreeMap<>(), null))));
+      folder.put(mark, ByteBuffer.wrap(Json.bytes(EpochMark.of(last, commit, new TreeMap<>(), null))));
     }
     boolean counted = own != null && newest.equals(mark);
     List<Parallel.Step> tidying = new ArrayList<>();
@@ -331,7 +395,7 @@ public final class OutputFolder {
 
   /** What the folder remembers of a family's commits. */
   public List<Footprint> footprints(String family) throws IOException {
-    return claim.footprints(family).all();
+    return requireNonNull(claim).footprints(family).all();
   }
 
   /**

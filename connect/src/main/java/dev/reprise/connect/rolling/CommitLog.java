@@ -1,5 +1,12 @@
 package dev.reprise.connect.rolling;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.TreeMap;
+import java.util.Map;
+import dev.reprise.store.Content;
+import dev.reprise.connect.rolling.FileSink.Offer;
+import dev.reprise.connect.folder.OutputFolder;
 import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
@@ -12,13 +19,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One publisher's commits in a rolling folder. Files are first written as hidden drafts. A commit
  * lists some, and is named for the epoch that it follows, so create-if-absent admits only one of
- * two rivals. Anyone may then show its files. No commit is deleted, since that would free its name.
+ * two rivals. Any leader may then have the {@link OutputFolder} show copies of them, under the mark
+ * of the commit's last epoch. No commit is deleted, since that would free its name.
  */
 final class CommitLog {
   static final String HIDDEN = ".reprise/";
@@ -28,17 +35,24 @@ final class CommitLog {
   /** A hidden file, and the name that it gets if it is committed. */
   record Draft(StoredObject object, String name) {}
 
-  record Commit(long epoch, long committedMillis, List<Draft> files) {}
+  /**
+   * The drafts that count for some epochs.
+   *
+   * @param marked false for one of release 0.5.0, which copied the drafts into view with no mark
+   */
+  record Commit(long epoch, long committedMillis, List<Draft> files, boolean marked) {
+    PublishedEpoch published() {
+      return new PublishedEpoch(epoch, Instant.ofEpochMilli(committedMillis));
+    }
+  }
 
-  private final Store folder;
   private final String commits;
   private final String drafts;
 
   /** Sorts just before the last commit that was seen, so that a listing need not start earlier. */
   private String listAfter = "";
 
-  CommitLog(Store folder, String publisher) {
-    this.folder = folder;
+  CommitLog(String publisher) {
     this.commits = HIDDEN + "commits/" + publisher + "/";
     this.drafts = HIDDEN + "drafts/" + publisher + "/";
   }
@@ -48,8 +62,24 @@ final class CommitLog {
     return drafts + sortable(epoch) + "-" + UUID.randomUUID();
   }
 
-  /** The last commit's epoch. All its files are shown before this returns. */
-  @Nullable PublishedEpoch last() throws IOException {
+  /**
+   * The last epoch that the folder has, even from a time when it did not roll. All its files are
+   * shown before this returns.
+   */
+  @Nullable PublishedEpoch last(Offer offer) throws IOException {
+    PublishedEpoch rolled = lastCommit(offer);
+    PublishedEpoch marked = offer.folder().lastMarked();
+    if (marked == null || (rolled != null && rolled.epoch() >= marked.epoch())) {
+      return rolled;
+    }
+    if (marked.epoch() >= offer.firstEpoch()) {
+      show(offer, marked, Map.of());
+    }
+    return marked;
+  }
+
+  private @Nullable PublishedEpoch lastCommit(Offer offer) throws IOException {
+    Store folder = offer.folder().store();
     List<Store.Listed> listed = folder.list(commits, listAfter);
     if (listed.isEmpty() && !listAfter.isEmpty()) {
       listed = folder.list(commits, "");
@@ -60,13 +90,15 @@ final class CommitLog {
     String name = listed.getLast().name();
     listAfter = name.substring(0, name.length() - 1);
     Commit commit = Json.parse(folder.read(name), Commit.class);
-    show(commit);
-    return new PublishedEpoch(commit.epoch, Instant.ofEpochMilli(commit.committedMillis));
+    offer.commits().check(commit.epoch, commit.published().committed());
+    settle(offer, name, commit);
+    return commit.published();
   }
 
   /** {@code after} must have come from {@link #last}, or be 0 if that was null. */
-  void append(long after, Commit commit) throws IOException {
-    Set<String> present = draftsUpTo(commit.epoch);
+  void append(Offer offer, long after, Commit commit) throws IOException {
+    Store folder = offer.folder().store();
+    Set<String> present = draftsUpTo(folder, commit.epoch);
     if (!commit.files.stream().allMatch(it -> present.contains(it.object.name()))) {
       throw new IOException(
           "%s lacks a file that a node wrote for it. Another leader has taken over, or the nodes don't share that folder"
@@ -75,42 +107,55 @@ final class CommitLog {
     if (!folder.create(commits + sortable(after), Json.bytes(commit))) {
       throw new IOException("another leader has published what follows epoch " + after);
     }
-    show(commit);
+    settle(offer, commits + sortable(after), commit);
   }
 
-  /**
-   * A committed draft is deleted only once it has been shown, so a file that its reader has removed
-   * does not come back. The other drafts of these epochs can never be committed.
-   */
-  private void show(Commit commit) throws IOException {
-    Set<String> settled = draftsUpTo(commit.epoch);
-    forEach(
-        commit.files.stream().filter(it -> settled.contains(it.object.name())).toList(),
-        this::show);
-    forEach(List.copyOf(settled), folder::delete);
-  }
-
-  private void show(Draft draft) throws IOException {
-    try {
-      folder.copy(folder, draft.object, draft.name);
-    } catch (NoSuchFileException e) {
-      if (folder.has(draft.object.name())) {
-        throw e;
+  /** Drafts stay until their files are out. The others of these epochs can never be committed. */
+  private void settle(Offer offer, String name, Commit commit) throws IOException {
+    Store folder = offer.folder().store();
+    if (commit.epoch >= offer.firstEpoch()) {
+      Map<String, Content> files = new TreeMap<>();
+      for (Draft draft : commit.files) {
+        if (commit.marked || (folder.has(draft.object.name()) && !folder.has(draft.name))) {
+          files.put(draft.name, copyOf(folder, draft, name));
+        }
       }
+      show(offer, commit.published(), files);
+    }
+    try (ExecutorService threads = someThreads()) {
+      Parallel.forEach(threads, List.copyOf(draftsUpTo(folder, commit.epoch)), folder::delete);
     }
   }
 
-  private Set<String> draftsUpTo(long epoch) throws IOException {
+  private static void show(Offer offer, PublishedEpoch last, Map<String, Content> files)
+      throws IOException {
+    try (ExecutorService threads = someThreads()) {
+      offer.folder().publishUpTo(last, offer.footprint(), files, offer.commits(), threads);
+    }
+  }
+
+  private static Content copyOf(Store folder, Draft draft, String commit) {
+    return target -> {
+      try {
+        target.copy(folder, draft.object);
+      } catch (NoSuchFileException e) {
+        throw new IOException(
+            "%s has lost the hidden draft of %s. If no reader has had a file of that roll, delete %s there, and the roll is written again"
+                .formatted(folder.url(), draft.name, commit),
+            e);
+      }
+    };
+  }
+
+  private Set<String> draftsUpTo(Store folder, long epoch) throws IOException {
     return folder.list(drafts, "").stream()
         .map(Store.Listed::name)
         .filter(it -> it.compareTo(drafts + sortable(epoch + 1)) < 0)
         .collect(Collectors.toSet());
   }
 
-  private static <T> void forEach(List<T> items, Parallel.Action<T> action) throws IOException {
-    for (List<T> some : items.stream().gather(Gatherers.windowFixed(FILES_AT_ONCE)).toList()) {
-      Parallel.forEach(Thread::startVirtualThread, some, action);
-    }
+  private static ExecutorService someThreads() {
+    return Executors.newFixedThreadPool(FILES_AT_ONCE, Thread.ofVirtual().factory());
   }
 
   static String sortable(long epoch) {

@@ -1,5 +1,7 @@
 package dev.reprise.connect.rolling;
 
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.record.MessageLines;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,9 +23,12 @@ final class MessageFile implements FileFormat.Writer {
 
   private final OutputFile records;
   private final OutputStream out;
+  private final boolean isJson;
+  private final ByteWriter line = new ByteWriter();
 
   MessageFile(OutputStream file, @Nullable Encoding encoding, Compression compression)
       throws IOException {
+    isJson = encoding == null;
     records =
         new OutputFile(
             requireNonNullElse(encoding, new Encoding.Lines()),
@@ -48,8 +53,16 @@ final class MessageFile implements FileFormat.Writer {
 
   @Override
   public void write(List<? extends @Nullable Object> values) throws IOException {
-    records.accept("", (Message) requireNonNull(values.getFirst()));
-    records.drainTo(out, PIECE_BYTES);
+    var message = (Message) requireNonNull(values.getFirst());
+    if (isJson && (message.key() != null || message.value() == null)) {
+      records.drainTo(out, 0);
+      line.clear();
+      MessageLines.write(MessageLines.NO_OFFSET, message, line);
+      out.write(line.array(), 0, line.size());
+    } else {
+      records.accept("", message);
+      records.drainTo(out, PIECE_BYTES);
+    }
   }
 
   @Override

@@ -1,10 +1,12 @@
 package dev.reprise.connect.rolling;
 
+import dev.reprise.store.StoredObject;
+import dev.reprise.connect.folder.FolderFootprints;
+import dev.reprise.connect.folder.OutputFolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.FileFormat;
-import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
@@ -22,33 +24,44 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes many epochs' records as a few files, which the nodes make and the leader commits. */
-final class RollingSink implements PreparingSink, Sink.Marks {
-  private static final String MARKS = CommitLog.HIDDEN + "marks/";
-
+final class RollingSink implements FileSink, Sink.Marks {
   private final String pipeline;
   private final String output;
   private final RollingOptions options;
   private final @Nullable FileFormat format;
   private final Store folder;
   private final Map<String, CommitLog> logs = new HashMap<>();
+  private @Nullable Offer offer;
 
   RollingSink(String pipeline, String output, RollingOptions options, @Nullable FileFormat format) {
     this.pipeline = pipeline;
     this.output = output;
     this.options = options;
     this.format = format;
-    this.folder = Stores.open(options.folder());
+    this.folder = OutputFolder.withoutLinks(Stores.open(options.folder()));
   }
 
   private CommitLog log(String publisher) {
-    return logs.computeIfAbsent(publisher, _ -> new CommitLog(folder, publisher + "-" + output));
+    return logs.computeIfAbsent(publisher, _ -> new CommitLog(publisher + "-" + output));
+  }
+
+  @Override
+  public void offer(Offer next) {
+    offer = next;
+  }
+
+  /** A caller with no store, such as a test kit, has no claim and has made no offer. */
+  private Offer offered() throws IOException {
+    if (offer == null) {
+      offer = new Offer(OutputFolder.unclaimed(pipeline, output, folder), 0, null, (_, _) -> {}, List.of());
+    }
+    return offer;
   }
 
   @Override
   public void check(@Nullable RowSchema schema) throws IOException {
     DraftWriter.check(options, format, schema);
-    Stores.probeCreate(
-        folder, CommitLog.HIDDEN + "probe-" + UUID.randomUUID(), "output could be doubled");
+    OutputFolder.probe(folder, CommitLog.HIDDEN + "probe-" + UUID.randomUUID());
   }
 
   @Override
@@ -68,7 +81,7 @@ final class RollingSink implements PreparingSink, Sink.Marks {
 
   @Override
   public @Nullable PublishedEpoch lastPublished(String publisher) throws IOException {
-    return log(publisher).last();
+    return log(publisher).last(offered());
   }
 
   @Override
@@ -89,10 +102,16 @@ final class RollingSink implements PreparingSink, Sink.Marks {
       files.addAll(List.of(Json.parse(each, Draft[].class)));
     }
     Output last = outputs.getLast();
-    log(last.publisher())
-        .append(
-            after == null ? 0 : after.epoch(),
-            new CommitLog.Commit(last.epoch(), last.committed().toEpochMilli(), files));
+    CommitLog log = log(last.publisher());
+    long had = after == null ? 0 : after.epoch();
+    for (Companion each : offered().companions()) {
+      if (each.epoch() > had) {
+        var draft = new StoredObject(log.draftName(each.epoch()), each.part().length(), each.part().crc32c());
+        offered().folder().store().copy(each.store(), each.part(), draft.name());
+        files.add(new Draft(draft, each.name()));
+      }
+    }
+    log.append(offered(), had, new CommitLog.Commit(last.epoch(), last.committed().toEpochMilli(), files, true));
   }
 
   @Override
@@ -102,16 +121,12 @@ final class RollingSink implements PreparingSink, Sink.Marks {
 
   @Override
   public List<String> read(String family) throws IOException {
-    List<String> marks = new ArrayList<>();
-    for (Store.Listed mark : folder.list(MARKS + family + "/", "")) {
-      marks.add(new String(folder.read(mark.name()), UTF_8));
-    }
-    return marks;
+    return FolderFootprints.asMarks(folder, pipeline, family);
   }
 
   @Override
   public void write(String family, String writer, String mark) throws IOException {
-    folder.put(MARKS + family + "/" + writer, UTF_8.encode(mark));
+    folder.put(FolderFootprints.ofRolls(family) + writer, UTF_8.encode(mark));
   }
 
   @Override

@@ -57,6 +57,10 @@ public final class ConnectorSink implements PartSink {
     marks = atOnce ? null : loaded.sink().marks();
   }
 
+  Sink sink() {
+    return loaded.sink();
+  }
+
   @Override
   public boolean keepsMarks() {
     return marks != null;

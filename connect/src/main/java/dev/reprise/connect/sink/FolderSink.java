@@ -68,7 +68,7 @@ public final class FolderSink implements PartSink {
     claimed().note(commit, output);
   }
 
-  private OutputFolder claimed() throws IOException {
+  OutputFolder claimed() throws IOException {
     if (claimed == null) {
       claimed =
           OutputFolder.lead(

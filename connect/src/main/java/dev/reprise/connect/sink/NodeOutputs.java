@@ -136,12 +136,21 @@ public final class NodeOutputs implements AutoCloseable {
       case PublishingErrand.Prepare prepare ->
           Map.of(
               PublishingErrand.Prepare.RESULT,
-              Base64.getEncoder().encodeToString(sinks.prepare(prepare, opener, progress)));
+              Base64.getEncoder().encodeToString(write(prepare, opener, progress)));
       case PublishingErrand.Send send -> {
         sinks.send(send, opener, threads, progress);
         yield Map.of();
       }
     };
+  }
+
+  /** A node whose path does not lead to the claimed folder leaves its share to the leader. */
+  private byte[] write(PublishingErrand.Prepare errand, LoadedSink.Opener opener, Runnable progress)
+      throws IOException {
+    if (OutputUrl.parse(errand.to().url()).makesFiles()) {
+      var _ = folders.use(errand.to(), (folder, _) -> folder.used());
+    }
+    return sinks.prepare(errand, opener, progress);
   }
 
   private Map<String, String> hide(

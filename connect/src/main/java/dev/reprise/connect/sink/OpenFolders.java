@@ -49,7 +49,7 @@ final class OpenFolders {
   <T> T use(Destination to, Use<T> use) throws IOException {
     Open taken = take(to, null);
     if (taken == null) {
-      Store place = opener.open(OutputUrl.parse(to.url()).url());
+      Store place = opener.open(OutputUrl.parse(to.url()).folder());
       try {
         var made =
             new Open(

@@ -43,6 +43,8 @@ public record OutgoingPart(
     @Nullable Encoding encoding,
     Interleaving.@Nullable Place interleaved,
     boolean predatesIntents) {
+  private static final String COMPANION = ".messages";
+
   public OutgoingPart(
       StoredObject object,
       String name,
@@ -145,18 +147,39 @@ public record OutgoingPart(
   /**
    * Adds, for each part whose file would hold only values, a hidden file of the lines as they were
    * staged. Those have any keys, headers and tombstones.
+   *
+   * @param jsonIsWhole whether a file of JSON has those lines anyway
    */
-  public static List<OutgoingPart> withStagedLines(List<OutgoingPart> parts) {
+  public static List<OutgoingPart> withStagedLines(List<OutgoingPart> parts, boolean jsonIsWhole) {
     List<OutgoingPart> all = new ArrayList<>(parts);
     for (OutgoingPart it : parts) {
-      if (it.encoding != null) {
-        String name = "_" + it.name + ".messages";
+      if (it.encoding != null || !jsonIsWhole) {
+        String name = "_" + it.name + COMPANION;
         all.add(
             new OutgoingPart(
                 it.object, name, it.task, it.share, it.records, it.ids, it.first, null));
       }
     }
     return all;
+  }
+
+  /** Whether {@link #withStagedLines} added it. */
+  boolean accompanies() {
+    return name.endsWith(COMPANION);
+  }
+
+  /** The same parts for a sink of files, to which no two encodings may come as one part. */
+  public static List<OutgoingPart> apartByEncoding(List<OutgoingPart> parts) {
+    List<OutgoingPart> all = new ArrayList<>();
+    for (List<OutgoingPart> group : inGroups(parts)) {
+      boolean mixed = group.stream().map(OutgoingPart::encoding).distinct().count() > 1;
+      group.forEach(part -> all.add(mixed ? part.alone() : part));
+    }
+    return all;
+  }
+
+  private OutgoingPart alone() {
+    return new OutgoingPart(object, name, task, share, records, ids, first, encoding, null, predatesIntents);
   }
 
   private OutgoingPart registeredIn(Encoding.Registered registry) {

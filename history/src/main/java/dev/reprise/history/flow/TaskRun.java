@@ -225,16 +225,20 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
             start.emittedWatermark,
             start.positions,
             production.captured(),
-            environment(production, run),
+            environment(production, run, setting.rules(production)),
             production.origin(),
             setting.rules(production)),
         setting.wiring.is);
   }
 
-  private static Map<String, String> environment(LogHeader production, EpochRun run) {
+  private static Map<String, String> environment(LogHeader production, EpochRun run, int rules) {
     var environment = new HashMap<>(production.environment());
     environment.put(LogHeader.RECORDED_RULES, Integer.toString(production.rules()));
-    return JvmSettings.withFolders(environment, run.capture().version().submission());
+    var full = JvmSettings.withFolders(environment, run.capture().version().submission());
+    if (rules == production.rules()) {
+      full.putAll(environment); // Release 0.5.0 did not count a folder that rolls.
+    }
+    return full;
   }
 
   private OutsideReadings.@Nullable Answer answer(
