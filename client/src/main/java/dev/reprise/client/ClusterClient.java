@@ -301,7 +301,7 @@ public final class ClusterClient implements AutoCloseable {
     moved
         .entrySet()
         .removeIf(it ->
-            OutputPlaces.areSame(it.getValue(), wanted.getOrDefault(it.getKey(), it.getValue())));
+            OutputPlaces.locate(it.getValue()).isSurely(OutputPlaces.locate(wanted.getOrDefault(it.getKey(), it.getValue()))));
     return moved;
   }
 
@@ -459,7 +459,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   private void forget(History history) throws IOException {
-    OutputPlaces.of(store, history).refuseIfSharedWithARunningRelative(store);
+    OutputPlaces.of(store, history).refuseIfSharedWithARunningRelative(this, store);
     var request =
         new Request.Forget(history.version().submission().name(), history.version().request());
     if (router.ask(request) instanceof Reply.Refused(String why)) {

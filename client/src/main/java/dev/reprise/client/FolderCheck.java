@@ -129,13 +129,7 @@ final class FolderCheck {
 
   /** Whether {@code inner} is {@code outer}'s folder of that name, or lies in it. */
   static boolean within(Store inner, Store outer, String folder) {
-    return place(inner).startsWith(place(outer) + folder);
-  }
-
-  /** A URL with its options in front, and a slash at its end. */
-  private static String place(Store store) {
-    String url = store.url();
-    int query = store instanceof DirectoryStore ? -1 : url.indexOf('?');
-    return (query < 0 ? url : url.substring(query) + " " + url.substring(0, query)) + "/";
+    return OutputPlaces.locate(inner.url()).isWithin(OutputPlaces.locate(outer.url()), folder)
+        || Location.of(inner.url()).isWithin(Location.of(outer.url()), folder);
   }
 }

@@ -1,6 +1,6 @@
 package dev.reprise.client;
 
-import dev.reprise.connect.Servers;
+import dev.reprise.store.Location;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -11,8 +11,7 @@ record KafkaRedirect(String output, String was, String is) {
   /** A producer with another prefix can't fence the earlier one, and does not read its intents. */
   void refuseRepeats() {
     if (was.startsWith("kafka://")
-        && is.startsWith("kafka://")
-        && topic(was).equals(topic(is))
+        && Location.of(was).mayBe(Location.of(is))
         && !prefix(was).equals(prefix(is))) {
       throw new IllegalArgumentException(
           "under another prefix, output '%s' can't tell how much of its unpublished epochs is already in %s. Leave out --redirect, so that they are finished under the prefix '%s', or allow repeats with --republish"
@@ -21,7 +20,7 @@ record KafkaRedirect(String output, String was, String is) {
   }
 
   private static String topic(String url) {
-    return Servers.place(url).replaceFirst(".*/", "");
+    return url.replaceFirst("/*(\\?.*)?$", "").replaceFirst(".*/", "");
   }
 
   private static String prefix(String url) {

@@ -1,16 +1,16 @@
 package dev.reprise.client;
 
+import java.util.TreeMap;
+import java.util.Map;
+import dev.reprise.store.Location;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
-import dev.reprise.connect.Servers;
 import dev.reprise.connect.source.ReadInFolder;
 import dev.reprise.store.Damaged;
-import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
@@ -27,14 +27,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Where one pipeline writes or has written, however each URL is spelt. */
 record OutputPlaces(History history, Set<String> urls) {
   private static final RealPaths PATHS = new RealPaths(Path::toRealPath, Duration.ofSeconds(3));
-  private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
   /** Those of its versions, and the folders that the store has noted, which outlast them. */
   static OutputPlaces of(Store store, History history) throws IOException {
@@ -103,7 +100,7 @@ record OutputPlaces(History history, Set<String> urls) {
     for (Version version : mayBeFamily || sameCode ? other.versions() : List.<Version>of()) {
       for (String url : version.submission().inputs().values()) {
         for (String read : job.inputs().values()) {
-          if (areSame(url, read)
+          if (locate(url).mayBe(locate(read))
               && ((mayBeFamily && own.family() != null) || shareFiles(url, read, other, origin))) {
             return true;
           }
@@ -134,54 +131,38 @@ record OutputPlaces(History history, Set<String> urls) {
             .map(FileRead::name));
   }
 
-  /** Adds the places that have its mark, since a server may have many names. */
-  OutputPlaces withMarked(List<PlaceSurvey> surveys) {
-    Set<String> all = new TreeSet<>(urls);
-    surveys.stream()
-        .filter(it -> it.writers().contains(pipeline()))
-        .forEach(it -> all.add(it.place().url()));
-    return new OutputPlaces(history, all);
-  }
-
   String pipeline() {
     return history.version().submission().name();
   }
 
   /** It errs towards yes: two names of a server can't be told from two servers. */
   boolean mayInclude(String url) {
-    return urls.stream().anyMatch(used -> areSame(used, url));
+    return urls.stream().map(OutputPlaces::locate).anyMatch(locate(url)::mayBe);
+  }
+
+  /** The same, but the place's own marks have their say if it is among those surveyed. */
+  boolean mayInclude(String url, List<PlaceSurvey> surveys) {
+    return surveys.stream()
+        .filter(it -> it.place().url().equals(url))
+        .findFirst()
+        .map(it -> it.writers().contains(pipeline()) || urls.stream().anyMatch(it::mayBe))
+        .orElseGet(() -> mayInclude(url));
   }
 
   boolean surelyInclude(String url) {
-    return urls.stream().anyMatch(it -> areSame(it, url) && endpoint(it).equals(endpoint(url)));
+    return urls.stream().map(OutputPlaces::locate).anyMatch(locate(url)::isSurely);
   }
 
-  private static String endpoint(String url) {
-    Matcher option = ENDPOINT.matcher(url);
-    return option.find() ? option.group(1) : "";
-  }
-
-  static boolean areSame(String one, String other) {
-    return Servers.leadToOnePlace(place(one), place(other));
-  }
-
-  private static String place(String url) {
-    String place = Servers.place(url);
-    if (Connectors.isFolder(url) && !place.isEmpty() && !url.startsWith("s3:")) {
-      try (Store folder = Stores.open(place)) {
-        return folder instanceof DirectoryStore
-            ? PATHS.of(Path.of(folder.url())).toString()
-            : place;
-      }
-    }
-    return place;
+  /** With its links resolved, as far as this machine has them. */
+  static Location locate(String url) {
+    return Location.of(url, PATHS::of);
   }
 
   /**
    * Without a fork's history, its relatives would take its marks for those of a store that was
    * restored.
    */
-  void refuseIfSharedWithARunningRelative(Store store) throws IOException {
+  void refuseIfSharedWithARunningRelative(ClusterClient client, Store store) throws IOException {
     Submission own = history.version().submission();
     for (String name :
         pipeline().equals(own.family()) ? List.<String>of() : Manifest.pipelines(store)) {
@@ -191,9 +172,13 @@ record OutputPlaces(History history, Set<String> urls) {
       }
       Submission its = other.version().submission();
       boolean descends = its.ancestry() != null && its.ancestry().ancestors().contains(pipeline());
-      if (Objects.equals(its.family(), own.family())
-          && !descends
-          && its.outputs().values().stream().anyMatch(this::mayInclude)) {
+      if (!Objects.equals(its.family(), own.family()) || descends) {
+        continue;
+      }
+      Map<String, String> alike = new TreeMap<>(its.outputs());
+      alike.values().removeIf(url -> !mayInclude(url));
+      List<PlaceSurvey> surveys = PlaceSurvey.ofConnectors(client, store, other, alike);
+      if (alike.values().stream().anyMatch(url -> mayInclude(url, surveys))) {
         throw new IllegalArgumentException(
             "%s has written where its relative %s does, so its name stays taken until that has ended"
                 .formatted(pipeline(), name));

@@ -1,5 +1,7 @@
 package dev.reprise.client;
 
+import java.util.Map;
+import dev.reprise.store.Location;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
@@ -35,13 +37,15 @@ import org.jspecify.annotations.Nullable;
  * @param foreign the footprints that the store did not commit
  * @param complete whether they say all that their history had read when it ended
  * @param doubt why the place may have been used although it shows no sign of that, or null
+ * @param failed whether it may have marks that could not be read
  */
 record PlaceSurvey(
     Place place,
     List<String> writers,
     List<Footprint> foreign,
     boolean complete,
-    @Nullable String doubt) {
+    @Nullable String doubt,
+    boolean failed) {
   /** A place may be left just because it hangs. */
   private static final long PATIENCE_SECONDS = 10;
 
@@ -91,8 +95,36 @@ record PlaceSurvey(
         });
   }
 
+  /** Those of these outputs that a node must read. */
+  static List<PlaceSurvey> ofConnectors(
+      ClusterClient client, Store store, History history, Map<String, String> outputs) throws IOException {
+    StoredObject code = history.version().submission().code();
+    return of(
+        client,
+        store,
+        history,
+        outputs.entrySet().stream()
+            .filter(it -> !Connectors.isFolder(it.getValue()))
+            .map(it -> new Place(it.getKey(), it.getValue(), code))
+            .toList());
+  }
+
   private static PlaceSurvey unread(Place place, String why) {
-    return new PlaceSurvey(place, List.of(), List.of(), false, why);
+    return new PlaceSurvey(place, List.of(), List.of(), false, why, true);
+  }
+
+  private static PlaceSurvey unmarked(Place place, String why) {
+    return new PlaceSurvey(place, List.of(), List.of(), false, why, false);
+  }
+
+  /**
+   * Whether it may be the place at that URL, to which none of its {@link #writers} writes. A server
+   * that has answered with no mark of that writer is another server.
+   */
+  boolean mayBe(String url) {
+    Location own = OutputPlaces.locate(place.url);
+    Location other = OutputPlaces.locate(url);
+    return failed || OutputUrl.parse(place.url).makesFiles() ? own.mayBe(other) : own.mayBeOnItsServer(other);
   }
 
   private static PlaceSurvey read(ClusterClient client, Store store, History history, Place place)
@@ -108,22 +140,22 @@ record PlaceSurvey(
             List.of(),
             Footprint.foreign(store, history, found.all()),
             found.complete(),
-            null);
+            null, false);
       }
     }
     if (url.atOnce()) {
-      return unread(place, "at-least-once output leaves no marks");
+      return unmarked(place, "at-least-once output leaves no marks");
     }
     List<Footprint> marks =
         new MarkSurvey(submission.name(), place.code, place.output, place.url, family).ask(client);
     return marks.isEmpty()
-        ? unread(place, "it has no mark of this pipeline")
+        ? unmarked(place, "it has no mark of this pipeline")
         : new PlaceSurvey(
             place,
             marks.stream().map(it -> it.stamp().pipeline()).toList(),
             Footprint.foreign(store, history, marks),
             false,
-            null);
+            null, false);
   }
 
   /** Why the pipeline may not simply go on publishing here, or null if it may. */

@@ -225,7 +225,7 @@ final class RestoreCheck {
         && history.versions().stream()
             .filter(it -> it.firstAttempt() <= history.attempt())
             .flatMap(it -> it.submission().outputs().values().stream())
-            .noneMatch(url -> OutputPlaces.areSame(url, survey.place().url()));
+            .noneMatch(survey::mayBe);
   }
 
   private String objection(PlaceSurvey survey) {

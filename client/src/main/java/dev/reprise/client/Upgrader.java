@@ -270,7 +270,7 @@ final class Upgrader {
       for (String url : restore.unproven()) {
         if (forks
             && !change.republish()
-            && job.outputs().values().stream().anyMatch(it -> OutputPlaces.areSame(it, url))) {
+            && job.outputs().values().stream().map(OutputPlaces::locate).anyMatch(OutputPlaces.locate(url)::mayBe)) {
           throw new IllegalArgumentException(
               "the store was restored from a backup, and a fork that it has lost may have written to %s. Give the output another place with --out NAME=URL, or allow repeats with --republish"
                   .formatted(url));
@@ -458,10 +458,10 @@ final class Upgrader {
     return forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
   }
 
-  private void checkNotOvertaking(Job job, OutputPlaces own) throws IOException {
+  private void checkNotOvertaking(Job job, OutputPlaces own, List<PlaceSurvey> surveys) throws IOException {
     List<String> shared =
         job.outputs().entrySet().stream()
-            .filter(output -> own.mayInclude(output.getValue()))
+            .filter(output -> own.mayInclude(output.getValue(), surveys))
             .map(Map.Entry::getKey)
             .toList();
     String parent = own.pipeline();
@@ -483,35 +483,21 @@ final class Upgrader {
     }
   }
 
-  private List<PlaceSurvey> surveyMarks(Job job) throws IOException {
-    return PlaceSurvey.of(
-        client,
-        store,
-        history,
-        job.outputs().entrySet().stream()
-            .filter(it -> !Connectors.isFolder(it.getValue()))
-            .map(it ->
-                new PlaceSurvey.Place(it.getKey(), it.getValue(), current.submission().code()))
-            .toList());
-  }
-
-  private void checkRepublishing(Job job, StartingPoint start, OutputPlaces named)
+  private void checkRepublishing(Job job, StartingPoint start, OutputPlaces own)
       throws IOException {
     boolean carriesOn = carriesOn(start);
     if (!forks && carriesOn) {
       return;
     }
-    List<PlaceSurvey> surveys = surveyMarks(job);
-    OutputPlaces own = named.withMarked(surveys);
+    List<PlaceSurvey> surveys = PlaceSurvey.ofConnectors(client, store, history, job.outputs());
     if (carriesOn) {
-      checkNotOvertaking(job, own);
+      checkNotOvertaking(job, own, surveys);
     }
     if (change.republish()) {
       return;
     }
     List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
-    OutputPlaces.ofRelatives(store, job, history)
-        .forEach(it -> writers.add(it.withMarked(surveys)));
+    writers.addAll(OutputPlaces.ofRelatives(store, job, history));
     for (OutputPlaces writer : writers) {
       // The pipelines that the origin itself carried on from had ended before it began.
       boolean earlier =
@@ -522,10 +508,17 @@ final class Upgrader {
                   .anyMatch(first -> writer.history().endMillis() <= first.startMillis());
       List<String> shared =
           job.outputs().entrySet().stream()
-              .filter(it -> writer.mayInclude(it.getValue()))
-              .filter(it -> !earlier || !own.mayInclude(it.getValue()))
+              .filter(it -> writer.mayInclude(it.getValue(), surveys))
+              .filter(it -> !earlier || !own.mayInclude(it.getValue(), surveys))
               .map(Map.Entry::getKey)
               .toList();
+      for (PlaceSurvey survey : surveys) {
+        if (survey.failed() && shared.contains(survey.place().output()) && !writer.surelyInclude(survey.place().url())) {
+          throw new IllegalArgumentException(
+              "output '%s' may go where %s writes, since %s. Try again once it answers, or allow repeats with --republish"
+                  .formatted(survey.place().output(), writer.pipeline(), survey.doubt()));
+        }
+      }
       if (!shared.isEmpty()) {
         throw new IllegalArgumentException(
             "%s would get again what %s writes there from epoch %d of %s on. Give each another place with --out NAME=URL, or allow that with --republish"

@@ -100,7 +100,7 @@ public final class Stores {
         url, count, i -> open(before + String.format(Locale.ROOT, number, first + i) + after));
   }
 
-  private static Path fileUrl(String url) {
+  static Path fileUrl(String url) {
     try {
       return Path.of(URI.create(url));
     } catch (IllegalArgumentException e) {

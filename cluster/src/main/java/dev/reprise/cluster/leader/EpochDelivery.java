@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.OutputUrl;
-import dev.reprise.connect.Servers;
 import dev.reprise.connect.sink.CommittedParts;
 import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.connect.sink.PartSink;
@@ -32,8 +31,6 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +38,6 @@ import org.jspecify.annotations.Nullable;
  * far as the sink allows.
  */
 final class EpochDelivery {
-
-  private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
   /**
    * What came of a delivery.
@@ -242,17 +237,6 @@ final class EpochDelivery {
             || (before.of(target.output()).owedEpoch() == epoch.number()
                 && target.url().equals(before.of(target.output()).url()));
     return excused && !sharedWithLostHistory ? given.vouchedFor() : given;
-  }
-
-  static boolean samePlace(String url, String other) {
-    return Servers.leadToOnePlace(Servers.place(url), Servers.place(other))
-        && endpoint(url).equals(endpoint(other));
-  }
-
-  /** Buckets of one name on two servers are two places. */
-  private static String endpoint(String url) {
-    Matcher option = ENDPOINT.matcher(url);
-    return Connectors.isFolder(url) && option.find() ? option.group(1) : "";
   }
 
   /** By the name of a staged object, where a task that wrote to it now runs. */

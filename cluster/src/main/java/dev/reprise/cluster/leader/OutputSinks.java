@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.store.Location;
 import dev.reprise.connect.sink.RollingFolderSink;
 import static java.util.Objects.requireNonNull;
 
@@ -112,7 +113,7 @@ final class OutputSinks {
    */
   void clearAllBut(Collection<String> used) {
     sinks.forEach((target, sink) -> {
-      if (used.stream().noneMatch(url -> EpochDelivery.samePlace(url, target.url()))) {
+      if (used.stream().map(Location::of).noneMatch(Location.of(target.url())::mayBeOnItsServer)) {
         env.threads().execute(() -> clear(target, sink));
       }
     });

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.store.Location;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
@@ -200,7 +201,7 @@ final class Publisher {
         if (epoch.number() > history.published(waiting.output())
             && (epoch.isRestored() || !own.equals(history.version().submission()))
             && !EpochDelivery.wasSentAtOnce(own, epoch, waiting.output())
-            && atOnce.stream().anyMatch(url -> EpochDelivery.samePlace(url, waiting.url()))) {
+            && atOnce.stream().map(Location::of).anyMatch(Location.of(waiting.url())::mayBe)) {
           return true;
         }
       }
@@ -354,10 +355,17 @@ final class Publisher {
             .allMatch(it ->
                 it.getKey().equals(output)
                     || position(it.getKey()) >= epoch - 1
-                    || !EpochDelivery.samePlace(it.getValue(), own))
+                    || !shareAnOrder(it.getValue(), own))
         && (folders.isEmpty()
             || folders.stream().anyMatch(it -> position(it) >= epoch - 1)
             || FolderUrl.followed(inputs).isEmpty());
+  }
+
+  /** The files of a roll cover many epochs, and so have no order among other outputs' files. */
+  private static boolean shareAnOrder(String url, String other) {
+    return Location.of(url).mayBeOnItsServer(Location.of(other))
+        && !OutputUrl.parse(url).rolls()
+        && !OutputUrl.parse(other).rolls();
   }
 
   /** Where each output of an unpublished epoch is to go. */

@@ -1,5 +1,6 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.store.manifest.Deliveries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -147,12 +148,20 @@ public final class ConnectorSink implements PartSink {
    */
   private static void refuseIfBehind(CommittedParts next, long has) throws IOException {
     Destination to = next.to();
-    long given = next.earlier().of(to.output()).epochAt(to.url());
-    if (has < given && OutputUrl.parse(to.url()).lostUntil() < given) {
+    OutputUrl url = OutputUrl.parse(to.url());
+    Deliveries.Delivery earlier = next.earlier().of(to.output());
+    long surely = has > 0 ? earlier.epochImpliedBy(has, to.url()) : earlier.epochAt(to.url());
+    // A folder's claim tells a new one from a replica.
+    long given = url.makesFiles() ? surely : Math.max(surely, earlier.epochPerhapsAt(to.url()));
+    if (has < given && url.lostUntil() < given) {
       throw new IOException(
-          "the output '%s' had confirmed epoch %d, but now has %s, as after a failover or a restore there. Bring its data back, or go on without those epochs: add lost-until=%2$d to its URL with `reprise upgrade %s --out %1$s=URL --redirect %1$s`"
+          "the output '%s' had confirmed epoch %d, but now has %s, as after a failover or a restore there%s. Bring its data back, or go on without those epochs: add lost-until=%2$d to its URL with `reprise upgrade %s --out %1$s=URL --redirect %1$s`"
               .formatted(
-                  to.output(), given, has == 0 ? "none" : "only epoch " + has, to.pipeline()));
+                  to.output(),
+                  given,
+                  has == 0 ? "none" : "only epoch " + has,
+                  has < surely ? "" : ", unless its new URL leads to a new place of the same name",
+                  to.pipeline()));
     }
   }
 

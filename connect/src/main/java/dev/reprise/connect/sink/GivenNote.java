@@ -2,7 +2,6 @@ package dev.reprise.connect.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.connect.Servers;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.Layout;
@@ -21,12 +20,13 @@ final class GivenNote {
   GivenNote(Store store, Destination to, OutgoingPart part) {
     this.store = store;
     String staged = part.object().name();
+    String withoutOptions = to.url().replaceFirst("/*(\\?.*)?$", "");
     name =
         staged.substring(0, staged.lastIndexOf('/') + 1)
             + Layout.Kind.OUTPUT
             + "-given-"
             + UUID.nameUUIDFromBytes(
-                String.join("/", to.output(), Servers.place(to.url()), part.name())
+                String.join("/", to.output(), withoutOptions, part.name())
                     .getBytes(UTF_8));
   }
 

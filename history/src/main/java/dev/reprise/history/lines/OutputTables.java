@@ -1,6 +1,6 @@
 package dev.reprise.history.lines;
 
-import dev.reprise.connect.Servers;
+import dev.reprise.store.Location;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import java.util.HashMap;
@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Says which outputs write one table, and so share their keys. They are those that have one URL,
+ * Says which outputs write one table, and so share their keys. They are those that have one place,
  * and an output and the one that took its place under another name. Each goes by its newest URL.
  */
 final class OutputTables {
@@ -23,22 +23,19 @@ final class OutputTables {
         .forEach((output, url) -> {
           if (!urls.containsKey(output)) {
             tables.put(
-                output, find(output, url, url.startsWith("kafka:") ? Set.of() : outputs.keySet()));
+                output, find(output, url, outputs.keySet()));
             urls.put(output, url);
           }
         });
   }
 
-  /**
-   * The outputs {@code beside} this one must agree in their options too. Those may name a table or
-   * a server, though never another Kafka topic.
-   */
+  /** An output {@code beside} this one can't have been renamed to it, so doubt counts against that. */
   private String find(String output, String url, Set<String> beside) {
     String table = output;
     for (var other : urls.entrySet()) {
-      if (Servers.leadToOnePlace(url, other.getValue())) {
+      if (Location.of(url).isSurely(Location.of(other.getValue()))) {
         return of(other.getKey());
-      } else if (!beside.contains(other.getKey()) && agreeButForOptions(url, other.getValue())) {
+      } else if (!beside.contains(other.getKey()) && Location.of(url).mayBeOnItsServer(Location.of(other.getValue()))) {
         table = of(other.getKey());
       }
     }
@@ -56,38 +53,29 @@ final class OutputTables {
    * its own by then.
    */
   synchronized Set<String> holding(History history, Epoch epoch, String output) {
-    String then = history.placeOf(epoch, output);
-    String now = urls.getOrDefault(output, then);
-    if (isOnePlace(then, now)) {
+    String published = history.placeOf(epoch, output);
+    Location then = Location.of(published);
+    Location now = Location.of(urls.getOrDefault(output, published));
+    if (then.isSurely(now)) {
       return Set.of(of(output));
     }
     Set<String> found = new TreeSet<>();
     urls.forEach((other, url) -> {
-      if (isOnePlace(url, then)) {
+      if (Location.of(url).isSurely(then)) {
         found.add(of(other));
       }
     });
-    if ((found.isEmpty() && agreeButForOptions(then, now)) || !wasUsed(now, history, epoch)) {
+    if ((found.isEmpty() && then.mayBeOnItsServer(now)) || !wasUsed(now, history, epoch)) {
       found.add(of(output));
     }
     return found;
   }
 
-  private static boolean wasUsed(String url, History history, Epoch upTo) {
+  private static boolean wasUsed(Location place, History history, Epoch upTo) {
     return history.versions().stream()
         .filter(it -> it.firstAttempt() <= upTo.attempt())
         .flatMap(it -> it.submission().outputs().values().stream())
-        .anyMatch(it -> isOnePlace(url, it));
-  }
-
-  private static boolean isOnePlace(String url, String other) {
-    return url.startsWith("kafka:")
-        ? agreeButForOptions(url, other)
-        : Servers.leadToOnePlace(url, other);
-  }
-
-  private static boolean agreeButForOptions(String url, String other) {
-    return Servers.leadToOnePlace(Servers.place(url), Servers.place(other));
+        .map(Location::of).anyMatch(place::isSurely);
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.reprise.store.manifest;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import dev.reprise.store.Location;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +31,7 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
    *
    * @param epoch the last that its place can have from this history
    * @param url where the last published epoch went; null if that had no such output
-   * @param epochAtUrl the last that had output for that very URL, or 0
+   * @param epochAtUrl the last that had output since it surely moved to another place, or 0
    * @param owedEpoch one at which release 0.4.0 stopped the output, as its sink skipped it; or 0
    * @param places oldest first. Release 0.4.0 and earlier recorded none
    * @param position the last epoch that it is done with, which may be beyond other outputs'.
@@ -41,8 +44,34 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedEpoch,
       @Nullable List<Place> places,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long position) {
+    /** The last epoch that had output for what is surely that place, or 0. */
     public long epochAt(String other) {
-      return other.equals(url) ? epochAtUrl : 0;
+      return lastWhere(Location.of(other)::isSurely);
+    }
+
+    /** The same for what may be that place. */
+    public long epochPerhapsAt(String other) {
+      return lastWhere(Location.of(other)::mayBe);
+    }
+
+    private long lastWhere(Predicate<Location> there) {
+      return url != null && there.test(Location.of(Objects.requireNonNullElse(urlOf(epochAtUrl), url)))
+          ? epochAtUrl
+          : 0;
+    }
+
+    /**
+     * The last epoch that a place must have, since it has this one. Whatever its URL says, it is then
+     * the place to which that went, or a replica of it.
+     */
+    public long epochImpliedBy(long found, String foundAt) {
+      String last = urlOf(epoch);
+      boolean stayed =
+          last == null
+              || Stream.of(foundAt, Objects.requireNonNullElse(urlOf(found), foundAt))
+                  .map(Location::of)
+                  .anyMatch(Location.of(last)::mayBe);
+      return stayed ? epoch : found;
     }
 
     /** Where a published epoch went, or null if that was not recorded. */
@@ -59,10 +88,11 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
       if (!to.equals(urlOf(number))) {
         all.add(new Place(number, to));
       }
-      while (all.size() > 1 && all.get(1).firstEpoch <= oldestEpoch) {
+      long oldest = given || epoch == 0 ? oldestEpoch : Math.min(oldestEpoch, epoch);
+      while (all.size() > 1 && all.get(1).firstEpoch <= oldest) {
         all.removeFirst();
       }
-      return new Delivery(given ? number : epoch, to, given ? number : epochAt(to), 0, all, number);
+      return new Delivery(given ? number : epoch, to, given ? number : epochPerhapsAt(to), 0, all, number);
     }
   }
 
