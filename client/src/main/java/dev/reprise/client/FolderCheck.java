@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.store.Location;
 import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
@@ -127,7 +128,7 @@ final class FolderCheck {
     }
   }
 
-  /** Whether {@code inner} is {@code outer}'s folder of that name, or lies in it. */
+  /** Whether {@code inner} is {@code outer}'s folder of that name, or lies in it, even by a link. */
   static boolean within(Store inner, Store outer, String folder) {
     return OutputPlaces.locate(inner.url()).isWithin(OutputPlaces.locate(outer.url()), folder)
         || Location.of(inner.url()).isWithin(Location.of(outer.url()), folder);

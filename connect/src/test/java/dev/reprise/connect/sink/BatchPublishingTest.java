@@ -1,5 +1,7 @@
 package dev.reprise.connect.sink;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -35,6 +37,8 @@ class BatchPublishingTest {
   private final Store store = new MemoryStore();
   private final List<String> committed = new ArrayList<>();
   private @Nullable PublishedEpoch has = new PublishedEpoch(1, Instant.ofEpochMilli(1));
+
+  private @Nullable Deliveries given;
 
   private final class Lake implements PreparingSink {
     @Override
@@ -86,6 +90,39 @@ class BatchPublishingTest {
     assertThat(committed).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres://a/db/t?user=other", "postgres://a,b/db/t", "postgres://b/db/t"})
+  void aChangedUrlHidesNoLoss(String url) {
+    has = null;
+    Deliveries first = new Deliveries(0, Map.of()).after(1, "out", "postgres://a/db/t", true, 1);
+    for (Deliveries each : List.of(first, first.after(2, "out", url, false, 2))) {
+      given = each;
+      assertThatIOException().isThrownBy(() -> publishTwoAndThree(url)).withMessageContaining("lost-until=1");
+    }
+    assertThat(committed).isEmpty();
+  }
+
+  @Test
+  void anotherTableStartsEmptyButOneThatTheOutputReturnsToDoesNot() throws IOException {
+    has = null;
+    given = new Deliveries(0, Map.of()).after(1, "out", "lake://t", true, 1);
+    publishTwoAndThree("lake://u");
+    assertThat(committed).hasSize(2);
+    given = given.after(2, "out", "lake://u", true, 2);
+    assertThatIOException().isThrownBy(() -> publishTwoAndThree("lake://t")).withMessageContaining("lost-until=1");
+  }
+
+  @Test
+  void anEpochThatAPlaceHasShowsWhichPlaceItIsUnderAnyName() {
+    Deliveries.Delivery moved =
+        new Deliveries(0, Map.of())
+            .after(1, "out", "lake://t", true, 1)
+            .after(2, "out", "lake://t", true, 1)
+            .after(3, "out", "lake://u", true, 1)
+            .of("out");
+    assertThat(moved.epochImpliedBy(1, "lake://alias")).isEqualTo(2);
+  }
+
   @Test
   void eachKeysLastLineKeepsItsPlaceAndItsId() throws IOException {
     var random = new Random(1);
@@ -111,7 +148,7 @@ class BatchPublishingTest {
       store.put(name, line);
       parts.add(new OutgoingPart(Checked.describe(name, line), name, task, 0, 1, name, 0, null));
     }
-    var earlier = new Deliveries(0, Map.of()).after(1, to.output(), to.url(), true, 1);
+    var earlier = given != null ? given : new Deliveries(0, Map.of()).after(1, to.output(), to.url(), true, 1);
     return new CommittedParts(
         to,
         "p-1",

@@ -1,6 +1,5 @@
 package dev.reprise.store.manifest;
 
-import java.util.stream.Stream;
 import java.util.function.Predicate;
 import dev.reprise.store.Location;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -23,8 +22,20 @@ import org.jspecify.annotations.Nullable;
  * @param outputs by name, including those that later versions lack
  */
 public record Deliveries(long floor, Map<String, Delivery> outputs) {
-  /** Where an output's epochs went from {@code firstEpoch} on. */
-  public record Place(long firstEpoch, String url) {}
+  /** How many places that an output has left are remembered, after their epochs have expired. */
+  private static final int PLACES_LEFT = 8;
+
+  /**
+   * Where an output's epochs went from {@code firstEpoch} on.
+   *
+   * @param leftWith the last of them that had output, once its URL has changed; otherwise 0.
+   *     Release 0.5.0 and earlier recorded none
+   */
+  public record Place(long firstEpoch, String url, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long leftWith) {
+    public Place(long firstEpoch, String url) {
+      this(firstEpoch, url, 0);
+    }
+  }
 
   /**
    * One output's record.
@@ -55,9 +66,15 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
     }
 
     private long lastWhere(Predicate<Location> there) {
-      return url != null && there.test(Location.of(Objects.requireNonNullElse(urlOf(epochAtUrl), url)))
-          ? epochAtUrl
-          : 0;
+      boolean stayed = url != null && there.test(Location.of(Objects.requireNonNullElse(urlOf(epochAtUrl), url)));
+      return Math.max(stayed ? epochAtUrl : 0, leftAt(there));
+    }
+
+    private long leftAt(Predicate<Location> there) {
+      return Objects.requireNonNullElse(places, List.<Place>of()).stream()
+          .filter(it -> it.leftWith > 0 && there.test(Location.of(it.url)))
+          .mapToLong(Place::leftWith)
+          .reduce(0, Math::max);
     }
 
     /**
@@ -66,12 +83,10 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
      */
     public long epochImpliedBy(long found, String foundAt) {
       String last = urlOf(epoch);
-      boolean stayed =
-          last == null
-              || Stream.of(foundAt, Objects.requireNonNullElse(urlOf(found), foundAt))
-                  .map(Location::of)
-                  .anyMatch(Location.of(last)::mayBe);
-      return stayed ? epoch : found;
+      Location now = Location.of(foundAt);
+      Location then = Location.of(Objects.requireNonNullElse(urlOf(found), foundAt));
+      Predicate<Location> there = it -> it.mayBe(now) || it.mayBe(then);
+      return last == null || there.test(Location.of(last)) ? epoch : leftAt(there);
     }
 
     /** Where a published epoch went, or null if that was not recorded. */
@@ -83,13 +98,22 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
           .orElse(null);
     }
 
+    private Delivery afresh() {
+      List<Place> bare = places == null ? null : places.stream().map(it -> new Place(it.firstEpoch, it.url)).toList();
+      return new Delivery(epoch, url, 0, owedEpoch, bare, position);
+    }
+
     private Delivery after(long number, String to, boolean given, long oldestEpoch) {
       List<Place> all = new ArrayList<>(places == null ? List.of() : places);
       if (!to.equals(urlOf(number))) {
+        if (!all.isEmpty() && epochAtUrl >= all.getLast().firstEpoch) {
+          Place left = all.removeLast();
+          all.add(new Place(left.firstEpoch, left.url, epochAtUrl));
+        }
         all.add(new Place(number, to));
       }
       long oldest = given || epoch == 0 ? oldestEpoch : Math.min(oldestEpoch, epoch);
-      while (all.size() > 1 && all.get(1).firstEpoch <= oldest) {
+      while (all.size() > 1 && all.get(1).firstEpoch <= oldest && (all.getFirst().leftWith == 0 || all.size() > PLACES_LEFT)) {
         all.removeFirst();
       }
       return new Delivery(given ? number : epoch, to, given ? number : epochPerhapsAt(to), 0, all, number);
@@ -140,7 +164,7 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
     Map<String, Delivery> next = new TreeMap<>(outputs);
     next.replaceAll((name, was) ->
         names.contains(name)
-            ? new Delivery(was.epoch, was.url, 0, was.owedEpoch, was.places, was.position)
+            ? was.afresh()
             : was);
     return new Deliveries(floor, next);
   }
