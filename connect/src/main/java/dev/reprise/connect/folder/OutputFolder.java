@@ -233,7 +233,7 @@ public final class OutputFolder {
 
   /** Throws if the folder lacks an epoch that was published to it, as an old copy of it does. */
   public void checkHas(long epoch) throws IOException {
-    if (claim.expects(epoch) && newestMark(notes()).compareTo(mark(epoch)) < 0) {
+    if (claim != null && claim.expects(epoch) && newestMark(notes()).compareTo(mark(epoch)) < 0) {
       throw claim.notThere(mark(epoch));
     }
   }
