@@ -48,7 +48,7 @@ class RollingGuardsTest {
   /** Moves the files away as a reader would, and returns the content of all that it has had. */
   private List<String> take() throws IOException {
     for (Path file : TestCluster.filesUnder(table.folder)) {
-      if (!table.folder.relativize(file).toString().startsWith(".")) {
+      if (file.getFileName().toString().startsWith("p-")) {
         taken.add(Files.readString(file).replace("\r", ""));
         Files.delete(file);
       }
@@ -88,7 +88,7 @@ class RollingGuardsTest {
     assertThat(table.folder).doesNotExist();
     Files.move(volume, table.folder);
     table.awaitPublished(client, "p");
-    assertThat(take()).hasSize(2);
+    assertThat(String.join("", take())).hasLineCount(2);
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FolderClaim {
   static final String HIDDEN = ".reprise/";
+  static final String OWNER = ".owner";
   private static final String BETWEEN = "\0";
 
   private final Store store;
@@ -176,6 +177,6 @@ final class FolderClaim {
   }
 
   private String owner() {
-    return hidden(pipeline) + ".owner";
+    return hidden(pipeline) + OWNER;
   }
 }

@@ -69,7 +69,9 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
   /** The stamps of all the footprints, as a sink gives its marks. */
   public static List<String> asMarks(Store folder, String pipeline, String family) throws IOException {
     List<String> marks = stampsOfRolls(folder, family);
-    for (Footprint each : ofPipelines(folder, pipeline, family).all) {
+    // Only a claim says whose a mark with no stamp is.
+    String claimant = folder.has(FolderClaim.hidden(pipeline) + FolderClaim.OWNER) ? pipeline : "";
+    for (Footprint each : ofPipelines(folder, claimant, family).all) {
       if (!each.stamp().output().equals(OLD_FORK)) {
         marks.add(new String(Json.bytes(each.stamp()), UTF_8));
       }
