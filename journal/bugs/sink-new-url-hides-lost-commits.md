@@ -12,4 +12,4 @@ This also covers `replica-at-another-address-loses-rows` and `changed-option-hid
 
 **What was weighed.** Asking each connector would need its plug-in on every laptop and in the leader's loop, so `Location` has a table of the supplied schemes. Two outputs on servers of different names are still not kept in step, since one that is away would then hold the other.
 
-**Cost.** A move to an empty table of the same name needs `lost-until`. The manifest has the optional field `leftWith`. A leader of 0.5.0 drops it, which only loses the check on a return. Speed was not measured.
+**Cost.** A move to an empty table of the same name needs `lost-until`. The manifest has the optional field `leftWith` from feature level 6 on, so the check on a return to a place waits for that level. Speed was not measured.

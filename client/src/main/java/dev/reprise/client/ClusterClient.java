@@ -301,7 +301,8 @@ public final class ClusterClient implements AutoCloseable {
     moved
         .entrySet()
         .removeIf(it ->
-            OutputPlaces.locate(it.getValue()).isSurely(OutputPlaces.locate(wanted.getOrDefault(it.getKey(), it.getValue()))));
+            OutputPlaces.locate(it.getValue())
+                .isSurely(OutputPlaces.locate(wanted.getOrDefault(it.getKey(), it.getValue()))));
     return moved;
   }
 

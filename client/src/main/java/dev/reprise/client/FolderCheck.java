@@ -1,12 +1,12 @@
 package dev.reprise.client;
 
-import dev.reprise.store.Location;
-import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.connect.folder.OutputFolder;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Location;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Layout;
@@ -83,7 +83,8 @@ final class FolderCheck {
     }
   }
 
-  private static void claim(Store store, String pipeline, String output, Store folder) throws IOException {
+  private static void claim(Store store, String pipeline, String output, Store folder)
+      throws IOException {
     for (Store.Listed file : folder.list(pipeline + "-e", "")) {
       if (Layout.isPublished(pipeline, file.name())) {
         throw new IllegalArgumentException(
@@ -128,7 +129,9 @@ final class FolderCheck {
     }
   }
 
-  /** Whether {@code inner} is {@code outer}'s folder of that name, or lies in it, even by a link. */
+  /**
+   * Whether {@code inner} is {@code outer}'s folder of that name, or lies in it, even by a link.
+   */
   static boolean within(Store inner, Store outer, String folder) {
     return OutputPlaces.locate(inner.url()).isWithin(OutputPlaces.locate(outer.url()), folder)
         || Location.of(inner.url()).isWithin(Location.of(outer.url()), folder);

@@ -107,7 +107,8 @@ final class ForkClaim {
         && Objects.equals(earlier.origin, own.origin)
         && own.madeMillis - earlier.madeMillis < LASTS.toMillis()
         && earlier.outputs.stream()
-            .map(OutputPlaces::locate).anyMatch(it -> own.outputs.stream().map(OutputPlaces::locate).anyMatch(it::mayBe))
+            .map(OutputPlaces::locate)
+            .anyMatch(it -> own.outputs.stream().map(OutputPlaces::locate).anyMatch(it::mayBe))
         && new Manifest(store, earlier.fork).read().state() == History.State.ABSENT;
   }
 

@@ -1,12 +1,10 @@
 package dev.reprise.client;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.reprise.connect.OutputUrl;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.Message;
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
@@ -25,8 +23,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -72,10 +72,10 @@ public final class LastValues {
     var count = new Count(new TreeMap<>(), new TreeMap<>());
     Set<String> files = new HashSet<>();
     urls.forEach((output, url) -> {
- if (OutputUrl.parse(url).makesFiles()) {
- files.add(output);
- }
- });
+      if (OutputUrl.parse(url).makesFiles()) {
+        files.add(output);
+      }
+    });
     try (var all =
         Json.MAPPER
             .readerFor(JsonNode.class)

@@ -1,14 +1,12 @@
 package dev.reprise.client;
 
-import java.util.TreeMap;
-import java.util.Map;
-import dev.reprise.store.Location;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.source.ReadInFolder;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.Location;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
@@ -24,8 +22,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 

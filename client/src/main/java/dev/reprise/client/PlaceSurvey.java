@@ -1,12 +1,11 @@
 package dev.reprise.client;
 
-import java.util.Map;
-import dev.reprise.store.Location;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.folder.FolderFootprints;
+import dev.reprise.store.Location;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -22,6 +21,7 @@ import java.io.InterruptedIOException;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -97,7 +97,8 @@ record PlaceSurvey(
 
   /** Those of these outputs that a node must read. */
   static List<PlaceSurvey> ofConnectors(
-      ClusterClient client, Store store, History history, Map<String, String> outputs) throws IOException {
+      ClusterClient client, Store store, History history, Map<String, String> outputs)
+      throws IOException {
     StoredObject code = history.version().submission().code();
     return of(
         client,
@@ -124,7 +125,9 @@ record PlaceSurvey(
   boolean mayBe(String url) {
     Location own = OutputPlaces.locate(place.url);
     Location other = OutputPlaces.locate(url);
-    return failed || OutputUrl.parse(place.url).makesFiles() ? own.mayBe(other) : own.mayBeOnItsServer(other);
+    return (failed || OutputUrl.parse(place.url).makesFiles())
+        ? own.mayBe(other)
+        : own.mayBeOnItsServer(other);
   }
 
   private static PlaceSurvey read(ClusterClient client, Store store, History history, Place place)
@@ -140,7 +143,8 @@ record PlaceSurvey(
             List.of(),
             Footprint.foreign(store, history, found.all()),
             found.complete(),
-            null, false);
+            null,
+            false);
       }
     }
     if (url.atOnce()) {
@@ -155,7 +159,8 @@ record PlaceSurvey(
             marks.stream().map(it -> it.stamp().pipeline()).toList(),
             Footprint.foreign(store, history, marks),
             false,
-            null, false);
+            null,
+            false);
   }
 
   /** Why the pipeline may not simply go on publishing here, or null if it may. */

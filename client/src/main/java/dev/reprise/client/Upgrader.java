@@ -270,7 +270,9 @@ final class Upgrader {
       for (String url : restore.unproven()) {
         if (forks
             && !change.republish()
-            && job.outputs().values().stream().map(OutputPlaces::locate).anyMatch(OutputPlaces.locate(url)::mayBe)) {
+            && job.outputs().values().stream()
+                .map(OutputPlaces::locate)
+                .anyMatch(OutputPlaces.locate(url)::mayBe)) {
           throw new IllegalArgumentException(
               "the store was restored from a backup, and a fork that it has lost may have written to %s. Give the output another place with --out NAME=URL, or allow repeats with --republish"
                   .formatted(url));
@@ -458,7 +460,8 @@ final class Upgrader {
     return forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
   }
 
-  private void checkNotOvertaking(Job job, OutputPlaces own, List<PlaceSurvey> surveys) throws IOException {
+  private void checkNotOvertaking(Job job, OutputPlaces own, List<PlaceSurvey> surveys)
+      throws IOException {
     List<String> shared =
         job.outputs().entrySet().stream()
             .filter(output -> own.mayInclude(output.getValue(), surveys))
@@ -513,7 +516,9 @@ final class Upgrader {
               .map(Map.Entry::getKey)
               .toList();
       for (PlaceSurvey survey : surveys) {
-        if (survey.failed() && shared.contains(survey.place().output()) && !writer.surelyInclude(survey.place().url())) {
+        if (survey.failed()
+            && shared.contains(survey.place().output())
+            && !writer.surelyInclude(survey.place().url())) {
           throw new IllegalArgumentException(
               "output '%s' may go where %s writes, since %s. Try again once it answers, or allow repeats with --republish"
                   .formatted(survey.place().output(), writer.pipeline(), survey.doubt()));

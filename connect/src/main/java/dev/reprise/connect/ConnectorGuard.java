@@ -1,6 +1,5 @@
 package dev.reprise.connect;
 
-import dev.reprise.connect.rolling.FileSink;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.FileFormat;
@@ -9,6 +8,7 @@ import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.RowFinder;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
+import dev.reprise.connect.rolling.FileSink;
 import dev.reprise.host.Secrets;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;

@@ -1,9 +1,8 @@
 package dev.reprise.runtime;
 
-import java.util.function.Predicate;
-import dev.reprise.connect.OutputUrl;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.store.manifest.Submission;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
@@ -12,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The settings of this JVM that can change what ordinary Java code computes. */
@@ -33,7 +33,8 @@ public final class JvmSettings {
   public static Map<String, String> withFolders(
       Map<String, String> settings, Submission submission) {
     Map<String, String> environment = new TreeMap<>(settings);
-    environment.put(LogHeader.FOLDERS, names(submission.outputs(), url -> OutputUrl.parse(url).makesFiles()));
+    environment.put(
+        LogHeader.FOLDERS, names(submission.outputs(), url -> OutputUrl.parse(url).makesFiles()));
     environment.put(LogHeader.INPUT_FOLDERS, names(submission.inputs(), Connectors::isFolder));
     return environment;
   }

@@ -277,7 +277,8 @@ public final class DirectoryStore implements RenamingStore {
       inFolderOf(
           to,
           () -> {
-            // A move that fails for want of its folder would hide the file from a rival for a moment.
+            // A move that fails for want of its folder would hide the file from a rival for a
+            // moment.
             if (Files.notExists(folderOf(to)) && Files.exists(from)) {
               throw new NoSuchFileException(folderOf(to).toString());
             }

@@ -128,12 +128,14 @@ final class EpochDelivery {
                 : given.getFirst().followedBy(history, epoch, parts));
       }
       after =
-          after.after(
-              epoch.number(),
-              output,
-              target.url(),
-              !parts.isEmpty(),
-              history.epochs().getFirst().number());
+          after
+              .after(
+                  epoch.number(),
+                  output,
+                  target.url(),
+                  !parts.isEmpty(),
+                  history.epochs().getFirst().number())
+              .atLevel(context.level.get());
     }
     if (given.isEmpty()) {
       return new Delivered(after, false, null, 0);

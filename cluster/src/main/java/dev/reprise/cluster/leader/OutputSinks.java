@@ -1,7 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.store.Location;
-import dev.reprise.connect.sink.RollingFolderSink;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
@@ -10,7 +8,9 @@ import dev.reprise.connect.sink.ConnectorSink;
 import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.FolderSink;
 import dev.reprise.connect.sink.PartSink;
+import dev.reprise.connect.sink.RollingFolderSink;
 import dev.reprise.protocol.Environment;
+import dev.reprise.store.Location;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Pedigree;
@@ -162,9 +162,12 @@ final class OutputSinks {
     if (target.isFolder()) {
       return folder(history, target);
     }
-    var sink = new ConnectorSink(env.outputs(), env::sink, target.submission, target.to, env.threads());
+    var sink =
+        new ConnectorSink(env.outputs(), env::sink, target.submission, target.to, env.threads());
     try {
-      return target.makesFiles() ? new RollingFolderSink(env.store(), folder(history, target), sink) : sink;
+      return target.makesFiles()
+          ? new RollingFolderSink(env.store(), folder(history, target), sink)
+          : sink;
     } catch (IOException | RuntimeException e) {
       try (sink) {
         throw e;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.store.Location;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
@@ -9,6 +8,7 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.protocol.Context;
+import dev.reprise.store.Location;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;

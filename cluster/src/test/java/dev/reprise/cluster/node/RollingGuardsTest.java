@@ -48,7 +48,7 @@ class RollingGuardsTest {
   /** Moves the files away as a reader would, and returns the content of all that it has had. */
   private List<String> take() throws IOException {
     for (Path file : TestCluster.filesUnder(table.folder)) {
-      if (file.getFileName().toString().startsWith("p-")) {
+      if (!file.startsWith(table.folder.resolve(".reprise"))) {
         taken.add(Files.readString(file).replace("\r", ""));
         Files.delete(file);
       }
@@ -133,7 +133,8 @@ class RollingGuardsTest {
     Files.createFile(failing.folder.resolve("fails"));
     failing.submit(client, failing.url(), "keyed");
     Table.awaitProblem(client, "locked");
-    client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("keyed", rolling)).redirecting(List.of("keyed")));
+    client.upgrade(
+        "p", Upgrade.of(null, Map.of(), Map.of("keyed", rolling)).redirecting(List.of("keyed")));
     failing.awaitPublished(client, "p");
     assertThat(TestCluster.filesUnder(table.folder))
         .filteredOn(file -> file.toString().endsWith(".avro.messages"))

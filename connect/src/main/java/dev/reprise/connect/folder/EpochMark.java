@@ -1,9 +1,9 @@
 package dev.reprise.connect.folder;
 
-import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Footprint;
@@ -48,7 +48,10 @@ record EpochMark(
   }
 
   static EpochMark of(
-      PublishedEpoch epoch, @Nullable Footprint commit, SortedMap<String, String> tickets, @Nullable String witness) {
+      PublishedEpoch epoch,
+      @Nullable Footprint commit,
+      SortedMap<String, String> tickets,
+      @Nullable String witness) {
     return new EpochMark(
         epoch.committed().toEpochMilli(),
         System.currentTimeMillis(),

@@ -1,6 +1,7 @@
 package dev.reprise.connect.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * .left           empty: the pipeline has gone on elsewhere, and may have read more than is noted
  * </pre>
  *
- * <p>A rolling folder also has the stamp of each output's last roll in {@code .reprise/marks/FAMILY/}.
+ * <p>A rolling folder also has the stamp of each output's last roll in {@code
+ * .reprise/marks/FAMILY/}.
  *
  * @param complete whether every pipeline that left them kept them up to date for as long as it ran
  */
@@ -67,7 +69,8 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
   }
 
   /** The stamps of all the footprints, as a sink gives its marks. */
-  public static List<String> asMarks(Store folder, String pipeline, String family) throws IOException {
+  public static List<String> asMarks(Store folder, String pipeline, String family)
+      throws IOException {
     List<String> marks = stampsOfRolls(folder, family);
     // Only a claim says whose a mark with no stamp is.
     String claimant = folder.has(FolderClaim.hidden(pipeline) + FolderClaim.OWNER) ? pipeline : "";
@@ -112,7 +115,8 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
     for (String stamp : rolls) {
       all.add(new Footprint(Json.parse(stamp.getBytes(UTF_8), Stamp.class), null));
     }
-    return new FolderFootprints(all, found.complete && rolls.isEmpty() && all.stream().noneMatch(oldFork));
+    return new FolderFootprints(
+        all, found.complete && rolls.isEmpty() && all.stream().noneMatch(oldFork));
   }
 
   private static FolderFootprints ofPipelines(Store folder, String pipeline, String family)

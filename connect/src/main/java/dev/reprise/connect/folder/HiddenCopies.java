@@ -1,6 +1,5 @@
 package dev.reprise.connect.folder;
 
-import java.util.regex.Pattern;
 import dev.reprise.connect.folder.OutputFolder.Outcome;
 import dev.reprise.store.Content;
 import dev.reprise.store.Damaged;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 
 /** Files called {@code MARK-ID}, which are renamed into view. A ticket is that hidden name. */
 record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
@@ -52,7 +52,8 @@ record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
       throws IOException {
     Map<String, String> moves = new LinkedHashMap<>();
     for (var ticket : new TreeMap<>(tickets).entrySet()) {
-      if (!OutputFolder.isNoteOf(mark, ticket.getValue()) || !FILE.matcher(ticket.getKey()).matches()) {
+      if (!OutputFolder.isNoteOf(mark, ticket.getValue())
+          || !FILE.matcher(ticket.getKey()).matches()) {
         throw new Damaged(mark + " in " + folder.url() + " names a file that is not its own");
       }
       moves.put(ticket.getValue(), ticket.getKey());

@@ -1,8 +1,7 @@
 package dev.reprise.connect.folder;
 
 import static java.util.Objects.requireNonNull;
-import dev.reprise.store.Stores;
-import dev.reprise.store.manifest.Stamp;
+
 import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
@@ -10,8 +9,10 @@ import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Stamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
@@ -69,7 +70,12 @@ public final class OutputFolder {
     this(claim, claim.folder(), pipeline, output, underWay);
   }
 
-  private OutputFolder(@Nullable FolderClaim claim, Store folder, String pipeline, String output, MarksUnderWay underWay)
+  private OutputFolder(
+      @Nullable FolderClaim claim,
+      Store folder,
+      String pipeline,
+      String output,
+      MarksUnderWay underWay)
       throws IOException {
     this.claim = claim;
     this.folder = folder;
@@ -195,7 +201,8 @@ public final class OutputFolder {
   }
 
   /** Opens a folder for a writer that has no store, and so can claim nothing. */
-  public static OutputFolder unclaimed(String pipeline, String output, Store folder) throws IOException {
+  public static OutputFolder unclaimed(String pipeline, String output, Store folder)
+      throws IOException {
     return new OutputFolder(null, withoutLinks(folder), pipeline, output, new MarksUnderWay());
   }
 
@@ -281,7 +288,11 @@ public final class OutputFolder {
 
   /** The same for files that cover all the epochs since the last mark. */
   public void publishUpTo(
-      PublishedEpoch last, @Nullable Footprint commit, Map<String, Content> files, Commits commits, Executor threads)
+      PublishedEpoch last,
+      @Nullable Footprint commit,
+      Map<String, Content> files,
+      Commits commits,
+      Executor threads)
       throws IOException {
     publish(last, null, commit, files, commits, Map::of, threads);
   }
@@ -315,9 +326,7 @@ public final class OutputFolder {
       return;
     }
     MarksUnderWay.OfMark memory =
-        underWay.of(
-            folder.url() + marks,
-            mark + " " + token + " " + last.committed());
+        underWay.of(folder.url() + marks, mark + " " + token + " " + last.committed());
     var showing = new Showing(folder, hiding, mark, notes, memory);
     boolean allHelped = false;
     EpochMark own = null;
@@ -338,7 +347,8 @@ public final class OutputFolder {
       tickets.keySet().retainAll(due.keySet());
       var made =
           EpochMark.of(
- last, commit,
+              last,
+              commit,
               tickets,
               tickets.isEmpty() ? null : memory.gathered().get(Showing.witness(mark)));
       memory.unused().addAll(made.tickets().values());
@@ -360,7 +370,8 @@ public final class OutputFolder {
       }
     } else if (newest.equals(mark) && named.committed() == null && Showing.asked(mark, notes)) {
       // An operator has emptied the mark, which must say whose it is before the question goes.
-      folder.put(mark, ByteBuffer.wrap(Json.bytes(EpochMark.of(last, commit, new TreeMap<>(), null))));
+      folder.put(
+          mark, ByteBuffer.wrap(Json.bytes(EpochMark.of(last, commit, new TreeMap<>(), null))));
     }
     boolean counted = own != null && newest.equals(mark);
     List<Parallel.Step> tidying = new ArrayList<>();

@@ -1,13 +1,9 @@
 package dev.reprise.connect.rolling;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.reprise.store.Content;
-import dev.reprise.connect.rolling.FileSink.Offer;
-import dev.reprise.connect.folder.OutputFolder;
 import dev.reprise.api.connect.BatchSink.PublishedEpoch;
+import dev.reprise.connect.folder.OutputFolder;
+import dev.reprise.connect.rolling.FileSink.Offer;
+import dev.reprise.store.Content;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
@@ -16,8 +12,12 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package dev.reprise.connect.rolling;
 
-import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.record.MessageLines;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.FileFormat;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.Compression;
 import dev.reprise.formats.OutputFile;
 import dev.reprise.store.manifest.Encoding;

@@ -1,8 +1,5 @@
 package dev.reprise.connect.rolling;
 
-import dev.reprise.store.StoredObject;
-import dev.reprise.connect.folder.FolderFootprints;
-import dev.reprise.connect.folder.OutputFolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.ColumnLimit;
@@ -10,9 +7,12 @@ import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.connect.folder.FolderFootprints;
+import dev.reprise.connect.folder.OutputFolder;
 import dev.reprise.connect.rolling.CommitLog.Draft;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,7 +53,9 @@ final class RollingSink implements FileSink, Sink.Marks {
   /** A caller with no store, such as a test kit, has no claim and has made no offer. */
   private Offer offered() throws IOException {
     if (offer == null) {
-      offer = new Offer(OutputFolder.unclaimed(pipeline, output, folder), 0, null, (_, _) -> {}, List.of());
+      offer =
+          new Offer(
+              OutputFolder.unclaimed(pipeline, output, folder), 0, null, (_, _) -> {}, List.of());
     }
     return offer;
   }
@@ -106,12 +108,17 @@ final class RollingSink implements FileSink, Sink.Marks {
     long had = after == null ? 0 : after.epoch();
     for (Companion each : offered().companions()) {
       if (each.epoch() > had) {
-        var draft = new StoredObject(log.draftName(each.epoch()), each.part().length(), each.part().crc32c());
+        var draft =
+            new StoredObject(
+                log.draftName(each.epoch()), each.part().length(), each.part().crc32c());
         offered().folder().store().copy(each.store(), each.part(), draft.name());
         files.add(new Draft(draft, each.name()));
       }
     }
-    log.append(offered(), had, new CommitLog.Commit(last.epoch(), last.committed().toEpochMilli(), files, true));
+    log.append(
+        offered(),
+        had,
+        new CommitLog.Commit(last.epoch(), last.committed().toEpochMilli(), files, true));
   }
 
   @Override

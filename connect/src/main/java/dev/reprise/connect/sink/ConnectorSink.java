@@ -1,6 +1,5 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.store.manifest.Deliveries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -14,6 +13,7 @@ import dev.reprise.connect.OutputUrl;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Stamp;

@@ -26,8 +26,7 @@ final class GivenNote {
             + Layout.Kind.OUTPUT
             + "-given-"
             + UUID.nameUUIDFromBytes(
-                String.join("/", to.output(), withoutOptions, part.name())
-                    .getBytes(UTF_8));
+                String.join("/", to.output(), withoutOptions, part.name()).getBytes(UTF_8));
   }
 
   boolean exists() throws IOException {

@@ -179,7 +179,8 @@ public record OutgoingPart(
   }
 
   private OutgoingPart alone() {
-    return new OutgoingPart(object, name, task, share, records, ids, first, encoding, null, predatesIntents);
+    return new OutgoingPart(
+        object, name, task, share, records, ids, first, encoding, null, predatesIntents);
   }
 
   private OutgoingPart registeredIn(Encoding.Registered registry) {

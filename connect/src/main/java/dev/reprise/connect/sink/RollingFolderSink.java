@@ -53,7 +53,8 @@ public record RollingFolderSink(Store store, FolderSink folder, ConnectorSink fi
     CommittedParts first = epochs.getFirst();
     ((FileSink) files.sink())
         .offer(
-            new FileSink.Offer(folder.claimed(), first.epoch(), commit, first::checkOwn, companions));
+            new FileSink.Offer(
+                folder.claimed(), first.epoch(), commit, first::checkOwn, companions));
     files.publishAll(records, commit, publishers);
   }
 

@@ -1,7 +1,5 @@
 package dev.reprise.connect.sink;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -13,6 +11,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -29,6 +28,8 @@ import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a sink that takes many epochs at once is given. */
 class BatchPublishingTest {
@@ -91,13 +92,18 @@ class BatchPublishingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"postgres://a/db/t?user=other", "postgres://a,b/db/t", "postgres://b/db/t"})
+  @ValueSource(
+      strings = {"postgres://a/db/t?user=other", "postgres://a,b/db/t", "postgres://b/db/t"})
   void aChangedUrlHidesNoLoss(String url) {
     has = null;
     Deliveries first = new Deliveries(0, Map.of()).after(1, "out", "postgres://a/db/t", true, 1);
-    for (Deliveries each : List.of(first, first.after(2, "out", url, false, 2))) {
+    Deliveries moved = first.after(2, "out", url, false, 2);
+    assertThat(new String(Json.bytes(moved.atLevel(5)), UTF_8)).doesNotContain("leftWith");
+    for (Deliveries each : List.of(first, moved, moved.atLevel(5))) {
       given = each;
-      assertThatIOException().isThrownBy(() -> publishTwoAndThree(url)).withMessageContaining("lost-until=1");
+      assertThatIOException()
+          .isThrownBy(() -> publishTwoAndThree(url))
+          .withMessageContaining("lost-until=1");
     }
     assertThat(committed).isEmpty();
   }
@@ -109,7 +115,9 @@ class BatchPublishingTest {
     publishTwoAndThree("lake://u");
     assertThat(committed).hasSize(2);
     given = given.after(2, "out", "lake://u", true, 2);
-    assertThatIOException().isThrownBy(() -> publishTwoAndThree("lake://t")).withMessageContaining("lost-until=1");
+    assertThatIOException()
+        .isThrownBy(() -> publishTwoAndThree("lake://t"))
+        .withMessageContaining("lost-until=1");
   }
 
   @Test
@@ -148,7 +156,10 @@ class BatchPublishingTest {
       store.put(name, line);
       parts.add(new OutgoingPart(Checked.describe(name, line), name, task, 0, 1, name, 0, null));
     }
-    var earlier = given != null ? given : new Deliveries(0, Map.of()).after(1, to.output(), to.url(), true, 1);
+    var earlier =
+        given != null
+            ? given
+            : new Deliveries(0, Map.of()).after(1, to.output(), to.url(), true, 1);
     return new CommittedParts(
         to,
         "p-1",

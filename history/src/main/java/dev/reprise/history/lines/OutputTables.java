@@ -22,20 +22,22 @@ final class OutputTables {
     new TreeMap<>(outputs)
         .forEach((output, url) -> {
           if (!urls.containsKey(output)) {
-            tables.put(
-                output, find(output, url, outputs.keySet()));
+            tables.put(output, find(output, url, outputs.keySet()));
             urls.put(output, url);
           }
         });
   }
 
-  /** An output {@code beside} this one can't have been renamed to it, so doubt counts against that. */
+  /**
+   * An output {@code beside} this one can't have been renamed to it, so doubt counts against that.
+   */
   private String find(String output, String url, Set<String> beside) {
     String table = output;
     for (var other : urls.entrySet()) {
       if (Location.of(url).isSurely(Location.of(other.getValue()))) {
         return of(other.getKey());
-      } else if (!beside.contains(other.getKey()) && Location.of(url).mayBeOnItsServer(Location.of(other.getValue()))) {
+      } else if (!beside.contains(other.getKey())
+          && Location.of(url).mayBeOnItsServer(Location.of(other.getValue()))) {
         table = of(other.getKey());
       }
     }
@@ -75,7 +77,8 @@ final class OutputTables {
     return history.versions().stream()
         .filter(it -> it.firstAttempt() <= upTo.attempt())
         .flatMap(it -> it.submission().outputs().values().stream())
-        .map(Location::of).anyMatch(place::isSurely);
+        .map(Location::of)
+        .anyMatch(place::isSurely);
   }
 
   /**

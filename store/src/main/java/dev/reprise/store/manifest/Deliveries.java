@@ -1,14 +1,14 @@
 package dev.reprise.store.manifest;
 
-import java.util.function.Predicate;
-import dev.reprise.store.Location;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.reprise.store.Location;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +25,16 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
   /** How many places that an output has left are remembered, after their epochs have expired. */
   private static final int PLACES_LEFT = 8;
 
+  private static final int LEVEL_OF_PLACES_LEFT = 6;
+
   /**
    * Where an output's epochs went from {@code firstEpoch} on.
    *
    * @param leftWith the last of them that had output, once its URL has changed; otherwise 0.
-   *     Release 0.5.0 and earlier recorded none
+   *     Feature level 5 records none
    */
-  public record Place(long firstEpoch, String url, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long leftWith) {
+  public record Place(
+      long firstEpoch, String url, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long leftWith) {
     public Place(long firstEpoch, String url) {
       this(firstEpoch, url, 0);
     }
@@ -66,7 +69,9 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
     }
 
     private long lastWhere(Predicate<Location> there) {
-      boolean stayed = url != null && there.test(Location.of(Objects.requireNonNullElse(urlOf(epochAtUrl), url)));
+      boolean stayed =
+          url != null
+              && there.test(Location.of(Objects.requireNonNullElse(urlOf(epochAtUrl), url)));
       return Math.max(stayed ? epochAtUrl : 0, leftAt(there));
     }
 
@@ -78,8 +83,8 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
     }
 
     /**
-     * The last epoch that a place must have, since it has this one. Whatever its URL says, it is then
-     * the place to which that went, or a replica of it.
+     * The last epoch that a place must have, since it has this one. Whatever its URL says, it is
+     * then the place to which that went, or a replica of it.
      */
     public long epochImpliedBy(long found, String foundAt) {
       String last = urlOf(epoch);
@@ -98,9 +103,12 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
           .orElse(null);
     }
 
-    private Delivery afresh() {
-      List<Place> bare = places == null ? null : places.stream().map(it -> new Place(it.firstEpoch, it.url)).toList();
-      return new Delivery(epoch, url, 0, owedEpoch, bare, position);
+    private Delivery withoutPlacesLeft(long atUrl) {
+      List<Place> bare =
+          places == null
+              ? null
+              : places.stream().map(it -> new Place(it.firstEpoch, it.url)).toList();
+      return new Delivery(epoch, url, atUrl, owedEpoch, bare, position);
     }
 
     private Delivery after(long number, String to, boolean given, long oldestEpoch) {
@@ -113,10 +121,13 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
         all.add(new Place(number, to));
       }
       long oldest = given || epoch == 0 ? oldestEpoch : Math.min(oldestEpoch, epoch);
-      while (all.size() > 1 && all.get(1).firstEpoch <= oldest && (all.getFirst().leftWith == 0 || all.size() > PLACES_LEFT)) {
+      while (all.size() > 1
+          && all.get(1).firstEpoch <= oldest
+          && (all.getFirst().leftWith == 0 || all.size() > PLACES_LEFT)) {
         all.removeFirst();
       }
-      return new Delivery(given ? number : epoch, to, given ? number : epochPerhapsAt(to), 0, all, number);
+      return new Delivery(
+          given ? number : epoch, to, given ? number : epochPerhapsAt(to), 0, all, number);
     }
   }
 
@@ -132,6 +143,16 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
    */
   public Deliveries after(long epoch, String output, String url, boolean given, long oldestEpoch) {
     return with(output, of(output).after(epoch, url, given, oldestEpoch));
+  }
+
+  /** The same, with only what a cluster of that feature level may store. */
+  public Deliveries atLevel(int level) {
+    if (level >= LEVEL_OF_PLACES_LEFT) {
+      return this;
+    }
+    Map<String, Delivery> next = new TreeMap<>(outputs);
+    next.replaceAll((_, was) -> was.withoutPlacesLeft(was.epochAtUrl));
+    return new Deliveries(floor, next);
   }
 
   /** For each output, the record of whichever has got further. */
@@ -162,10 +183,7 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
   /** The same, but that these outputs expect to find nothing of their own in their places. */
   Deliveries afresh(List<String> names) {
     Map<String, Delivery> next = new TreeMap<>(outputs);
-    next.replaceAll((name, was) ->
-        names.contains(name)
-            ? was.afresh()
-            : was);
+    next.replaceAll((name, was) -> names.contains(name) ? was.withoutPlacesLeft(0) : was);
     return new Deliveries(floor, next);
   }
 
