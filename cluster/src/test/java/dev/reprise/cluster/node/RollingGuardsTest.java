@@ -48,7 +48,8 @@ class RollingGuardsTest {
   /** Moves the files away as a reader would, and returns the content of all that it has had. */
   private List<String> take() throws IOException {
     for (Path file : TestCluster.filesUnder(table.folder)) {
-      if (file.getFileName().toString().startsWith("p-") && !file.startsWith(table.folder.resolve(".reprise"))) {
+      if (file.getFileName().toString().startsWith("p-")
+          && !file.startsWith(table.folder.resolve(".reprise"))) {
         taken.add(Files.readString(file).replace("\r", ""));
         Files.delete(file);
       }
