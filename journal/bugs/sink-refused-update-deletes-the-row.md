@@ -15,3 +15,9 @@ Covers `sink-refused-update-deletes-the-row.sh` and `sink-deletes-first-and-casc
 **What failed on the way.** Two ideas fell on paper. Skipping every outlived deletion refuses two rows that swap a unique value. Keeping the rows' order still cascades when a parent's key changes. An epoch that ends inside the source's transaction can still part a deletion from the rows that follow it; that was not tried.
 
 **Cost,** unmeasured. An epoch with a refused row holds its deleted keys in memory. A table with both triggers and a second unique index takes the slow search when a value passes from a deleted row to another.
+
+## The fix caused new bugs
+
+A new tester, a model, broke it in four ways. To make way for a row, the search ran deletions that were half of an update. That cascaded to other tables, let a bad row oust a sound one, and got round a trigger. The first of those was new, and silent. Putting deletions last for any table with a foreign key also made a reload of 3,000 rows take minutes.
+
+`RowSieve` now runs only the deletions that last, and tries a row that clashed again after the others. Rows may still swap a unique value by deletions, but only all together, and only if the table has no trigger, foreign key or column of its own. Deletions come first again, unless the server's counts show that they changed other rows of the table. The last five cases of `PostgresSinkTest` hold this.

@@ -7,8 +7,11 @@ import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies batches of rows to a table, within one transaction. Rows that are only added are copied
@@ -17,14 +20,23 @@ import java.util.List;
 final class RowLoader {
   private static final String STAGING = "pg_temp.reprise_staging";
 
+  /**
+   * The classes of error that a row's values can cause: bad data, a constraint, a view's check, a
+   * value past a limit, and what a trigger raises.
+   */
+  private static final Set<String> CAUSED_BY_ROWS = Set.of("22", "23", "44", "54", "P0");
+
+  /** The state of the refusal of a deletion that may not spread. */
+  static final String SPREADS = "23R01";
+
   final ColumnFit fit;
   private final Connection connection;
   private final PostgresTable table;
   private final String columns;
   private final String key;
 
-  /** Whether a deletion may change other rows, as by a foreign key. It then follows the upserts. */
-  private final boolean deletionsSpread;
+  /** Whether a deletion may change other rows, as by a foreign key. */
+  private final boolean hasTriggers;
 
   private int turn;
   private boolean deletes;
@@ -35,7 +47,7 @@ final class RowLoader {
     this.fit = fit;
     columns = each(fit.columns(), "%s", ", ");
     key = each(fit.key(), "%s", ", ");
-    deletionsSpread =
+    hasTriggers =
         !Sql.texts(
                 connection,
                 """
@@ -87,7 +99,29 @@ final class RowLoader {
     }
   }
 
-  void load(CopyWriter.Rows rows) throws SQLException, IOException {
+  /**
+   * Returns why the database refused some row, and then has loaded none.
+   *
+   * @param maySpread whether a deletion may change other rows of the table, as it may once no row
+   *     is left to move those away
+   */
+  @Nullable SQLException tryToLoad(CopyWriter.Rows rows, boolean maySpread)
+      throws SQLException, IOException {
+    Sql.run(connection, "SAVEPOINT batch");
+    try {
+      load(rows, maySpread);
+      Sql.run(connection, "RELEASE batch");
+      return null;
+    } catch (SQLException e) {
+      if (!CAUSED_BY_ROWS.contains(Sql.errorClass(e))) {
+        throw e;
+      }
+      Sql.run(connection, "ROLLBACK TO batch; RELEASE batch");
+      return e;
+    }
+  }
+
+  private void load(CopyWriter.Rows rows, boolean maySpread) throws SQLException, IOException {
     if (!stages()) {
       CopyWriter.copy(
           connection,
@@ -100,13 +134,56 @@ final class RowLoader {
     turn = 0;
     deletes = false;
     CopyWriter.copy(connection, STAGING, rows, this::stage);
-    if (deletes && !deletionsSpread) {
-      Sql.run(connection, delete());
+    boolean spreads = deletes && !deleteUnlessItSpreads();
+    if (spreads && !maySpread) {
+      throw new SQLException("a deletion changes other rows", SPREADS);
     }
     Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : upsert());
-    if (deletes && deletionsSpread) {
+    if (spreads) {
       Sql.run(connection, delete());
     }
+  }
+
+  /**
+   * Deletions come first, to free unique values, unless they would reach a row that may yet move
+   * away.
+   */
+  private boolean deleteUnlessItSpreads() throws SQLException {
+    if (!hasTriggers) {
+      Sql.run(connection, delete());
+      return true;
+    }
+    Sql.run(connection, "SAVEPOINT deletions");
+    boolean alone = false;
+    try (Statement statement = connection.createStatement()) {
+      long before = rowsChanged();
+      alone = statement.executeLargeUpdate(delete()) == rowsChanged() - before;
+    } catch (SQLException e) {
+      if (!CAUSED_BY_ROWS.contains(Sql.errorClass(e))) {
+        throw e;
+      }
+    }
+    Sql.run(connection, alone ? "RELEASE deletions" : "ROLLBACK TO deletions; RELEASE deletions");
+    return alone;
+  }
+
+  /** As the server counts them. If it keeps no counts, every deletion is taken to spread. */
+  private long rowsChanged() throws SQLException {
+    return Sql.query(
+            connection,
+            """
+            SELECT sum(pg_stat_get_xact_tuples_deleted(oid) + pg_stat_get_xact_tuples_updated(oid))
+            FROM (SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)\
+            """,
+            row -> row.getLong(1),
+            table.oid(),
+            table.oid())
+        .getFirst();
+  }
+
+  /** Whether it writes every column, and nothing else depends on a row. */
+  boolean ownsItsRows() {
+    return !hasTriggers && fit.columns().size() == table.columns().size();
   }
 
   private void stage(TableRow row, CopyWriter copy) {

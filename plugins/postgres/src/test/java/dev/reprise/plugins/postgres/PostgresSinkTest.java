@@ -460,4 +460,73 @@ class PostgresSinkTest {
     assertThat(server.sql("SELECT id FROM reprise_refused ORDER BY id"))
         .containsExactly("e1.7", "e1.8");
   }
+
+  private static final String REFERRED_TO =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, link int UNIQUE);
+      CREATE TABLE notes (id int REFERENCES t ON DELETE CASCADE);
+      INSERT INTO t VALUES (1, 1), (2, 2), (3, 3); INSERT INTO notes VALUES (1), (2), (3);
+      """;
+
+  @Test
+  void aUniqueValueChangesHandsInAnyOrderAndCostsNoRowThatRefersToIt() throws IOException {
+    server.sql(REFERRED_TO);
+    change(
+        sink("t"),
+        Node.gone(1),
+        Node.gone(2),
+        Node.gone(3),
+        new Node(1, 2L),
+        new Node(2, 3L),
+        new Node(3, 4L));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|2", "2|3", "3|4");
+    assertThat(server.sql("TABLE notes")).hasSize(3);
+  }
+
+  @Test
+  void noRowGetsInByTheDeletionOfOneThatIsOnlyUpdated() throws IOException {
+    server.sql(REFERRED_TO);
+    change(sink("t", "refused", "set-aside"), Node.gone(1), new Node(4, 1L), new Node(1, 1L));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|1", "2|2", "3|3");
+    assertThat(server.sql("TABLE notes")).hasSize(3);
+    assertThat(server.sql("SELECT id FROM reprise_refused")).containsExactly("e1.1");
+  }
+
+  @Test
+  void anUpdateThatATriggerRefusesIsNotMadeByADeletion() throws IOException {
+    server.sql(
+        REFERRED_TO
+            + """
+            CREATE FUNCTION no() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''frozen''; END';
+            CREATE TRIGGER no BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION no()
+            """);
+    change(sink("t", "refused", "set-aside"), Node.gone(1), new Node(1, 9L));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|1", "2|2", "3|3");
+  }
+
+  /** A sequence counts the statements, since no rollback undoes that. */
+  @Test
+  void rowsThatComeAgainUnderNewKeysTakeOneStatement() throws IOException {
+    server.sql(
+        REFERRED_TO
+            + """
+            CREATE SEQUENCE tries;
+            CREATE FUNCTION tried() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM nextval(''tries''); RETURN NULL; END';
+            CREATE TRIGGER tried BEFORE INSERT ON t EXECUTE FUNCTION tried()
+            """);
+    change(sink("t"), new Node(4, 1L), Node.gone(1), Node.gone(2), new Node(5, 2L));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("3|3", "4|1", "5|2");
+    assertThat(server.sql("SELECT last_value FROM tries")).containsExactly("1");
+  }
+
+  @Test
+  void aRowThatMovesAwayFromOneDeletedParentMayTakeAValueOfAnother() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, link int REFERENCES t ON DELETE CASCADE UNIQUE);
+        INSERT INTO t VALUES (1, NULL), (2, 1), (3, 2), (4, NULL), (5, 4), (6, 5)
+        """);
+    change(sink("t"), Node.gone(4), Node.gone(2), new Node(5, 1L));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|", "5|1", "6|5");
+  }
 }

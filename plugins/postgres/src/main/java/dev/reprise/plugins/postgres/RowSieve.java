@@ -1,0 +1,219 @@
+package dev.reprise.plugins.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads an epoch that the table would not take whole, and finds the rows that it refuses. Tasks
+ * have no order, so a row that others may stand in the way of is tried again after them.
+ */
+final class RowSieve {
+  private static final int MOST_HELD_BYTES = 16 << 20;
+  private static final int OBJECT_BYTES = 32;
+
+  /**
+   * What other rows can cause: a breach of uniqueness, exclusion or a foreign key, or a trigger's
+   * objection.
+   */
+  private static final Set<String> CLASHES =
+      Set.of("23505", "23P01", "23503", "23001", "P0001", RowLoader.SPREADS);
+
+  private final Connection connection;
+  private final RowLoader loader;
+  private final RowBatches.Refusal refusal;
+  private final List<TableRow> held = new ArrayList<>();
+  private long heldBytes;
+
+  /** The deletions that are the last of their keys' rows. */
+  private final Map<@Nullable String, TableRow> lasting = new HashMap<>();
+
+  /**
+   * Each of the others is half of an update, which must neither cost the key its row nor spread.
+   */
+  private final Map<@Nullable String, TableRow> outlived = new HashMap<>();
+
+  /** Each key's last row, if it has clashed. */
+  private final SequencedMap<@Nullable String, TableRow> waiting = new LinkedHashMap<>();
+
+  RowSieve(Connection connection, RowLoader loader, RowBatches.Refusal refusal) {
+    this.connection = connection;
+    this.loader = loader;
+    this.refusal = refusal;
+  }
+
+  void load(List<Sink.Part> parts) throws SQLException, IOException {
+    for (Sink.Part part : parts) {
+      part.readRows(this::noteDeletion);
+    }
+    for (Sink.Part part : parts) {
+      part.readRows(this::hold);
+    }
+    loadHeld();
+    for (int before = Integer.MAX_VALUE; !waiting.isEmpty() && waiting.size() < before; ) {
+      before = waiting.size();
+      // A row that clashed with a later one has waited for it.
+      loadByHalves(List.copyOf(waiting.sequencedValues().reversed()), true);
+      if (waiting.size() == before && !replaceTogether()) {
+        for (TableRow row : stillWaiting(false)) {
+          makeWayFor(row);
+        }
+      }
+    }
+    loadByHalves(stillWaiting(false), false);
+    loadByHalves(stillWaiting(true), false);
+  }
+
+  private static boolean deletes(TableRow row) {
+    return row.change() == TableRow.Change.DELETE;
+  }
+
+  private List<TableRow> stillWaiting(boolean deletions) {
+    return waiting.values().stream().filter(it -> deletes(it) == deletions).toList();
+  }
+
+  private void noteDeletion(TableRow row) {
+    TableRow earlier = deletes(row) ? lasting.put(row.key(), row) : lasting.remove(row.key());
+    if (earlier != null) {
+      outlived.put(row.key(), earlier);
+    }
+  }
+
+  private void hold(TableRow row) throws IOException {
+    TableRow end = lasting.get(row.key());
+    if (end == null ? deletes(row) : !end.id().equals(row.id())) {
+      return;
+    }
+    held.add(row);
+    heldBytes += heapBytes(row.values());
+    if (heldBytes >= MOST_HELD_BYTES) {
+      loadHeld();
+    }
+  }
+
+  private static long heapBytes(@Nullable Object value) {
+    long total = OBJECT_BYTES;
+    if (value instanceof String text) {
+      total += text.length();
+    } else if (value instanceof byte[] array) {
+      total += array.length;
+    } else if (value instanceof Number) {
+      return total;
+    } else if (value instanceof Collection<?> values) {
+      for (Object each : values) {
+        total += heapBytes(each);
+      }
+    } else if (value instanceof Map<?, ?> map) {
+      total += heapBytes(map.keySet()) + heapBytes(map.values());
+    }
+    return total;
+  }
+
+  private void loadHeld() throws IOException {
+    try {
+      loadByHalves(held, true);
+    } catch (SQLException e) {
+      throw new IOException(Sql.reason(e));
+    }
+    held.clear();
+    heldBytes = 0;
+  }
+
+  /**
+   * A row is refused only if it fails alone, and not because a batch left out a key's earlier
+   * values.
+   */
+  private void loadByHalves(List<TableRow> rows, boolean mayWait) throws SQLException, IOException {
+    SQLException refused = tryToLoad(rows, !mayWait);
+    if (refused != null && rows.size() > 1) {
+      loadByHalves(rows.subList(0, rows.size() / 2), mayWait);
+      loadByHalves(rows.subList(rows.size() / 2, rows.size()), mayWait);
+      return;
+    }
+    for (TableRow row : rows) {
+      if (refused == null) {
+        waiting.remove(row.key());
+      } else if (mayWait && row.key() != null && CLASHES.contains(refused.getSQLState())) {
+        waiting.putLast(row.key(), row);
+      } else {
+        waiting.remove(row.key(), row);
+        refusal.of(row, Sql.reason(refused));
+      }
+    }
+  }
+
+  /**
+   * Rows that swap a unique value can be deleted and added again, if nothing could tell that from
+   * an update.
+   */
+  private boolean replaceTogether() throws SQLException, IOException {
+    List<TableRow> rows =
+        stillWaiting(false).stream().filter(it -> outlived.containsKey(it.key())).toList();
+    List<TableRow> deleted =
+        rows.stream().map(it -> requireNonNull(outlived.get(it.key()))).toList();
+    if (rows.isEmpty() || !loader.ownsItsRows() || !wouldLoadAfter(deleted, rows)) {
+      return false;
+    }
+    loadByHalves(deleted, false);
+    loadByHalves(rows, false);
+    return true;
+  }
+
+  /** Loads a row after just those of the waiting deletions that it needs, if any help. */
+  private void makeWayFor(TableRow row) throws SQLException, IOException {
+    List<TableRow> deletions = stillWaiting(true);
+    if (deletions.isEmpty() || !wouldLoadAfter(deletions, List.of(row))) {
+      return;
+    }
+    loadByHalves(List.of(row), true);
+    for (int enough = deletions.size(); enough > 0 && waiting.containsKey(row.key()); enough--) {
+      for (int tooFew = 0; enough - tooFew > 1; ) {
+        int middle = (tooFew + enough) >>> 1;
+        if (wouldLoadAfter(deletions.subList(0, middle), List.of(row))) {
+          enough = middle;
+        } else {
+          tooFew = middle;
+        }
+      }
+      TableRow needed = deletions.get(enough - 1);
+      if (tryToLoad(List.of(needed), true) == null) {
+        waiting.remove(needed.key());
+        loadByHalves(List.of(row), true);
+      }
+    }
+  }
+
+  private boolean wouldLoadAfter(List<TableRow> deleted, List<TableRow> rows)
+      throws SQLException, IOException {
+    Sql.run(connection, "SAVEPOINT trial");
+    boolean loads = tryToLoad(deleted, true) == null && tryToLoad(rows, true) == null;
+    Sql.run(connection, "ROLLBACK TO trial; RELEASE trial");
+    return loads;
+  }
+
+  private @Nullable SQLException tryToLoad(List<TableRow> rows, boolean maySpread)
+      throws SQLException, IOException {
+    return rows.isEmpty()
+        ? null
+        : loader.tryToLoad(
+            receiver -> {
+              for (TableRow row : rows) {
+                receiver.accept(row);
+              }
+            },
+            maySpread);
+  }
+}
