@@ -6,6 +6,6 @@
 
 **Fix.** `StepIdentities` knows a scan by its whole table. It also tells apart two functions that had one name in turn, and a DECIMAL literal from a DOUBLE with the same text. Those two were seen by reading, and have no test.
 
-**Test.** `SharedStepsTest.aHintedReadHasItsOwnRows`, which was written after the fix.
+**Test.** `SharedStepsTest.aHintedReadHasItsOwnRows`, which was written after the fix, and fails on 0.5.0.
 
 **Cost.** No format changes. Speed was not measured.

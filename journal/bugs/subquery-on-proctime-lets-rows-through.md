@@ -6,6 +6,6 @@
 
 **Fix.** Rows that are not `Repeatable` go beneath a `PlanStep.Shared`, which no rule or pruning passes, so all copies are equal and run once.
 
-**Test.** Two cases of `SharedStepsTest`, which were written after the fix.
+**Test.** Two cases of `SharedStepsTest`, which were written after the fix, and fail on 0.5.0.
 
 **Cost.** Shared rows keep all of their columns, also those that nothing uses. Speed was not measured.

@@ -115,3 +115,18 @@ SELECT * FROM t;
 --> [TRUE, [1.5,100.0]]
 --> [TRUE, null]
 --> [TRUE, null]
+
+CREATE TABLE t (id INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT id, LAG(id) OVER w, SUM(id) OVER w, ROW_NUMBER() OVER w FROM t WINDOW w AS (ORDER BY ts);
+-- in: {"id":1,"ts":"1999-01-01 10:00:00"}
+-- in: {"id":2,"ts":"1999-01-01 10:00:00"}
+-- in: {"id":3,"ts":"1999-01-01 10:00:00"}
+--> [1, null, 6, 1]
+--> [2, 1, 6, 2]
+--> [3, 2, 6, 3]
+
+SET 'table.local-time-zone' = 'Europe/Paris';
+CREATE TABLE t (id BIGINT, paid TIMESTAMP_LTZ(3), ts AS CAST(paid AS TIMESTAMP(3)), WATERMARK FOR ts AS ts) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT o.id FROM orders o JOIN t ON t.id = o.id AND t.ts BETWEEN o.ts AND o.ts + INTERVAL '2' MINUTE;
+-- in: {"id":1,"paid":"2026-12-31 23:01:00Z"}
+--> [1]

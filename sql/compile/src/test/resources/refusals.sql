@@ -142,3 +142,21 @@ INSERT INTO o SELECT id FROM orders;
 CREATE TABLE t (id BIGINT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://db/shop', 'table-name' = 't');
 SELECT * FROM t;
 --> line 2, column 34: the option 'connector' is 'jdbc', so t can't be scanned; look it up FOR SYSTEM_TIME AS OF a PROCTIME(), or use 'postgres-cdc'
+
+SELECT SUM(qty) OVER (ORDER BY ts RANGE INTERVAL '1' MONTH PRECEDING) FROM orders;
+--> line 2, column 8: a RANGE can't be in months or years, whose lengths vary; give it in days
+
+SET 'table.local-time-zone' = 'Europe/Paris';
+CREATE TABLE t (id BIGINT, ts TIMESTAMP_LTZ(3), WATERMARK FOR ts AS ts) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT o.id FROM orders o JOIN t ON t.id = o.id AND t.ts BETWEEN o.ts AND o.ts + INTERVAL '1' HOUR;
+--> line 4, column 37: a join by event time needs one type of time on both sides, but ts is a TIMESTAMP(3) and ts is a TIMESTAMP_LTZ(3); put one table's WATERMARK on a computed column that casts its time
+
+SET 'table.local-time-zone' = 'Europe/Paris';
+CREATE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED, ts TIMESTAMP_LTZ(3), WATERMARK FOR ts AS ts) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT o.id FROM orders o JOIN t FOR SYSTEM_TIME AS OF o.ts ON t.id = o.id;
+--> line 4, column 64: a join by event time needs one type of time on both sides, but ts is a TIMESTAMP(3) and ts is a TIMESTAMP_LTZ(3); put one table's WATERMARK on a computed column that casts its time
+
+CREATE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED, active BOOLEAN, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+CREATE VIEW v AS SELECT * FROM t WHERE active;
+SELECT o.id FROM orders o JOIN v FOR SYSTEM_TIME AS OF o.ts ON v.id = o.id;
+--> line 4, column 64: a filter on a versioned table, other than in the join's ON, is not supported

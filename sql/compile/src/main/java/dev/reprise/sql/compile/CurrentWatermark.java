@@ -54,7 +54,7 @@ final class CurrentWatermark {
   }
 
   /**
-   * One task takes all rows, so that they stay in order. Flink's watermark is 1 ms above Reprise's.
+   * One task takes all rows, so that they stay in order. 
    */
   static RowFlow addTo(RowFlow in, List<JavaValue> columns, RelDataType type, Translation t) {
     List<JavaValue> values =
@@ -62,8 +62,7 @@ final class CurrentWatermark {
             columns,
             List.of(
                 JavaValue.nullable(
-                    "state.watermark() == Long.MIN_VALUE ? null : (Long) ((state.watermark() + 1) *"
-                        + " 1000)",
+                    "state.watermark() == Long.MIN_VALUE ? null : (Long) (state.watermark() * 1000)",
                     type)));
     List<String> names =
         PlanStep.concat(

@@ -18,7 +18,16 @@ final class OperatorNames {
         plain.substring(
                 0, Math.min(plain.length(), suffix.isEmpty() ? LONGEST_STEM + 16 : LONGEST_STEM))
             + suffix;
-    String name = wanted;
+    return unique(wanted);
+  }
+
+  /** A name for an operator that serves one which has been named. */
+  String beside(String operator, String kind) {
+    return unique(operator + "-" + kind);
+  }
+
+  private String unique(String wanted) {
+String name = wanted;
     for (int number = 2; !taken.add(name); number++) {
       name = wanted + "-" + number;
     }

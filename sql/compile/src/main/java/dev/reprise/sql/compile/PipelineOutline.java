@@ -86,7 +86,12 @@ final class PipelineOutline {
         PlanStep.concat(takes(List.of(feed)), List.of("writes " + changes)));
   }
 
-  static List<String> updaters(List<Feed> feeds) {
+  /** Such an operator changes no row, so its state has no meaning of its own. */
+  void addOrdering(String name, Place place, String work, String state) {
+    describe("operator " + name, place, List.of("does   " + work, "keeps  " + state));
+  }
+
+static List<String> updaters(List<Feed> feeds) {
     return feeds.stream().flatMap(it -> it.updatedBy().stream()).distinct().toList();
   }
 

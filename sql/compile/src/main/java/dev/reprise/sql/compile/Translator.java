@@ -45,7 +45,8 @@ final class Translator implements Translation {
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
-  private final Meanings meanings = new Meanings();
+  private final OrderNeeds orderNeeds = new OrderNeeds(identities);
+private final Meanings meanings = new Meanings();
   private final List<PlanStep.Scan> scans = new ArrayList<>();
   private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
@@ -68,6 +69,7 @@ final class Translator implements Translation {
   Translator(List<InsertPlan> inserts) {
     settings = inserts.getFirst().settings();
     inserts.forEach(it -> findScans(it.query()));
+inserts.forEach(orderNeeds::add);
     for (InsertPlan insert : inserts) {
       settings = insert.settings();
       insert.place().blame(() -> write(insert));
@@ -334,6 +336,19 @@ final class Translator implements Translation {
     String name = operatorNames.take(frame.step.origin().owner(), "-" + kind);
     frame.operators.put(name, state);
     return JavaSource.quote(name);
+  }
+
+  @Override
+  public String orderingOperator(String kind, String work, String state) {
+    Frame frame = underWay.element();
+    String name = operatorNames.beside(List.copyOf(frame.operators.keySet()).getLast(), kind);
+    outline.addOrdering(name, frame.step.origin().place(), work, state);
+    return JavaSource.quote(name);
+  }
+
+  @Override
+  public Set<Set<Integer>> orderedKeys() {
+    return orderNeeds.of(underWay.element().step);
   }
 
   @Override

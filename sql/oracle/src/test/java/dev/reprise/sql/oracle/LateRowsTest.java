@@ -128,7 +128,7 @@ class LateRowsTest {
             "SELECT ms, SECOND(CURRENT_WATERMARK(ts)) FROM t WHERE CURRENT_WATERMARK(ts) IS NULL OR"
                 + " ts > CURRENT_WATERMARK(ts)")) {
       assertThat(send(test, "t", 4999, 1000)).containsExactly("1000,");
-      assertThat(send(test, "t", 4999, 5000, 5001)).containsExactly("1000,", "5001,5");
+      assertThat(send(test, "t", 4999, 5000, 5001)).containsExactly("1000,", "5000,4", "5001,4");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.flow;
 
+import java.util.TreeMap;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.syntax.Place;
@@ -44,7 +45,18 @@ public record RowFlow(
   /** The roles in rows that an operator holds until they are {@linkplain #dueAt due}. */
   public Map<Integer, TimeRole> rolesWhenDue(int time) {
     long delay = role(time).delayMillis();
-    return Map.of(time, TimeRole.EVENT_TIME.behind(delay, delay == 0));
+    return withArrivals(Map.of(time, TimeRole.EVENT_TIME.behind(delay, delay == 0)));
+  }
+
+  /** Adds to these roles those that processing times have in rows that an operator has held. */
+  public Map<Integer, TimeRole> withArrivals(Map<Integer, TimeRole> others) {
+    Map<Integer, TimeRole> all = new TreeMap<>(others);
+    roles.keySet().stream().filter(it -> has(it, TimeRole.ARRIVAL)).forEach(it -> all.putIfAbsent(it, TimeRole.ARRIVAL));
+    return all;
+  }
+
+  public boolean isOfWindow(int column) {
+    return roles.containsKey(column) && role(column).isOfWindow();
   }
 
   /** The refusal of a construct that needs a time, and was given this column. */

@@ -18,14 +18,19 @@ public record TimeRole(Kind kind, long delayMillis, boolean exact, boolean zoned
   /** It came from PROCTIME(). */
   public static final TimeRole PROCESSING_TIME = of(Kind.PROCESSING_TIME);
 
-  public static final TimeRole WINDOW_START = of(Kind.WINDOW_START);
+  /**
+   * It came from PROCTIME(), and its row has since been held back. It still stands for the order in
+   * which rows arrive, but is no longer the clock's time.
+   */
+  public static final TimeRole ARRIVAL = of(Kind.ARRIVAL);
+
+public static final TimeRole WINDOW_START = of(Kind.WINDOW_START);
   public static final TimeRole WINDOW_END = of(Kind.WINDOW_END);
 
   /** A window's time is its last millisecond, and is an event time too. */
   public enum Kind {
     EVENT_TIME,
-    PROCESSING_TIME,
-    WINDOW_START,
+    PROCESSING_TIME, ARRIVAL, WINDOW_START,
     WINDOW_END,
     WINDOW_TIME
   }
@@ -36,11 +41,11 @@ public record TimeRole(Kind kind, long delayMillis, boolean exact, boolean zoned
 
   /** Whether a column with this role can serve as the other, whatever their delays. */
   public boolean servesAs(TimeRole other) {
-    return kind == other.kind || (kind == Kind.WINDOW_TIME && other.kind == Kind.EVENT_TIME);
+    return kind == other.kind || (kind == Kind.WINDOW_TIME && other.kind == Kind.EVENT_TIME) || (kind == Kind.PROCESSING_TIME && other.kind == Kind.ARRIVAL);
   }
 
   public boolean isOfWindow() {
-    return kind != Kind.EVENT_TIME && kind != Kind.PROCESSING_TIME;
+    return kind != Kind.EVENT_TIME && !servesAs(ARRIVAL);
   }
 
   public TimeRole behind(long newDelayMillis, boolean stillExact) {
@@ -53,8 +58,7 @@ public record TimeRole(Kind kind, long delayMillis, boolean exact, boolean zoned
       return null;
     }
     boolean same = kind == other.kind && zoned == other.zoned && (sameWindows || !isOfWindow());
-    if (!same && !(servesAs(EVENT_TIME) && other.servesAs(EVENT_TIME))) {
-      return null;
+    if (!same && !(servesAs(EVENT_TIME) && other.servesAs(EVENT_TIME))) { return servesAs(ARRIVAL) && other.servesAs(ARRIVAL) ? ARRIVAL : null;
     }
     return (same ? this : EVENT_TIME)
         .behind(Math.max(delayMillis, other.delayMillis), exact && other.exact);

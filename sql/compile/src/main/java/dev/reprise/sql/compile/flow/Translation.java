@@ -43,7 +43,19 @@ public interface Translation {
    */
   String pacedOperator(String kind, String state);
 
-  /** Names a lookup in this table, and returns the name as a literal. */
+  /**
+   * Names an operator that only helps the last one that was named to keep its rows in order, and
+   * returns the name as a literal.
+   */
+  String orderingOperator(String kind, String work, String state);
+
+  /**
+   * The keys whose rows a later step or output needs in order. Each is given by those of its
+   * columns that the step which is being translated has.
+   */
+  Set<Set<Integer>> orderedKeys();
+
+/** Names a lookup in this table, and returns the name as a literal. */
   String lookupName(String table);
 
   /** Gives a variable to the flow that this code makes. None of its columns has a role yet. */

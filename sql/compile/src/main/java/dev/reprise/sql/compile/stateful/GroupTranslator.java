@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
@@ -53,9 +54,7 @@ final class GroupTranslator {
             fields,
             PlanStep.concat(RowKey.type(input, keys).values("k"), totals.results()),
             false);
-    return t.flow(
-            result.type(),
-            "WindowAggregates.assigned(%s, %s, %s, %s, %s, (k, a) -> %s)"
+    RowFlow results = t.flow(result.type(), "WindowAggregates.assigned(%s, %s, %s, %s, %s, (k, a) -> %s)"
                 .formatted(
                     RowKey.keyByWhole(input, keys),
                     t.operator("window", state(totals, "open window")),
@@ -64,6 +63,7 @@ final class GroupTranslator {
                     result.token(),
                     result.inserted()))
         .withRoles(window.rolesAtClose(keys::indexOf, window.role().delayMillis()), input.window());
+return new Reordering(t).ofWindows(results, Rex.range(0, keys.size()));
   }
 
   /** What an aggregate keeps, in words for EXPLAIN. */

@@ -17,8 +17,7 @@ final class OrderCode {
   private OrderCode() {}
 
   /**
-   * A {@code Sorting}. It may break ties by a hash of those columns whose hash codes every JDK must
-   * agree on.
+   * A {@code Sorting}. It may break ties by a hash of the row.
    */
   static String sorting(RowClass row, List<PlanStep.Order> order, boolean breakTies) {
     StringBuilder code = new StringBuilder("(r, key) -> {");
@@ -32,13 +31,7 @@ final class OrderCode {
       code.append(" key.%s(%s);".formatted(term.descending() ? "descending" : "ascending", value));
     }
     if (breakTies) {
-      List<String> hashed =
-          row.values("r").stream()
-              .filter(it -> isOrdered(it.type()) && !SqlTypeUtil.isBinary(it.type()))
-              .map(
-                  it -> SqlTypeUtil.isDecimal(it.type()) ? "String.valueOf(" + it + ")" : it.code())
-              .toList();
-      code.append(" key.ascending(Objects.hash(%s));".formatted(JavaSource.list(hashed)));
+      code.append(" key.ascending(%s);".formatted(hash(row.values("r"))));
     }
     return code + " }";
   }
@@ -71,7 +64,25 @@ final class OrderCode {
     return code + " return " + orTied + "; }";
   }
 
-  static boolean isOrdered(RelDataType type) {
+  /** A hash of those values whose hash codes every JDK must agree on. */
+static String hash(List<JavaValue> values) {
+      List<String> hashed =
+          values.stream()
+              .filter(it -> isOrdered(it.type()) && !SqlTypeUtil.isBinary(it.type()))
+              .map(
+                  it -> SqlTypeUtil.isDecimal(it.type()) ? "String.valueOf(" + it + ")" : it.code())
+              .toList();
+return "Objects.hash(%s)".formatted(JavaSource.list(hashed));}
+
+/** A {@code Sorting} in which all rows tie, at a later time than any that is stored. */
+  static String afterAllTimes(RowClass row, PlanStep.Order time) {
+    return "(r, key) -> { %s key.%s(Long.MAX_VALUE); }"
+        .formatted(
+            value(row, "r", time).isNullable() ? "key.ascending(" + !time.nullsLast() + ");" : "",
+            time.descending() ? "descending" : "ascending");
+  }
+
+static boolean isOrdered(RelDataType type) {
     return SqlTypes.parts(type).isEmpty();
   }
 

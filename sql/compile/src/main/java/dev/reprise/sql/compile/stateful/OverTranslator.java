@@ -1,5 +1,8 @@
 package dev.reprise.sql.compile.stateful;
 
+import java.util.ArrayList;
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -32,15 +35,17 @@ final class OverTranslator {
     }
     int time = step.order().getFirst().column();
     boolean bounded = step.preceding() != null;
-    long unframed =
-        step.calls().stream().filter(it -> it.function().matches("LAG|ROW_NUMBER")).count();
-    boolean byRows = step.rows() || unframed == step.calls().size();
+    boolean byRows = step.rows() || step.calls().stream().allMatch(OverTranslator::hasNoFrame);
     AggregateCode totals = AggregateCode.of(t, input, step.calls(), bounded);
-    ResultRow result =
+    List<JavaValue> results = new ArrayList<>();
+    for (JavaValue value : totals.results()) {
+      results.add(hasNoFrame(step.calls().get(results.size())) ? upToRow(value, totals, t.source()) : value);
+    }
+ResultRow result =
         ResultRow.of(
             t.source(),
             step.fields(),
-            PlanStep.concat(input.row().values("r"), totals.results()),
+            PlanStep.concat(input.row().values("r"), results),
             false);
     String frame =
         "new OverAggregate<>(%s, %s, %s, %s)"
@@ -58,7 +63,7 @@ final class OverTranslator {
     if (input.has(time, TimeRole.EVENT_TIME)) {
       return t.flow(
               result.type(),
-              "%s.byTime(%s, %s, %s, %s, (r, a) -> %s)"
+              "%s.byTime(%s, %s, %s, %s, (r, a, upToRow) -> %s)"
                   .formatted(
                       frame, keyed, name, input.dueAt(time), result.token(), result.inserted()))
           .withRoles(input.rolesWhenDue(time), null);
@@ -69,12 +74,22 @@ final class OverTranslator {
     }
     return t.flow(
             result.type(),
-            "%s.byArrival(%s, %s, %s, (r, a) -> %s)"
+            "%s.byArrival(%s, %s, %s, (r, a, upToRow) -> %s)"
                 .formatted(frame, keyed, name, result.token(), result.inserted()))
         .withRoles(input.roles(), input.window());
   }
 
-  private static RowFlow sort(PlanStep.Over step, RowFlow input, Translation t) {
+  private static boolean hasNoFrame(PlanStep.Call call) {
+    return call.function().matches("LAG|ROW_NUMBER");
+  }
+
+  /** The result as it was before the later rows of the same time were added. */
+  private static JavaValue upToRow(JavaValue result, AggregateCode totals, JavaSource source) {
+    String method = "private %s #(%s a) { return %s; }".formatted(source.type(result.type()), totals.type().name(), result);
+    return new JavaValue(source.member("f", method) + "(upToRow)", result.type());
+  }
+
+private static RowFlow sort(PlanStep.Over step, RowFlow input, Translation t) {
     PlanStep.Order first = step.order().getFirst();
     if (input.updates() || first.descending() || !input.has(first.column(), TimeRole.EVENT_TIME)) {
       throw new SqlRefused(

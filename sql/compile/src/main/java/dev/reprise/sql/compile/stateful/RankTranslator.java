@@ -17,9 +17,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     WindowColumns window = WindowColumns.among(input, step.partition());
     if (window != null) {
       ResultRow result = result("rank", false);
-      return t.flow(
-              result.type(),
-              "%s.atClose(%s, %s, %s, %s, (r, rank, kind) -> %s%s)"
+      RowFlow results = t.flow(result.type(), "%s.atClose(%s, %s, %s, %s, (r, rank, kind) -> %s%s)"
                   .formatted(
                       topN(),
                       keyed(),
@@ -29,7 +27,8 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
                       skipping(),
                       result.inserted()))
           .withRoles(
-              window.rolesAtClose(column -> column, window.role().delayMillis()), input.window());
+              input.withArrivals(window.rolesAtClose(column -> column, window.role().delayMillis())), input.window());
+return new Reordering(t).ofWindows(results, step.partition());
     } else if (step.last() == 1 && !input.updates()) {
       return deduplicate();
     }
@@ -86,7 +85,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
                     replaces,
                     result.token(),
                     result.ofKind(upserts)))
-        .withRoles(laterWins() ? input.roles() : Map.of(), input.window())
+        .withRoles(laterWins() && !isByHeldTime() ? input.roles() : Map.of(), input.window())
         .asUpserts(upserts);
   }
 
@@ -108,7 +107,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
         .formatted(
             input.row().name(),
             input.row().token(),
-            OrderCode.sorting(input.row(), order(), breakTies),
+            isByHeldTime() ? OrderCode.afterAllTimes(input.row(), step.order().getFirst()) : OrderCode.sorting(input.row(), order(), breakTies),
             step.last(),
             laterWins(),
             t.ttl());
@@ -116,16 +115,21 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
 
   /** Processing time is the order of arrival, which breaks ties anyway. */
   private List<PlanStep.Order> order() {
-    return isBy(TimeRole.PROCESSING_TIME) ? List.of() : step.order();
+    return isBy(TimeRole.PROCESSING_TIME) || isByHeldTime() ? List.of() : step.order();
   }
 
   /** As in Flink, of two rows with the latest time, the last is the one that arrived later. */
   private boolean laterWins() {
-    return (isBy(TimeRole.PROCESSING_TIME) || isBy(TimeRole.EVENT_TIME))
+    return (isBy(TimeRole.PROCESSING_TIME) || isByHeldTime() || isBy(TimeRole.EVENT_TIME))
         && step.order().getFirst().descending();
   }
 
-  private boolean isBy(TimeRole role) {
+  /** Updating rows go by its value, since a retraction must find its row. */
+  private boolean isByHeldTime() {
+    return isBy(TimeRole.ARRIVAL) && !isBy(TimeRole.PROCESSING_TIME) && !input.updates();
+  }
+
+private boolean isBy(TimeRole role) {
     return step.order().size() == 1 && input.has(step.order().getFirst().column(), role);
   }
 

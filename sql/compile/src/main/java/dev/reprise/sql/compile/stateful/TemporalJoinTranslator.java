@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import java.util.Objects;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -48,11 +49,11 @@ final class TemporalJoinTranslator {
             .filter(it -> right.has(it, TimeRole.EVENT_TIME))
             .findFirst()
             .orElseThrow(TemporalJoinTranslator::notVersioned);
-    if (right.updates() && !right.upserts()) {
+    if ((right.updates() && !right.upserts()) || hidesVersions(step.right())) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN, "a filter on a versioned table, other than in the join's ON,");
     }
-    JoinSides sides = new JoinSides(t, left, right, step.condition());
+    JoinSides sides = new JoinSides(t, left, right, step.condition()); sides.requireLikeTimes(step.time(), rightTime);
     List<JoinSides.Equality> keys =
         key.stream()
             .map(column ->
@@ -86,7 +87,7 @@ final class TemporalJoinTranslator {
                         "each key's latest version, and the rows that are ahead of the watermark"),
                     result.token(),
                     joined))
-        .withRoles(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0)), null);
+        .withRoles(left.withArrivals(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0))), null);
   }
 
   /**
@@ -117,7 +118,14 @@ final class TemporalJoinTranslator {
     return all.withRoles(Map.of(time, all.role(time)), null);
   }
 
-  private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
+  /** Whether a filter may pass one version of a key and not the next. */
+  private static boolean hidesVersions(PlanStep step) {
+    return step instanceof PlanStep.Calc calc
+        && (hidesVersions(calc.input())
+            || !Objects.requireNonNull(UniqueKey.of(calc.input())).containsAll(Rex.used(List.of(calc.condition()))));
+  }
+
+private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
     if (!isFixed(step.right())) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
@@ -135,12 +143,7 @@ final class TemporalJoinTranslator {
     roles.replaceAll((_, role) -> role.behind(role.delayMillis(), false));
     return t.flow(
             result.type(),
-            "TemporalJoins.lookup(%s, %s, %s, %s)"
-                .formatted(
-                    sides.keyed(sides.equalities(), true),
-                    sides.keyed(sides.equalities(), false),
-                    t.pacedOperator("lookup", "the whole right table"),
-                    sides.rule(step.type(), result)))
+            new Reordering(t).lookup(sides, step.type(), result, t.pacedOperator("lookup", "the whole right table")))
         .withRoles(roles, left.window());
   }
 

@@ -88,9 +88,9 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
                       row.token(),
                       result.token(),
                       created))
-          .withRoles(roles(row.fields().size(), false), spec);
+          .withRoles(input.withArrivals(roles(row.fields().size(), false)), spec);
     }
-    Map<Integer, TimeRole> roles = new TreeMap<>(roles(row.fields().size(), false));
+    Map<Integer, TimeRole> roles = input.withArrivals(roles(row.fields().size(), false));
     roles.put(
         time,
         role().isOfWindow()
@@ -130,9 +130,7 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
             SqlTypes.of(SqlTypeName.TIMESTAMP, 3));
     ResultRow key =
         ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, List.of(start)), false);
-    return closing(
-        step,
-        result(step, key.type(), bounds(), totals),
+    RowFlow results = closing(step, result(step, key.type(), bounds(), totals),
         "WindowAggregates.cumulating(%s.keyBy(%s, r -> %s), %s, %s, r -> %s, end -> %s + %dL, %s"
             .formatted(
                 input,
@@ -144,6 +142,7 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
                 WindowColumns.lastMillis(t, "end", isZoned()),
                 role().delayMillis(),
                 totals));
+return new Reordering(t).ofWindows(results, Rex.range(0, keys.size()));
   }
 
   private RowFlow sessions(PlanStep.WindowAggregate step, AggregateCode totals) {

@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.query;
 
+import org.apache.calcite.sql.type.SqlTypeFamily;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
@@ -128,7 +129,10 @@ final class OverLowering {
     } else if (bound.isCurrentRow()) {
       return 0L;
     } else if (bound.getOffset() instanceof RexLiteral literal) {
-      return literal.getValueAs(Long.class);
+      if (literal.getType().getFamily() == SqlTypeFamily.INTERVAL_YEAR_MONTH) {
+        throw new SqlRefused(place, "a RANGE can't be in months or years, whose lengths vary; give it in days");
+      }
+return literal.getValueAs(Long.class);
     }
     throw SqlRefused.unsupported(place, "an OVER window whose bound is not a constant");
   }

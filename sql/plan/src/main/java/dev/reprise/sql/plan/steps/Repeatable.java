@@ -28,7 +28,8 @@ public final class Repeatable {
     return values.stream().allMatch(it -> Rex.varying(it).isEmpty());
   }
 
-  private static boolean inAnyOrder(List<PlanStep.Call> calls) {
+  /** Whether the totals are the same whichever row comes first. */
+ public static boolean inAnyOrder(List<PlanStep.Call> calls) {
     return calls.stream()
         .allMatch(it -> it.function().matches("COUNT|SUM|\\$SUM0|AVG|MIN|MAX|SINGLE_VALUE"));
   }

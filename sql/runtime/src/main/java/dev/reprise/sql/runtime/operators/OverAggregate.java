@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
+import java.util.Map;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
@@ -24,9 +25,15 @@ public record OverAggregate<T, A>(
     Aggregator<T, A> aggregator, boolean byRows, long preceding, StateTtl ttl) {
   public static final long UNBOUNDED = -1;
 
-  /** Orders rows as they arrive. Only a frame of rows can be bounded. */
+  /** Makes a row's result from the totals of its frame, and from those just after it entered. */
+  @FunctionalInterface
+  public interface Result<T, A, O> {
+    O of(T row, A ofFrame, A upToRow);
+  }
+
+/** Orders rows as they arrive. Only a frame of rows can be bounded. */
   public <K, O> Flow<O> byArrival(
-      KeyedFlow<K, T> rows, String name, Class<O> resultType, BiFunction<T, A, O> result) {
+      KeyedFlow<K, T> rows, String name, Class<O> resultType, Result<T, A, O> result) {
     StateField<ListState<T>> frame = frame();
     return ttl.process(
         rows,
@@ -34,7 +41,7 @@ public record OverAggregate<T, A>(
         name,
         aggregator.type(),
         resultType,
-        (row, state, out) -> out.emit(result.apply(row, enter(row, state, frame))));
+        (row, state, out) -> { A totals = enter(row, state, frame); out.emit(result.of(row, totals, totals)); });
   }
 
   /** Holds each row until the watermark reaches its time. A late row is counted and dropped. */
@@ -43,7 +50,7 @@ public record OverAggregate<T, A>(
       String name,
       ToLongFunction<T> time,
       Class<O> resultType,
-      BiFunction<T, A, O> result) {
+      Result<T, A, O> result) {
     StateField<ListState<T>> frame = frame();
     TimeQueue<T> waiting = new TimeQueue<>("waiting", aggregator.rowType());
     boolean expires = !byRows && preceding != UNBOUNDED;
@@ -66,17 +73,16 @@ public record OverAggregate<T, A>(
               while (expires && isBefore(state.get(frame).first(), time, now - preceding)) {
                 leave(state, frame);
               }
-              List<T> peers = new ArrayList<>();
+              List<Map.Entry<T, A>> peers = new ArrayList<>();
               for (T row = waiting.poll(state, now); row != null; row = waiting.poll(state, now)) {
                 A totals = enter(row, state, frame);
                 if (byRows) {
-                  out.emit(result.apply(row, totals));
+                  out.emit(result.of(row, totals, totals));
                 } else {
-                  peers.add(row);
+                  peers.add(Map.entry(row, totals));
                 }
               }
-              for (T row : peers) {
-                out.emit(result.apply(row, state.orElse(aggregator.empty())));
+              for (Map.Entry<T, A> peer : peers) { out.emit(result.of(peer.getKey(), state.orElse(aggregator.empty()), peer.getValue()));
               }
               long next = waiting.firstTime(state);
               if (next != TimeQueue.NEVER || expires) {

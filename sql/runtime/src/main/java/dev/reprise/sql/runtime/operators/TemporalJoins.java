@@ -1,5 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.Emitter;
+import java.util.ArrayList;
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
@@ -97,19 +99,48 @@ public final class TemporalJoins {
    */
   public static <K, L, R, O> Flow<O> lookup(
       KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, JoinRule<L, R, O> rule) {
-    StateField<ListState<L>> waiting = StateField.list("waiting", rule.leftType());
+    return withWholeTable(records, table, name, rule, rule.resultType(), rule::joinAll);
+  }
+
+  /** Makes a {@link KeyOrder.Result}. */
+  @FunctionalInterface
+  public interface Labelling<L, O, P> {
+    P of(L record, @Nullable O row, boolean last);
+  }
+
+  /** A {@link #lookup} whose results are for {@link KeyOrder#byNumber}. */
+  public static <K, L, R, O, P> Flow<P> numberedLookup(
+      KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, JoinRule<L, R, O> rule, Class<P> type, Labelling<L, O, P> labelling) {
+    return withWholeTable(records, table, name, rule, type, (lefts, rights, out) -> {
+      for (L record : lefts) {
+        List<O> rows = new ArrayList<>();
+        rule.joinAll(List.of(record), rights, rows::add);
+        O last = rows.isEmpty() ? null : rows.removeLast();
+        rows.forEach(row -> out.emit(labelling.of(record, row, false)));
+        out.emit(labelling.of(record, last, true));
+      }
+    });
+  }
+
+  @FunctionalInterface
+  private interface Joining<L, R, O> {
+    void join(Iterable<L> records, Iterable<R> rows, Emitter<O> out);
+  }
+
+  private static <K, L, R, O> Flow<O> withWholeTable(
+      KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, JoinRule<L, R, ?> rule, Class<O> resultType, Joining<L, R, O> joining) {
+StateField<ListState<L>> waiting = StateField.list("waiting", rule.leftType());
     StateField<ListState<R>> rows = StateField.list("table", rule.rightType());
     return records
         .connect(table)
         .keeping(waiting, rows)
         .process(
             name,
-            Boolean.class,
-            rule.resultType(),
+            Boolean.class, resultType,
             (either, state, out) -> {
               switch (either) {
                 case Either.Left<L, R>(L record) when state.watermark() > Long.MIN_VALUE ->
-                    rule.joinAll(List.of(record), state.get(rows), out);
+                    joining.join(List.of(record), state.get(rows), out);
                 case Either.Left<L, R>(L record) -> {
                   state.get(waiting).add(record);
                   state.wakeAt(Long.MIN_VALUE);
@@ -118,7 +149,7 @@ public final class TemporalJoins {
               }
             },
             (_, state, out) -> {
-              rule.joinAll(state.get(waiting), state.get(rows), out);
+              joining.join(state.get(waiting), state.get(rows), out);
               state.get(waiting).clear();
             });
   }
