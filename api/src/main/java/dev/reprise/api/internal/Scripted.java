@@ -5,8 +5,8 @@ import java.util.Set;
 
 /** A definition that was compiled from a script, and so can say what its state means. */
 public interface Scripted {
-/** How the name begins of a stored field that means nothing, and so may start empty. */
-String OPTIONAL_FIELD = "reprise_";
+  /** How the name begins of a stored field that means nothing, and so may start empty. */
+  String OPTIONAL_FIELD = "reprise_";
 
   /**
    * An operator with state, or an output that takes updates.

@@ -1,8 +1,8 @@
 package dev.reprise.runtime.planning;
 
-import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Set;
@@ -74,9 +74,14 @@ record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String>
   private static Stream<String> paths(Schema schema) {
     return switch (schema.getType()) {
       case RECORD ->
-          schema.getFields().stream().filter(field -> !field.name().startsWith(Scripted.OPTIONAL_FIELD))
+          schema.getFields().stream()
+              .filter(field -> !field.name().startsWith(Scripted.OPTIONAL_FIELD))
               .flatMap(field -> paths(field.schema()).map(rest -> "." + field.name() + rest));
-      case UNION -> (TreeSchemas.holdsATree(schema) ? TreeSchemas.entryTypes(schema.getTypes().getLast()) : schema.getTypes()).stream().flatMap(ScriptMeanings::paths);
+      case UNION ->
+          (TreeSchemas.holdsATree(schema)
+                  ? TreeSchemas.entryTypes(schema.getTypes().getLast())
+                  : schema.getTypes())
+              .stream().flatMap(ScriptMeanings::paths);
       case ARRAY -> paths(schema.getElementType());
       case MAP -> paths(schema.getValueType());
       case NULL -> Stream.empty();

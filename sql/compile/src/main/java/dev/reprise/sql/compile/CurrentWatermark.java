@@ -53,16 +53,15 @@ final class CurrentWatermark {
         calc.names());
   }
 
-  /**
-   * One task takes all rows, so that they stay in order. 
-   */
+  /** One task takes all rows, so that they stay in order. */
   static RowFlow addTo(RowFlow in, List<JavaValue> columns, RelDataType type, Translation t) {
     List<JavaValue> values =
         PlanStep.concat(
             columns,
             List.of(
                 JavaValue.nullable(
-                    "state.watermark() == Long.MIN_VALUE ? null : (Long) (state.watermark() * 1000)",
+                    "state.watermark() == Long.MIN_VALUE ? null : (Long) (state.watermark() *"
+                        + " 1000)",
                     type)));
     List<String> names =
         PlanStep.concat(

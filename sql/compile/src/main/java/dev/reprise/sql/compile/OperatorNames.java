@@ -27,7 +27,7 @@ final class OperatorNames {
   }
 
   private String unique(String wanted) {
-String name = wanted;
+    String name = wanted;
     for (int number = 2; !taken.add(name); number++) {
       name = wanted + "-" + number;
     }

@@ -1,18 +1,20 @@
 package dev.reprise.sql.compile;
 
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
+import static java.util.stream.Collectors.toSet;
+
+import dev.reprise.sql.plan.InsertPlan;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Repeatable;
 import dev.reprise.sql.plan.steps.UniqueKey;
-import dev.reprise.sql.plan.steps.PlanStep;
-import dev.reprise.sql.plan.catalog.Table;
-import dev.reprise.sql.plan.InsertPlan;
-import static java.util.stream.Collectors.toSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
 /** Finds the steps of whose rows some later step or output needs each key's in order. */
 final class OrderNeeds {
   private final StepIdentities identities;
@@ -52,7 +54,9 @@ final class OrderNeeds {
       case PlanStep.WindowAggregate it -> add(it.input(), ofTotals(it.keys(), it.calls()));
       case PlanStep.Rank it -> add(it.input(), List.of(Set.copyOf(it.partition())));
       case PlanStep.Over it ->
-          add(it.input(), PlanStep.concat(within(keys, 0, it.input()), List.of(Set.copyOf(it.partition()))));
+          add(
+              it.input(),
+              PlanStep.concat(within(keys, 0, it.input()), List.of(Set.copyOf(it.partition()))));
       default -> {
         int first = 0;
         for (PlanStep input : step.inputs()) {
@@ -73,7 +77,10 @@ final class OrderNeeds {
     return beneath(keys, column -> column - first < count ? column - first : -1);
   }
 
-  private static List<Set<Integer>> beneath(List<Set<Integer>> keys, UnaryOperator<Integer> source) {
-    return keys.stream().map(key -> key.stream().map(source).filter(it -> it >= 0).collect(toSet())).toList();
+  private static List<Set<Integer>> beneath(
+      List<Set<Integer>> keys, UnaryOperator<Integer> source) {
+    return keys.stream()
+        .map(key -> key.stream().map(source).filter(it -> it >= 0).collect(toSet()))
+        .toList();
   }
 }

@@ -91,7 +91,7 @@ final class PipelineOutline {
     describe("operator " + name, place, List.of("does   " + work, "keeps  " + state));
   }
 
-static List<String> updaters(List<Feed> feeds) {
+  static List<String> updaters(List<Feed> feeds) {
     return feeds.stream().flatMap(it -> it.updatedBy().stream()).distinct().toList();
   }
 

@@ -46,7 +46,7 @@ final class Translator implements Translation {
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
   private final OrderNeeds orderNeeds = new OrderNeeds(identities);
-private final Meanings meanings = new Meanings();
+  private final Meanings meanings = new Meanings();
   private final List<PlanStep.Scan> scans = new ArrayList<>();
   private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
@@ -69,7 +69,7 @@ private final Meanings meanings = new Meanings();
   Translator(List<InsertPlan> inserts) {
     settings = inserts.getFirst().settings();
     inserts.forEach(it -> findScans(it.query()));
-inserts.forEach(orderNeeds::add);
+    inserts.forEach(orderNeeds::add);
     for (InsertPlan insert : inserts) {
       settings = insert.settings();
       insert.place().blame(() -> write(insert));

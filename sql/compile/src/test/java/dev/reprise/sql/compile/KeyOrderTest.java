@@ -1,13 +1,15 @@
 package dev.reprise.sql.compile;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Tag;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.reprise.junit.TestPipeline;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.junit.TestPipeline;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A key's rows reach whatever depends on their order in that order, however tasks interleave. */
 @Tag("slow")
 class KeyOrderTest {
@@ -24,33 +26,47 @@ class KeyOrderTest {
       """;
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT page, SUM(DISTINCT n) FROM cut GROUP BY page, window_start, window_end",
-    "SELECT page, MAX(n) FROM CUMULATE(TABLE views, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '2' MINUTE) GROUP BY page, window_start, window_end",
-    "SELECT page, SUM(DISTINCT n) FROM views GROUP BY page, SESSION(ts, INTERVAL '1' SECOND)",
-    "SELECT page, n FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY page, window_start, window_end ORDER BY n) AS r FROM cut) WHERE r <= 2",
-    "SELECT a.page, b.n FROM cut a LEFT JOIN cut b ON a.page = b.page AND a.window_start = b.window_start AND a.window_end = b.window_end",
-    "SELECT page, name FROM named"})
+  @ValueSource(
+      strings = {
+        "SELECT page, SUM(DISTINCT n) FROM cut GROUP BY page, window_start, window_end",
+        "SELECT page, MAX(n) FROM CUMULATE(TABLE views, DESCRIPTOR(ts), INTERVAL '1' MINUTE,"
+            + " INTERVAL '2' MINUTE) GROUP BY page, window_start, window_end",
+        "SELECT page, SUM(DISTINCT n) FROM views GROUP BY page, SESSION(ts, INTERVAL '1' SECOND)",
+        "SELECT page, n FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY page, window_start,"
+            + " window_end ORDER BY n) AS r FROM cut) WHERE r <= 2",
+        "SELECT a.page, b.n FROM cut a LEFT JOIN cut b ON a.page = b.page AND a.window_start ="
+            + " b.window_start AND a.window_end = b.window_end",
+        "SELECT page, name FROM named"
+      })
   void aKeyedOutputGetsEachKeysRowsInOrder(String query) {
     List<String> lines = run("INSERT INTO latest " + query, "latest");
     for (int page = 0; page < PAGES; page++) {
       String start = "+I[" + page + ", ";
-      assertThat(lines).filteredOn(it -> it.startsWith(start))
-          .containsExactlyElementsOf(IntStream.range(0, MINUTES).mapToObj(n -> start + n + "]").toList());
+      assertThat(lines)
+          .filteredOn(it -> it.startsWith(start))
+          .containsExactlyElementsOf(
+              IntStream.range(0, MINUTES).mapToObj(n -> start + n + "]").toList());
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT page, name AS n, seen FROM named",
-    "SELECT page, MAX(n) OVER (PARTITION BY page ORDER BY ts) AS n, seen FROM views",
-    "SELECT a.page, a.n, a.seen FROM views a JOIN views b ON a.page = b.page AND a.ts BETWEEN b.ts AND b.ts + INTERVAL '1' SECOND",
-    "SELECT page, n, seen FROM cut"})
+  @ValueSource(
+      strings = {
+        "SELECT page, name AS n, seen FROM named",
+        "SELECT page, MAX(n) OVER (PARTITION BY page ORDER BY ts) AS n, seen FROM views",
+        "SELECT a.page, a.n, a.seen FROM views a JOIN views b ON a.page = b.page AND a.ts BETWEEN"
+            + " b.ts AND b.ts + INTERVAL '1' SECOND",
+        "SELECT page, n, seen FROM cut"
+      })
   void theLastRowsByProcessingTimeAreTheLastToArrive(String rows) {
     for (int place = 1; place <= 2; place++) {
-      String query = "SELECT page, n FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY page ORDER BY seen DESC) AS r FROM (%s)) WHERE r = %d".formatted(rows, place);
+      String query =
+          "SELECT page, n FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY page ORDER BY seen DESC) AS r FROM (%s)) WHERE r = %d"
+              .formatted(rows, place);
       String end = ", " + (MINUTES - place) + "]";
-      assertThat(ScriptCasesTest.folded(run(query, "result"))).hasSize(PAGES).allMatch(it -> it.endsWith(end));
+      assertThat(ScriptCasesTest.folded(run(query, "result")))
+          .hasSize(PAGES)
+          .allMatch(it -> it.endsWith(end));
     }
   }
 

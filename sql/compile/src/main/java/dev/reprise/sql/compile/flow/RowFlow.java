@@ -1,12 +1,12 @@
 package dev.reprise.sql.compile.flow;
 
-import java.util.TreeMap;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,9 @@ public record RowFlow(
   /** Adds to these roles those that processing times have in rows that an operator has held. */
   public Map<Integer, TimeRole> withArrivals(Map<Integer, TimeRole> others) {
     Map<Integer, TimeRole> all = new TreeMap<>(others);
-    roles.keySet().stream().filter(it -> has(it, TimeRole.ARRIVAL)).forEach(it -> all.putIfAbsent(it, TimeRole.ARRIVAL));
+    roles.keySet().stream()
+        .filter(it -> has(it, TimeRole.ARRIVAL))
+        .forEach(it -> all.putIfAbsent(it, TimeRole.ARRIVAL));
     return all;
   }
 

@@ -24,13 +24,15 @@ public record TimeRole(Kind kind, long delayMillis, boolean exact, boolean zoned
    */
   public static final TimeRole ARRIVAL = of(Kind.ARRIVAL);
 
-public static final TimeRole WINDOW_START = of(Kind.WINDOW_START);
+  public static final TimeRole WINDOW_START = of(Kind.WINDOW_START);
   public static final TimeRole WINDOW_END = of(Kind.WINDOW_END);
 
   /** A window's time is its last millisecond, and is an event time too. */
   public enum Kind {
     EVENT_TIME,
-    PROCESSING_TIME, ARRIVAL, WINDOW_START,
+    PROCESSING_TIME,
+    ARRIVAL,
+    WINDOW_START,
     WINDOW_END,
     WINDOW_TIME
   }
@@ -41,7 +43,9 @@ public static final TimeRole WINDOW_START = of(Kind.WINDOW_START);
 
   /** Whether a column with this role can serve as the other, whatever their delays. */
   public boolean servesAs(TimeRole other) {
-    return kind == other.kind || (kind == Kind.WINDOW_TIME && other.kind == Kind.EVENT_TIME) || (kind == Kind.PROCESSING_TIME && other.kind == Kind.ARRIVAL);
+    return kind == other.kind
+        || (kind == Kind.WINDOW_TIME && other.kind == Kind.EVENT_TIME)
+        || (kind == Kind.PROCESSING_TIME && other.kind == Kind.ARRIVAL);
   }
 
   public boolean isOfWindow() {
@@ -58,7 +62,8 @@ public static final TimeRole WINDOW_START = of(Kind.WINDOW_START);
       return null;
     }
     boolean same = kind == other.kind && zoned == other.zoned && (sameWindows || !isOfWindow());
-    if (!same && !(servesAs(EVENT_TIME) && other.servesAs(EVENT_TIME))) { return servesAs(ARRIVAL) && other.servesAs(ARRIVAL) ? ARRIVAL : null;
+    if (!same && !(servesAs(EVENT_TIME) && other.servesAs(EVENT_TIME))) {
+      return servesAs(ARRIVAL) && other.servesAs(ARRIVAL) ? ARRIVAL : null;
     }
     return (same ? this : EVENT_TIME)
         .behind(Math.max(delayMillis, other.delayMillis), exact && other.exact);

@@ -55,7 +55,7 @@ public interface Translation {
    */
   Set<Set<Integer>> orderedKeys();
 
-/** Names a lookup in this table, and returns the name as a literal. */
+  /** Names a lookup in this table, and returns the name as a literal. */
   String lookupName(String table);
 
   /** Gives a variable to the flow that this code makes. None of its columns has a role yet. */

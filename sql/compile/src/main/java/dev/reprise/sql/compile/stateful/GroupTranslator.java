@@ -1,12 +1,12 @@
 package dev.reprise.sql.compile.stateful;
 
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
 import java.util.List;
 
 /** Translates GROUP BY. One whose keys include a window's bounds gives each result only once. */
@@ -54,16 +54,20 @@ final class GroupTranslator {
             fields,
             PlanStep.concat(RowKey.type(input, keys).values("k"), totals.results()),
             false);
-    RowFlow results = t.flow(result.type(), "WindowAggregates.assigned(%s, %s, %s, %s, %s, (k, a) -> %s)"
-                .formatted(
-                    RowKey.keyByWhole(input, keys),
-                    t.operator("window", state(totals, "open window")),
-                    window.closesAt(t),
-                    totals,
-                    result.token(),
-                    result.inserted()))
-        .withRoles(window.rolesAtClose(keys::indexOf, window.role().delayMillis()), input.window());
-return new Reordering(t).ofWindows(results, Rex.range(0, keys.size()));
+    RowFlow results =
+        t.flow(
+                result.type(),
+                "WindowAggregates.assigned(%s, %s, %s, %s, %s, (k, a) -> %s)"
+                    .formatted(
+                        RowKey.keyByWhole(input, keys),
+                        t.operator("window", state(totals, "open window")),
+                        window.closesAt(t),
+                        totals,
+                        result.token(),
+                        result.inserted()))
+            .withRoles(
+                window.rolesAtClose(keys::indexOf, window.role().delayMillis()), input.window());
+    return new Reordering(t).ofWindows(results, Rex.range(0, keys.size()));
   }
 
   /** What an aggregate keeps, in words for EXPLAIN. */

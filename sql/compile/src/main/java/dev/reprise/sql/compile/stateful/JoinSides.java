@@ -1,8 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.time.ZoneOffset;
-import dev.reprise.sql.plan.syntax.Place;
-import dev.reprise.sql.plan.syntax.SqlRefused;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.ExpressionCode;
@@ -14,7 +11,10 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.syntax.Place;
+import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -71,14 +71,16 @@ record JoinSides(Translation t, RowFlow left, RowFlow right, RexNode condition) 
   void requireLikeTimes(int leftTime, int rightTime) {
     Field a = left.row().fields().get(leftTime);
     Field b = right.row().fields().get(rightTime);
-    if (a.type().getSqlTypeName() != b.type().getSqlTypeName() && !t.settings().zone().normalized().equals(ZoneOffset.UTC)) {
-      throw new SqlRefused(Place.UNKNOWN,
+    if (a.type().getSqlTypeName() != b.type().getSqlTypeName()
+        && !t.settings().zone().normalized().equals(ZoneOffset.UTC)) {
+      throw new SqlRefused(
+          Place.UNKNOWN,
           "a join by event time needs one type of time on both sides, but %s is a %s and %s is a %s; put one table's WATERMARK on a computed column that casts its time"
               .formatted(a.name(), SqlTypes.text(a.type()), b.name(), SqlTypes.text(b.type())));
     }
   }
 
-/** The code of one side's {@code KeyedFlow}. */
+  /** The code of one side's {@code KeyedFlow}. */
   String keyed(List<Equality> keys, boolean isLeft) {
     List<JavaValue> lefts = keyValues(keys, true);
     List<JavaValue> rights = keyValues(keys, false);

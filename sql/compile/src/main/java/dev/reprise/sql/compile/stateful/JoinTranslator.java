@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import org.apache.calcite.rel.core.JoinRelType;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
@@ -11,6 +10,7 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.calcite.rel.core.JoinRelType;
 
 /**
  * Translates a join. If its condition bounds how long a row can find partners, it is kept no
@@ -67,16 +67,26 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
             false,
             left.closesAt(t, delay),
             right.closesAt(t, delay));
-    RowFlow results = joined.withRoles(roles(left.rolesAtClose(it -> it, delay), right.rolesAtClose(it -> it, delay)), sides.left().window());
+    RowFlow results =
+        joined.withRoles(
+            roles(left.rolesAtClose(it -> it, delay), right.rolesAtClose(it -> it, delay)),
+            sides.left().window());
     // A side that may be padded does not show the key, so a full join has none.
-    List<Integer> keys = sides.equalities().stream()
-        .filter(it -> step.type() != JoinRelType.FULL && Rex.column(it.left()) >= 0 && rightColumn(it) >= 0)
-        .map(it -> step.type().generatesNullsOnLeft() ? Rex.column(it.right()) : Rex.column(it.left())).toList();
+    List<Integer> keys =
+        sides.equalities().stream()
+            .filter(it ->
+                step.type() != JoinRelType.FULL
+                    && Rex.column(it.left()) >= 0
+                    && rightColumn(it) >= 0)
+            .map(it ->
+                step.type().generatesNullsOnLeft() ? Rex.column(it.right()) : Rex.column(it.left()))
+            .toList();
     return new Reordering(t).ofWindows(results, keys);
   }
 
   /** The operator goes by each time plus its delay, so the bounds move by the difference. */
-  private RowFlow interval(TimeBounds bounds) { sides.requireLikeTimes(bounds.leftTime(), bounds.rightTime());
+  private RowFlow interval(TimeBounds bounds) {
+    sides.requireLikeTimes(bounds.leftTime(), bounds.rightTime());
     long leftDelay = sides.left().role(bounds.leftTime()).delayMillis();
     long rightDelay = sides.right().role(bounds.rightTime()).delayMillis();
     long lower = bounds.lower() + rightDelay - leftDelay;
@@ -122,9 +132,13 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
   /** A side that may be padded with NULLs loses its times. */
   private Map<Integer, TimeRole> roles(Map<Integer, TimeRole> left, Map<Integer, TimeRole> right) {
     Map<Integer, TimeRole> roles =
-        new TreeMap<>(step.type().generatesNullsOnLeft() ? Map.of() : sides.left().withArrivals(left));
+        new TreeMap<>(
+            step.type().generatesNullsOnLeft() ? Map.of() : sides.left().withArrivals(left));
     if (!step.type().generatesNullsOnRight()) {
-      sides.right().withArrivals(right).forEach((column, role) -> roles.put(column + sides.split(), role));
+      sides
+          .right()
+          .withArrivals(right)
+          .forEach((column, role) -> roles.put(column + sides.split(), role));
     }
     return roles;
   }

@@ -16,9 +16,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class OrderCode {
   private OrderCode() {}
 
-  /**
-   * A {@code Sorting}. It may break ties by a hash of the row.
-   */
+  /** A {@code Sorting}. It may break ties by a hash of the row. */
   static String sorting(RowClass row, List<PlanStep.Order> order, boolean breakTies) {
     StringBuilder code = new StringBuilder("(r, key) -> {");
     for (PlanStep.Order term : order) {
@@ -65,16 +63,16 @@ final class OrderCode {
   }
 
   /** A hash of those values whose hash codes every JDK must agree on. */
-static String hash(List<JavaValue> values) {
-      List<String> hashed =
-          values.stream()
-              .filter(it -> isOrdered(it.type()) && !SqlTypeUtil.isBinary(it.type()))
-              .map(
-                  it -> SqlTypeUtil.isDecimal(it.type()) ? "String.valueOf(" + it + ")" : it.code())
-              .toList();
-return "Objects.hash(%s)".formatted(JavaSource.list(hashed));}
+  static String hash(List<JavaValue> values) {
+    List<String> hashed =
+        values.stream()
+            .filter(it -> isOrdered(it.type()) && !SqlTypeUtil.isBinary(it.type()))
+            .map(it -> SqlTypeUtil.isDecimal(it.type()) ? "String.valueOf(" + it + ")" : it.code())
+            .toList();
+    return "Objects.hash(%s)".formatted(JavaSource.list(hashed));
+  }
 
-/** A {@code Sorting} in which all rows tie, at a later time than any that is stored. */
+  /** A {@code Sorting} in which all rows tie, at a later time than any that is stored. */
   static String afterAllTimes(RowClass row, PlanStep.Order time) {
     return "(r, key) -> { %s key.%s(Long.MAX_VALUE); }"
         .formatted(
@@ -82,7 +80,7 @@ return "Objects.hash(%s)".formatted(JavaSource.list(hashed));}
             time.descending() ? "descending" : "ascending");
   }
 
-static boolean isOrdered(RelDataType type) {
+  static boolean isOrdered(RelDataType type) {
     return SqlTypes.parts(type).isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.util.ArrayList;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
@@ -10,6 +9,7 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -39,14 +39,14 @@ final class OverTranslator {
     AggregateCode totals = AggregateCode.of(t, input, step.calls(), bounded);
     List<JavaValue> results = new ArrayList<>();
     for (JavaValue value : totals.results()) {
-      results.add(hasNoFrame(step.calls().get(results.size())) ? upToRow(value, totals, t.source()) : value);
+      results.add(
+          hasNoFrame(step.calls().get(results.size()))
+              ? upToRow(value, totals, t.source())
+              : value);
     }
-ResultRow result =
+    ResultRow result =
         ResultRow.of(
-            t.source(),
-            step.fields(),
-            PlanStep.concat(input.row().values("r"), results),
-            false);
+            t.source(), step.fields(), PlanStep.concat(input.row().values("r"), results), false);
     String frame =
         "new OverAggregate<>(%s, %s, %s, %s)"
             .formatted(
@@ -85,11 +85,13 @@ ResultRow result =
 
   /** The result as it was before the later rows of the same time were added. */
   private static JavaValue upToRow(JavaValue result, AggregateCode totals, JavaSource source) {
-    String method = "private %s #(%s a) { return %s; }".formatted(source.type(result.type()), totals.type().name(), result);
+    String method =
+        "private %s #(%s a) { return %s; }"
+            .formatted(source.type(result.type()), totals.type().name(), result);
     return new JavaValue(source.member("f", method) + "(upToRow)", result.type());
   }
 
-private static RowFlow sort(PlanStep.Over step, RowFlow input, Translation t) {
+  private static RowFlow sort(PlanStep.Over step, RowFlow input, Translation t) {
     PlanStep.Order first = step.order().getFirst();
     if (input.updates() || first.descending() || !input.has(first.column(), TimeRole.EVENT_TIME)) {
       throw new SqlRefused(

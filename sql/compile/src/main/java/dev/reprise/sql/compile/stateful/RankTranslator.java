@@ -17,18 +17,23 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     WindowColumns window = WindowColumns.among(input, step.partition());
     if (window != null) {
       ResultRow result = result("rank", false);
-      RowFlow results = t.flow(result.type(), "%s.atClose(%s, %s, %s, %s, (r, rank, kind) -> %s%s)"
-                  .formatted(
-                      topN(),
-                      keyed(),
-                      t.operator("top", kept() + " of each open window"),
-                      window.closesAt(t),
-                      result.token(),
-                      skipping(),
-                      result.inserted()))
-          .withRoles(
-              input.withArrivals(window.rolesAtClose(column -> column, window.role().delayMillis())), input.window());
-return new Reordering(t).ofWindows(results, step.partition());
+      RowFlow results =
+          t.flow(
+                  result.type(),
+                  "%s.atClose(%s, %s, %s, %s, (r, rank, kind) -> %s%s)"
+                      .formatted(
+                          topN(),
+                          keyed(),
+                          t.operator("top", kept() + " of each open window"),
+                          window.closesAt(t),
+                          result.token(),
+                          skipping(),
+                          result.inserted()))
+              .withRoles(
+                  input.withArrivals(
+                      window.rolesAtClose(column -> column, window.role().delayMillis())),
+                  input.window());
+      return new Reordering(t).ofWindows(results, step.partition());
     } else if (step.last() == 1 && !input.updates()) {
       return deduplicate();
     }
@@ -107,7 +112,9 @@ return new Reordering(t).ofWindows(results, step.partition());
         .formatted(
             input.row().name(),
             input.row().token(),
-            isByHeldTime() ? OrderCode.afterAllTimes(input.row(), step.order().getFirst()) : OrderCode.sorting(input.row(), order(), breakTies),
+            isByHeldTime()
+                ? OrderCode.afterAllTimes(input.row(), step.order().getFirst())
+                : OrderCode.sorting(input.row(), order(), breakTies),
             step.last(),
             laterWins(),
             t.ttl());
@@ -129,7 +136,7 @@ return new Reordering(t).ofWindows(results, step.partition());
     return isBy(TimeRole.ARRIVAL) && !isBy(TimeRole.PROCESSING_TIME) && !input.updates();
   }
 
-private boolean isBy(TimeRole role) {
+  private boolean isBy(TimeRole role) {
     return step.order().size() == 1 && input.has(step.order().getFirst().column(), role);
   }
 

@@ -1,20 +1,21 @@
 package dev.reprise.sql.compile.stateful;
 
-import org.apache.calcite.sql.type.SqlTypeName;
-import org.apache.calcite.rel.type.RelDataType;
-import org.apache.calcite.rel.core.JoinRelType;
-import java.util.List;
-import dev.reprise.sql.plan.types.SqlTypes;
-import dev.reprise.sql.plan.steps.WindowSpec;
-import dev.reprise.sql.plan.steps.Rex;
-import dev.reprise.sql.plan.steps.PlanStep;
-import dev.reprise.sql.plan.steps.Field;
-import dev.reprise.sql.compile.flow.Translation;
-import dev.reprise.sql.compile.flow.TimeRole;
-import dev.reprise.sql.compile.flow.RowKey;
-import dev.reprise.sql.compile.flow.RowFlow;
-import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.api.internal.Scripted;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
+import dev.reprise.sql.compile.flow.TimeRole;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.WindowSpec;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
+
 /**
  * Some operators divide one key's rows among tasks. This adds what puts them back in order, if a
  * later step or an output needs that.
@@ -26,32 +27,39 @@ record Reordering(Translation t) {
    * @param keys the results' columns that it divides them by
    */
   RowFlow ofWindows(RowFlow results, List<Integer> keys) {
-    if (t.orderedKeys().stream().allMatch(key -> key.stream().anyMatch(it -> tellsWindow(results, it)))) {
+    if (t.orderedKeys().stream()
+        .allMatch(key -> key.stream().anyMatch(it -> tellsWindow(results, it)))) {
       return results;
     }
     // The columns go by number, so that an upgrade may rename them while rows wait.
     RowClass row = results.row();
     RowClass held =
-        t.source().record(
+        t.source()
+            .record(
                 Rex.range(0, row.fields().size()).stream()
                     .map(it -> new Field("column" + it, row.fields().get(it).type()))
                     .toList(),
                 false);
     String copy = "%s.map(%s, r -> %s)";
-    RowFlow copies = t.flow(held, copy.formatted(results, held.token(), held.create(row.values("r"))));
+    RowFlow copies =
+        t.flow(held, copy.formatted(results, held.token(), held.create(row.values("r"))));
     List<Integer> own = keys.stream().filter(it -> !results.isOfWindow(it)).distinct().toList();
     String ordered =
         "KeyOrder.byTime(%s, %s, %s)"
             .formatted(
                 RowKey.keyBy(copies, own),
-                t.orderingOperator("order", "put each key's windows in order", "the results that are ahead of the watermark"),
+                t.orderingOperator(
+                    "order",
+                    "put each key's windows in order",
+                    "the results that are ahead of the watermark"),
                 held.token());
     return t.flow(row, copy.formatted(ordered, row.token(), row.create(held.values("r"))))
         .withRoles(results.roles(), results.window());
   }
 
   private static boolean tellsWindow(RowFlow flow, int column) {
-    boolean startsDiffer = flow.window() != null && flow.window().kind() != WindowSpec.Kind.CUMULATE;
+    boolean startsDiffer =
+        flow.window() != null && flow.window().kind() != WindowSpec.Kind.CUMULATE;
     return flow.isOfWindow(column) && (startsDiffer || !flow.has(column, TimeRole.WINDOW_START));
   }
 
@@ -61,12 +69,14 @@ record Reordering(Translation t) {
         Rex.range(0, sides.split()).stream()
             .filter(column -> t.orderedKeys().stream().allMatch(it -> it.contains(column)))
             .toList();
-    if (key.containsAll(Rex.used(sides.equalities().stream().map(JoinSides.Equality::left).toList()))) {
+    if (key.containsAll(
+        Rex.used(sides.equalities().stream().map(JoinSides.Equality::left).toList()))) {
       return "TemporalJoins.lookup(%s)".formatted(arguments(sides, type, result, name));
     }
     var numbered = new JoinSides(t, numbered(sides.left(), key), sides.right(), sides.condition());
     String labelled =
-        t.source().member(
+        t.source()
+            .member(
                 "Numbered",
                 "public record #(@Nullable Long number, @Nullable Long watermark, @Nullable %s row, boolean last) implements KeyOrder.Result<%1$s> {}"
                     .formatted(result.type().name()));
@@ -75,12 +85,21 @@ record Reordering(Translation t) {
             arguments(numbered, type, result, name),
             labelled,
             Scripted.OPTIONAL_FIELD,
-            t.orderingOperator("order", "put the results in the order of their rows", "the results that came early"),
+            t.orderingOperator(
+                "order",
+                "put the results in the order of their rows",
+                "the results that came early"),
             result.token());
   }
 
-  private static String arguments(JoinSides sides, JoinRelType type, ResultRow result, String name) {
-    return String.join(", ", sides.keyed(sides.equalities(), true), sides.keyed(sides.equalities(), false), name, sides.rule(type, result));
+  private static String arguments(
+      JoinSides sides, JoinRelType type, ResultRow result, String name) {
+    return String.join(
+        ", ",
+        sides.keyed(sides.equalities(), true),
+        sides.keyed(sides.equalities(), false),
+        name,
+        sides.rule(type, result));
   }
 
   /** The same columns, in records that have two more fields. */
@@ -88,14 +107,18 @@ record Reordering(Translation t) {
     RowClass row = flow.row();
     List<String> added = List.of("number", "watermark");
     RelDataType type = SqlTypes.nullable(SqlTypes.of(SqlTypeName.BIGINT));
-    List<Field> fields = added.stream().map(it -> new Field(Scripted.OPTIONAL_FIELD + it, type)).toList();
+    List<Field> fields =
+        added.stream().map(it -> new Field(Scripted.OPTIONAL_FIELD + it, type)).toList();
     RowClass wider = t.source().record(PlanStep.concat(row.fields(), fields), row.weighted());
     return t.flow(
         new RowClass(t.source(), wider.name(), row.fields(), row.accessors(), row.weighted()),
         "KeyOrder.numbered(%s, r -> %s, %s, %s, (r, number, watermark) -> %s)"
             .formatted(
                 flow,
-                OrderCode.hash(key.stream().map(it -> RowKey.shortened(t.source(), row.get("r", it))).toList()),
+                OrderCode.hash(
+                    key.stream()
+                        .map(it -> RowKey.shortened(t.source(), row.get("r", it)))
+                        .toList()),
                 t.orderingOperator("number", "number the rows that are looked up", "some counts"),
                 wider.token(),
                 wider.create(PlanStep.concat(row.values("r"), added), row.weight("r"))));

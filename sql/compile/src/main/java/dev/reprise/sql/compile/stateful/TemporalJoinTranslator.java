@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.util.Objects;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -16,6 +15,7 @@ import dev.reprise.sql.plan.types.SqlTypes;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.calcite.rex.RexNode;
@@ -53,7 +53,8 @@ final class TemporalJoinTranslator {
       throw SqlRefused.unsupported(
           Place.UNKNOWN, "a filter on a versioned table, other than in the join's ON,");
     }
-    JoinSides sides = new JoinSides(t, left, right, step.condition()); sides.requireLikeTimes(step.time(), rightTime);
+    JoinSides sides = new JoinSides(t, left, right, step.condition());
+    sides.requireLikeTimes(step.time(), rightTime);
     List<JoinSides.Equality> keys =
         key.stream()
             .map(column ->
@@ -87,7 +88,9 @@ final class TemporalJoinTranslator {
                         "each key's latest version, and the rows that are ahead of the watermark"),
                     result.token(),
                     joined))
-        .withRoles(left.withArrivals(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0))), null);
+        .withRoles(
+            left.withArrivals(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0))),
+            null);
   }
 
   /**
@@ -122,10 +125,11 @@ final class TemporalJoinTranslator {
   private static boolean hidesVersions(PlanStep step) {
     return step instanceof PlanStep.Calc calc
         && (hidesVersions(calc.input())
-            || !Objects.requireNonNull(UniqueKey.of(calc.input())).containsAll(Rex.used(List.of(calc.condition()))));
+            || !Objects.requireNonNull(UniqueKey.of(calc.input()))
+                .containsAll(Rex.used(List.of(calc.condition()))));
   }
 
-private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
+  private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
     if (!isFixed(step.right())) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
@@ -143,7 +147,9 @@ private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translat
     roles.replaceAll((_, role) -> role.behind(role.delayMillis(), false));
     return t.flow(
             result.type(),
-            new Reordering(t).lookup(sides, step.type(), result, t.pacedOperator("lookup", "the whole right table")))
+            new Reordering(t)
+                .lookup(
+                    sides, step.type(), result, t.pacedOperator("lookup", "the whole right table")))
         .withRoles(roles, left.window());
   }
 

@@ -16,7 +16,6 @@ import dev.reprise.sql.plan.types.SqlTypes;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -130,19 +129,22 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
             SqlTypes.of(SqlTypeName.TIMESTAMP, 3));
     ResultRow key =
         ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, List.of(start)), false);
-    RowFlow results = closing(step, result(step, key.type(), bounds(), totals),
-        "WindowAggregates.cumulating(%s.keyBy(%s, r -> %s), %s, %s, r -> %s, end -> %s + %dL, %s"
-            .formatted(
-                input,
-                key.token(),
-                key.inserted(),
-                operator(totals),
-                cuts(),
-                localTime(),
-                WindowColumns.lastMillis(t, "end", isZoned()),
-                role().delayMillis(),
-                totals));
-return new Reordering(t).ofWindows(results, Rex.range(0, keys.size()));
+    RowFlow results =
+        closing(
+            step,
+            result(step, key.type(), bounds(), totals),
+            "WindowAggregates.cumulating(%s.keyBy(%s, r -> %s), %s, %s, r -> %s, end -> %s + %dL, %s"
+                .formatted(
+                    input,
+                    key.token(),
+                    key.inserted(),
+                    operator(totals),
+                    cuts(),
+                    localTime(),
+                    WindowColumns.lastMillis(t, "end", isZoned()),
+                    role().delayMillis(),
+                    totals));
+    return new Reordering(t).ofWindows(results, Rex.range(0, keys.size()));
   }
 
   private RowFlow sessions(PlanStep.WindowAggregate step, AggregateCode totals) {

@@ -1,6 +1,5 @@
 package dev.reprise.sql.plan.query;
 
-import org.apache.calcite.sql.type.SqlTypeFamily;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
@@ -20,6 +19,7 @@ import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexWindow;
 import org.apache.calcite.rex.RexWindowBound;
 import org.apache.calcite.rex.RexWindowExclusion;
+import org.apache.calcite.sql.type.SqlTypeFamily;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the OVER calls out of a projection, and makes a step of each window that they use. */
@@ -130,9 +130,10 @@ final class OverLowering {
       return 0L;
     } else if (bound.getOffset() instanceof RexLiteral literal) {
       if (literal.getType().getFamily() == SqlTypeFamily.INTERVAL_YEAR_MONTH) {
-        throw new SqlRefused(place, "a RANGE can't be in months or years, whose lengths vary; give it in days");
+        throw new SqlRefused(
+            place, "a RANGE can't be in months or years, whose lengths vary; give it in days");
       }
-return literal.getValueAs(Long.class);
+      return literal.getValueAs(Long.class);
     }
     throw SqlRefused.unsupported(place, "an OVER window whose bound is not a constant");
   }

@@ -29,7 +29,7 @@ public final class Repeatable {
   }
 
   /** Whether the totals are the same whichever row comes first. */
- public static boolean inAnyOrder(List<PlanStep.Call> calls) {
+  public static boolean inAnyOrder(List<PlanStep.Call> calls) {
     return calls.stream()
         .allMatch(it -> it.function().matches("COUNT|SUM|\\$SUM0|AVG|MIN|MAX|SINGLE_VALUE"));
   }

@@ -1,15 +1,17 @@
 package dev.reprise.sql.runtime.operators;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.ToIntFunction;
-import java.util.function.Function;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.reprise.api.Emitter;
+import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
-import dev.reprise.api.Flow;
-import static java.util.Objects.requireNonNullElse;
-import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
 /** Puts rows back in order after an operator that divided them among tasks by another key. */
 public final class KeyOrder {
   /** Rows are numbered in this many groups, and all rows of a key are in one. */

@@ -1,6 +1,5 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.Map;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
@@ -8,8 +7,8 @@ import dev.reprise.api.ListState;
 import dev.reprise.api.StateField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ public record OverAggregate<T, A>(
     O of(T row, A ofFrame, A upToRow);
   }
 
-/** Orders rows as they arrive. Only a frame of rows can be bounded. */
+  /** Orders rows as they arrive. Only a frame of rows can be bounded. */
   public <K, O> Flow<O> byArrival(
       KeyedFlow<K, T> rows, String name, Class<O> resultType, Result<T, A, O> result) {
     StateField<ListState<T>> frame = frame();
@@ -41,7 +40,10 @@ public record OverAggregate<T, A>(
         name,
         aggregator.type(),
         resultType,
-        (row, state, out) -> { A totals = enter(row, state, frame); out.emit(result.of(row, totals, totals)); });
+        (row, state, out) -> {
+          A totals = enter(row, state, frame);
+          out.emit(result.of(row, totals, totals));
+        });
   }
 
   /** Holds each row until the watermark reaches its time. A late row is counted and dropped. */
@@ -82,7 +84,9 @@ public record OverAggregate<T, A>(
                   peers.add(Map.entry(row, totals));
                 }
               }
-              for (Map.Entry<T, A> peer : peers) { out.emit(result.of(peer.getKey(), state.orElse(aggregator.empty()), peer.getValue()));
+              for (Map.Entry<T, A> peer : peers) {
+                out.emit(
+                    result.of(peer.getKey(), state.orElse(aggregator.empty()), peer.getValue()));
               }
               long next = waiting.firstTime(state);
               if (next != TimeQueue.NEVER || expires) {

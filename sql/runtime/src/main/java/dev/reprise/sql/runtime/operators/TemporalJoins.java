@@ -1,13 +1,13 @@
 package dev.reprise.sql.runtime.operators;
 
-import dev.reprise.api.Emitter;
-import java.util.ArrayList;
 import dev.reprise.api.Either;
+import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -110,16 +110,27 @@ public final class TemporalJoins {
 
   /** A {@link #lookup} whose results are for {@link KeyOrder#byNumber}. */
   public static <K, L, R, O, P> Flow<P> numberedLookup(
-      KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, JoinRule<L, R, O> rule, Class<P> type, Labelling<L, O, P> labelling) {
-    return withWholeTable(records, table, name, rule, type, (lefts, rights, out) -> {
-      for (L record : lefts) {
-        List<O> rows = new ArrayList<>();
-        rule.joinAll(List.of(record), rights, rows::add);
-        O last = rows.isEmpty() ? null : rows.removeLast();
-        rows.forEach(row -> out.emit(labelling.of(record, row, false)));
-        out.emit(labelling.of(record, last, true));
-      }
-    });
+      KeyedFlow<K, L> records,
+      KeyedFlow<K, R> table,
+      String name,
+      JoinRule<L, R, O> rule,
+      Class<P> type,
+      Labelling<L, O, P> labelling) {
+    return withWholeTable(
+        records,
+        table,
+        name,
+        rule,
+        type,
+        (lefts, rights, out) -> {
+          for (L record : lefts) {
+            List<O> rows = new ArrayList<>();
+            rule.joinAll(List.of(record), rights, rows::add);
+            O last = rows.isEmpty() ? null : rows.removeLast();
+            rows.forEach(row -> out.emit(labelling.of(record, row, false)));
+            out.emit(labelling.of(record, last, true));
+          }
+        });
   }
 
   @FunctionalInterface
@@ -128,15 +139,21 @@ public final class TemporalJoins {
   }
 
   private static <K, L, R, O> Flow<O> withWholeTable(
-      KeyedFlow<K, L> records, KeyedFlow<K, R> table, String name, JoinRule<L, R, ?> rule, Class<O> resultType, Joining<L, R, O> joining) {
-StateField<ListState<L>> waiting = StateField.list("waiting", rule.leftType());
+      KeyedFlow<K, L> records,
+      KeyedFlow<K, R> table,
+      String name,
+      JoinRule<L, R, ?> rule,
+      Class<O> resultType,
+      Joining<L, R, O> joining) {
+    StateField<ListState<L>> waiting = StateField.list("waiting", rule.leftType());
     StateField<ListState<R>> rows = StateField.list("table", rule.rightType());
     return records
         .connect(table)
         .keeping(waiting, rows)
         .process(
             name,
-            Boolean.class, resultType,
+            Boolean.class,
+            resultType,
             (either, state, out) -> {
               switch (either) {
                 case Either.Left<L, R>(L record) when state.watermark() > Long.MIN_VALUE ->
