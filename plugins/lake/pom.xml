@@ -110,6 +110,13 @@
       </exclusions>
     </dependency>
     <dependency>
+      <!-- For Hadoop's LZ4, in which Flink and Spark write Parquet. -->
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.2</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <!-- For a JDBC catalog. -->
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>

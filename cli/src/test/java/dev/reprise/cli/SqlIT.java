@@ -64,6 +64,51 @@ class SqlIT {
         .contains("line 2, column 2", "\n   nope\n   ^");
   }
 
+  @Test
+  void aKeysChangesAreReadInTheOrderOfTheirFiles() throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("t"));
+    String change = "{\"op\":\"u\",\"before\":{\"k\":1},\"after\":{\"k\":1,\"n\":";
+    for (int n = 10; n < 30; n++) {
+      Files.writeString(
+          folder.resolve("part-" + n), (change + n + "}}\n").repeat(n % 2 == 0 ? 3000 : 1));
+    }
+
+    assertThat(
+            shell
+                .ok(
+                    "sql",
+                    "--final",
+                    "-e",
+                    """
+                    CREATE TABLE t (k INT PRIMARY KEY NOT ENFORCED, n INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+                    SELECT * FROM t
+                    """)
+                .out())
+        .isEqualTo("[1, 29]\n");
+  }
+
+  @Test
+  void anAvroTableReadsOnlyWhatItUsesAndTakesCountsForTimes() throws Exception {
+    assertThat(
+            shell
+                .ok(
+                    "sql",
+                    "--final",
+                    "-e",
+                    """
+                    CREATE TABLE o (a BIGINT, d INT, l TIMESTAMP(6), r ROW<a BIGINT, bad STRING>, bad STRING)
+                      WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'avro', 'avro.timestamp_mapping.legacy' = 'false');
+                    INSERT INTO o VALUES (1001, 2, TIMESTAMP '2027-01-31 03:00:00.000004', ROW(5, 'x'), 'x');
+                    CREATE TABLE t (bad INT, a TIMESTAMP(3), d DATE, l TIMESTAMP(6), r ROW<bad INT, a TIMESTAMP(3)>)
+                      WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'avro');
+                    SELECT a, d, l, t.r.a FROM t
+                    """)
+                .out())
+        .isEqualTo(
+            "[1970-01-01 00:00:01.001, 1970-01-03, 2027-01-31 03:00:00.000004, 1970-01-01"
+                + " 00:00:00.005]\n");
+  }
+
   /** The reader rests for longer than a publisher may take before its delay is reported. */
   @Test
   void aSlowReaderGetsEveryRow() throws Exception {

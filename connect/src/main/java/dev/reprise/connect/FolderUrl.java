@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An input folder's URL.
@@ -58,17 +59,23 @@ public record FolderUrl(String folder, boolean follow) {
    * (journal/lake.md).
    */
   private static FileChoices takeChoices(Options options, FileFormats formats) {
-    String columns = options.take("columns", ".+", "columns' names, with commas between");
     return new FileChoices(
         formats,
         options.take("format", "\\w+", "a name such as parquet"),
-        columns == null
-            ? null
-            : Stream.of(columns.split(","))
-                .map(it -> URLDecoder.decode(it.replace("+", "%2B"), UTF_8))
-                .collect(toSet()),
+        takeNames(options, "columns"),
+        Objects.requireNonNullElse(takeNames(options, "text"), Set.of()),
         "true".equals(options.take("ordered", "true|false", "true or false")),
+        "true".equals(options.take("serial", "true|false", "true or false")),
         options.take("partitions", "headers", "headers") != null);
+  }
+
+  private static @Nullable Set<String> takeNames(Options options, String option) {
+    String names = options.take(option, ".+", "columns' names, with commas between");
+    return names == null
+        ? null
+        : Stream.of(names.split(","))
+            .map(it -> URLDecoder.decode(it.replace("+", "%2B"), UTF_8))
+            .collect(toSet());
   }
 
   /** The inputs that are followed folders. */

@@ -1,5 +1,6 @@
 package dev.reprise.formats;
 
+import dev.reprise.api.internal.WrittenWithSchema;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
@@ -21,10 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The aliases, defaults, units and scales in the schemas that classes were generated from. */
 final class AvroDefaults {
+  /** See {@link WrittenWithSchema#ofTable}. */
+  final boolean ofTable;
+
   private final Map<Shape, Schema> declared = new HashMap<>();
 
   /** Finds those of a type whose shape is {@code own}, as far as those rules heed them. */
   AvroDefaults(Class<?> type, Shape own, int rules) {
+    WrittenWithSchema given = type.getAnnotation(WrittenWithSchema.class);
+    ofTable = given != null && given.ofTable();
     String generated = AvroClasses.schemaOf(type);
     if (generated != null && Rule.DECODING.isIn(rules)) {
       add(own, AvroDecoder.lenientParser().parse(generated));
@@ -83,6 +89,26 @@ final class AvroDefaults {
   /** The schema that a record, an enum or a scalar was generated from, if it was. */
   @Nullable Schema declared(Shape record) {
     return declared.get(record);
+  }
+
+  /** What a table takes a scalar to have been written as. */
+  Schema meant(Schema written, Shape wanted) {
+    Schema own = ofTable ? declared(wanted) : null;
+    String kind = own == null ? null : own.getProp("logicalType");
+    if (own == null || kind == null || own.getType() != written.getType()) {
+      return written;
+    }
+    String given = written.getProp("logicalType");
+    if (given == null) {
+      return kind.matches("date|.*-millis") ? own : written;
+    } else if (!kind.contains("timestamp-") || !given.contains("timestamp-")) {
+      return written;
+    }
+    Schema meant = Schema.create(written.getType());
+    meant.addProp(
+        "logicalType",
+        kind.substring(0, kind.lastIndexOf('-')) + given.substring(given.lastIndexOf('-')));
+    return meant;
   }
 
   /** The shapes that have such a schema. */

@@ -133,7 +133,7 @@ final class ForeignAvro {
       case LIST, SET ->
           type == Schema.Type.ARRAY ? array(written, wanted, field) : mismatch(written, wanted);
       case MAP -> map(written, wanted, field);
-      default -> scalar(written, wanted, field);
+      default -> scalar(defaults.meant(written, wanted), wanted, field);
     };
   }
 
@@ -318,6 +318,9 @@ final class ForeignAvro {
       if (target >= 0 && !taken.add(target)) {
         return refusal("its schema has two spellings of the field " + wanted.member(target).name());
       }
+    }
+    if (defaults.ofTable) {
+      return null;
     }
     for (Schema.Field outer : taken.isEmpty() ? written.getFields() : List.<Schema.Field>of()) {
       String inner = knownInside(outer.schema(), wanted, new HashSet<>());

@@ -129,7 +129,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
         .stableOffsetsOf(group, places.keySet())
         .forEach((partition, at) ->
             offsets.put(partition, new Offset(at.offset(), at.leaderEpoch().orElse(-1))));
-    if (offsets.isEmpty()) {
+    if (offsets.isEmpty() && !skipsLosses) {
       throw new IllegalArgumentException(
           "start=group, but the group %s has no offsets in %s".formatted(group, settings.topics));
     }

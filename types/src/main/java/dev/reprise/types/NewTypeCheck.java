@@ -53,13 +53,16 @@ public final class NewTypeCheck {
                 : null;
         if (made != null) {
           throw TypeGraph.refusal(
-              named.type().getSimpleName() + "." + it.parts().get(i).name(),
-              "it is given a "
-                  + made
-                  + ", but sets and maps come back from state in order of their keys. Use a List,"
-                  + " or a HashSet or HashMap if no order is meant");
+              named.type().getSimpleName() + "." + it.parts().get(i).name(), losesOrder(made));
         }
       }
     }
+  }
+
+  static String losesOrder(String made) {
+    return "it is given a "
+        + made
+        + ", but sets and maps come back from state in order of their keys. Use a List,"
+        + " or a HashSet or HashMap if no order is meant";
   }
 }

@@ -34,6 +34,15 @@ public final class StandIn {
         }
       };
 
+  private static final ClassValue<Optional<StandIn>> CHANGEABLE =
+      new ClassValue<>() {
+        @Override
+        protected Optional<StandIn> computeValue(Class<?> type) {
+          var graph = new TypeGraph(type, UnsignedField.Way.WIDENED, true);
+          return graph.root.isReplaced() ? Optional.of(made(type, graph)) : Optional.empty();
+        }
+      };
+
   private static final ClassValue<StandIn> FITTING =
       new ClassValue<>() {
         @Override
@@ -98,6 +107,13 @@ public final class StandIn {
    */
   public static @Nullable StandIn unsigned(Class<?> type) {
     return of(type) == null ? null : UNSIGNED.get(type).orElse(null);
+  }
+
+  /**
+   * One for text, with which even a record's collections can be changed. Null if none is needed.
+   */
+  public static @Nullable StandIn changeable(Class<?> type) {
+    return CHANGEABLE.get(type).orElse(null);
   }
 
   /** As {@link #unsigned}, but it refuses each number that is too large for Java's signed type. */

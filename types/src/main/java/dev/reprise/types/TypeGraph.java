@@ -37,6 +37,7 @@ public final class TypeGraph {
   private final Map<TypeUse, NamedType> found = new LinkedHashMap<>();
   private final List<NamedType> all = new ArrayList<>();
   private final UnsignedField.Way unsigned;
+  private final boolean recordsChange;
   private boolean widensKotlins;
   boolean hasOwnConverter;
   private final List<String> kotlinsPlaces = new ArrayList<>();
@@ -49,6 +50,12 @@ public final class TypeGraph {
 
   /** See {@link StandIn#unsigned}. */
   TypeGraph(Class<?> type, UnsignedField.Way unsigned) {
+    this(type, unsigned, false);
+  }
+
+  /** See {@link StandIn#changeable}. */
+  TypeGraph(Class<?> type, UnsignedField.Way unsigned, boolean recordsChange) {
+    this.recordsChange = recordsChange;
     this.unsigned = unsigned;
     root =
         wrappedIfBare(
@@ -142,7 +149,8 @@ public final class TypeGraph {
     found.put(use, named);
     all.add(named);
     named.replaced =
-        !use.arguments().isEmpty() || !(raw.isRecord() || raw.isEnum() || raw.isInterface());
+        !use.arguments().isEmpty()
+            || !((raw.isRecord() && !recordsChange) || raw.isEnum() || raw.isInterface());
     if (named.structure != null) {
       boolean remade = named.structure.remakesFields();
       for (Structure.Part part : named.structure.parts()) {
@@ -204,7 +212,7 @@ public final class TypeGraph {
       return null;
     }
     if (raw.isRecord()) {
-      return new RecordStructure(use);
+      return new RecordStructure(use, recordsChange);
     }
     return ProtobufClasses.isMessage(raw)
         ? new ProtobufStructure(raw, unsigned)

@@ -13,4 +13,11 @@ import java.lang.annotation.Target;
 @Target(ElementType.TYPE)
 public @interface WrittenWithSchema {
   String value();
+
+  /**
+   * Whether the fields are some of a table's columns. No record in the input is then taken for a
+   * wrapper, and a time is also read from a plain count of days or milliseconds, or from a
+   * timestamp of the other kind.
+   */
+  boolean ofTable() default false;
 }

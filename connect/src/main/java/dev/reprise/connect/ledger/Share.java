@@ -16,11 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Share {
   private final Plan.Task task;
+  private final int readers;
   private final Map<String, Integer> planned = new LinkedHashMap<>();
   private final Set<Integer> plannedHashes;
 
   public Share(Plan.Task task) {
+    this(task, task.operator().parallelism());
+  }
+
+  /** Only so many of the source's first tasks have any partitions. */
+  public Share(Plan.Task task, int readers) {
     this.task = task;
+    this.readers = readers;
     task.operator().partitions().forEach(it -> planned.put(it.name(), planned.size()));
     plannedHashes =
         planned.keySet().stream().filter(this::has).map(String::hashCode).collect(toSet());
@@ -41,12 +48,12 @@ public final class Share {
   }
 
   private boolean hasKey(int key) {
-    return Math.floorMod(key, task.operator().parallelism()) == task.index();
+    return Math.floorMod(key, readers) == task.index();
   }
 
   /** Tasks whose ids are equal have the same names. */
   String id() {
     var names = UUID.nameUUIDFromBytes(String.join("//", planned.keySet()).getBytes(UTF_8));
-    return task.index() + "/" + task.operator().parallelism() + " " + names;
+    return task.index() + "/" + readers + " " + names;
   }
 }

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param format {@code format=NAME}: a plug-in's format, whatever the files are called
  * @param columns {@code columns=A,B}: those to read of such files, or null for all
+ * @param text {@code text=A,B.C}: their fields that are text, even if stored as bytes or JSON
  * @param ordered {@code ordered=true}: the records follow time if files are taken by name
+ * @param serial {@code serial=true}: one task reads all files in order of name, even if followed
  * @param headers {@code partitions=headers}: other files' records are messages, with a header for
  *     each {@code NAME=VALUE} folder in the file's path
  */
@@ -19,7 +21,9 @@ public record FileChoices(
     FileFormats formats,
     @Nullable String format,
     @Nullable Set<String> columns,
+    Set<String> text,
     boolean ordered,
+    boolean serial,
     boolean headers) {
   /** No text is in a file with this extension, so it needs no {@code format=}. */
   private static final String PARQUET = "parquet";
@@ -31,6 +35,8 @@ public record FileChoices(
           },
           null,
           null,
+          Set.of(),
+          false,
           false,
           false);
 

@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
@@ -14,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
   private final List<@Nullable Object> whole = new ArrayList<>();
   private PlannedEnd planned;
   private long rows;
+  private TextFields texts = TextFields.of(List.of(), Set.of());
   private FileFormat.@Nullable Reader reader;
   private RowSchema schema = new RowSchema(List.of(), List.of());
 
@@ -54,7 +58,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
           open.close();
           break;
         }
-        into.row(schema, withPath(row));
+        into.row(schema, withPath((List<?>) requireNonNull(texts.apply(row))));
         rows++;
       }
     } catch (NoSuchFileException _) {
@@ -67,7 +71,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
     return Status.ENDED;
   }
 
-  private List<@Nullable Object> withPath(List<@Nullable Object> row) {
+  private List<? extends @Nullable Object> withPath(List<? extends @Nullable Object> row) {
     if (ofPath.isEmpty()) {
       return row;
     }
@@ -91,7 +95,8 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
       planned = new PlannedEnd(planned.length(), now.note());
     }
     FileFormat.Reader opened = source.rowFormat().reader(this, source.choices::wants, rows);
-    List<Field> columns = new ArrayList<>(opened.schema().columns());
+    texts = TextFields.of(opened.schema().columns(), source.choices.text());
+    List<Field> columns = new ArrayList<>(texts.type().parts());
     PartitionPath.valuesIn(name)
         .forEach((column, value) -> {
           if (opened.schema().indexOf(column) < 0 && source.choices.wants(column)) {

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -76,6 +77,11 @@ public final class SourceIntake {
   private final boolean bounded;
   private final long idleNanos;
   private final Consumer<LogEntry.Lines> causes;
+  private final boolean serial;
+
+  /** Of a serial folder, the files that may have more to read, by name. */
+  private final NavigableMap<String, Lane> behind = new TreeMap<>();
+
   private final Share names;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
   private final Map<String, Integer> own = new HashMap<>();
@@ -116,7 +122,8 @@ public final class SourceIntake {
     this.idleNanos = idle == null || bounded ? NEVER : idle.toNanos();
     this.causes = causes;
     List<Plan.Partition> plan = self.operator().partitions();
-    names = new Share(self);
+    serial = source instanceof FolderSource files && files.choices.serial();
+    names = serial ? new Share(self, 1) : new Share(self);
     nextNumber = everyones = plan.size();
     Map<String, Position> saved = new TreeMap<>();
     // Once an unbounded source has run, a planned partition that has no position is gone.
@@ -200,6 +207,11 @@ public final class SourceIntake {
     var lane =
         new Lane(number, name, source.open(forSource(found), from), new QuietTime(idleNanos));
     lanes.put(number, lane);
+    if (serial) {
+      // The last lines of an older file may have been written just before this one began.
+      (behind.size() == lanes.size() - 1 ? List.of(lane) : lanes.values())
+          .forEach(it -> behind.put(it.name, it));
+    }
     return lane;
   }
 
@@ -337,6 +349,9 @@ public final class SourceIntake {
     if (lane == null) {
       return partition;
     }
+    if (behind.lowerKey(lane.name) != null) {
+      return behind.firstEntry().getValue().number;
+    }
     // Nothing is gained by taking unordered partitions in turns, and each that is begun takes
     // memory.
     if (!lane.ordered && begunUnordered != null) {
@@ -382,6 +397,10 @@ public final class SourceIntake {
     }
     if (!caughtUp) {
       inGrace.remove(lane);
+    }
+    if (serial) {
+      behind.compute(
+          lane.name, (_, _) -> (bounded ? !caughtUp : status == Status.MORE) ? lane : null);
     }
     lane.quiet.observe(status, now);
     Then then = Then.MORE;
@@ -490,6 +509,7 @@ public final class SourceIntake {
     }
     if (then == Then.GONE) {
       lanes.remove(lane.number);
+      behind.remove(lane.name);
       own.remove(lane.name);
     }
   }

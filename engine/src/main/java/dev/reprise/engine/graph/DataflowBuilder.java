@@ -8,11 +8,13 @@ import dev.reprise.api.Gauge;
 import dev.reprise.api.Input;
 import dev.reprise.api.Lookup;
 import dev.reprise.api.Pipeline;
+import dev.reprise.api.internal.StoredAsJson;
 import dev.reprise.effects.DeclaredLookup;
 import dev.reprise.effects.Redirected;
 import dev.reprise.effects.UserMetrics;
 import dev.reprise.engine.graph.Logic.EventTime;
 import dev.reprise.formats.Formats;
+import dev.reprise.formats.JsonState;
 import dev.reprise.formats.SetAside;
 import dev.reprise.formats.SingleValues;
 import dev.reprise.store.manifest.Plan;
@@ -32,7 +34,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Pipeline} that a definition is given. */
-final class DataflowBuilder implements Pipeline {
+final class DataflowBuilder implements Pipeline, StoredAsJson {
   private static final int MOST_METRICS = 100;
 
   /** Names go into object names, output ids and command lines. */
@@ -116,6 +118,11 @@ final class DataflowBuilder implements Pipeline {
       checksOfCodecs.add(() -> TypeChecks.checkCodec(format, type));
     }
     return new SingleValues<>(type, format);
+  }
+
+  @Override
+  public <T> Format.Custom<T> stateCodec(Class<T> type) {
+    return JsonState.of(type);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.capture.log.LogHeader;
@@ -57,6 +58,10 @@ public final class SourceTask implements Task {
   private final @Nullable DeadLetters deadLetters;
   private final ByteReader in = new ByteReader();
   private final boolean timed;
+
+  /** A script gives its tombstones the time 0, and those keep no partition awake. */
+  private final boolean zeroIsNoTime;
+
   private final boolean explainsLines;
   private final long watermarkDelay;
   private final @Nullable FutureTimes futureTimes;
@@ -95,6 +100,7 @@ public final class SourceTask implements Task {
     this.explainsLines = start.follows(Rule.DECODING) && operator.encoding() == null;
     var eventTime = source.eventTime();
     this.timed = eventTime != null;
+    this.zeroIsNoTime = Scripted.class.isAssignableFrom(dataflow.definedBy());
     this.watermarkDelay =
         eventTime == null
             ? 0
@@ -258,7 +264,7 @@ public final class SourceTask implements Task {
           checkLate(name, allowed + watermarkDelay, passed);
         }
         reached = Math.max(reached, allowed);
-        sawATime = true;
+        sawATime |= !zeroIsNoTime || allowed + watermarkDelay != 0;
       }
       if (outbox.trace().on()) {
         outbox.trace().endLine();

@@ -10,10 +10,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,10 +82,11 @@ class SqlIT {
           CREATE TABLE taps (k_card STRING, fare DECIMAL(5, 2), tapped TIMESTAMP(3),
             sent TIMESTAMP_LTZ(3) METADATA FROM 'timestamp', headers MAP<STRING, BYTES> METADATA,
             topic STRING METADATA VIRTUAL, `offset` BIGINT METADATA VIRTUAL)
-            WITH (BROKER, 'connector' = 'kafka', 'topic' = 'taps-in', 'scan.startup.mode' = 'earliest-offset',
+            WITH (BROKER, 'connector' = 'kafka', 'topic' = 'taps-in',
+              'properties.group.id' = 'taps', 'properties.auto.offset.reset' = 'earliest',
               'key.format' = 'raw', 'key.fields' = 'k_card', 'key.fields-prefix' = 'k_', 'value.format' = 'json',
               'value.fields-include' = 'EXCEPT_KEY');
-          CREATE TABLE packed WITH ('topic' = 'taps-avro', 'key.format' = 'avro', 'value.format' = 'avro-confluent',
+          CREATE TABLE packed WITH ('topic' = 'taps-avro', 'scan.startup.mode' = 'earliest-offset', 'key.format' = 'avro', 'value.format' = 'avro-confluent',
             'value.avro-confluent.url' = 'http://127.0.0.1:%d') LIKE taps;
           CREATE TABLE copied WITH ('topic' = 'taps-out', 'key.format' = 'json', 'value.format' = 'csv') LIKE taps;
           INSERT INTO packed SELECT k_card, fare, tapped, sent, headers FROM taps;
@@ -107,6 +110,32 @@ class SqlIT {
     } finally {
       registry.stop(0);
     }
+  }
+
+  @Test
+  void tombstonesKeepNoPartitionAwake() throws Exception {
+    rig.topics("purge", 2);
+    submit(
+        "purge",
+        """
+        SET 'table.exec.source.idle-timeout' = '2 s';
+        CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+          WITH (BROKER, 'connector' = 'upsert-kafka', 'topic' = 'purge-in', 'key.format' = 'csv', 'value.format' = 'csv');
+        CREATE TABLE o (n BIGINT) WITH (BROKER, 'connector' = 'kafka', 'topic' = 'purge-out', 'format' = 'csv');
+        INSERT INTO o SELECT COUNT(*) FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY) GROUP BY window_start, window_end;
+        """);
+    var day = new AtomicInteger(10_000);
+    Rig.eventually(() -> {
+      int id = day.incrementAndGet();
+      var _ = rig.producer.send(new ProducerRecord<>("purge-in", 1, "0", null));
+      var _ =
+          rig.producer.send(
+              new ProducerRecord<>(
+                  "purge-in", 0, "" + id, id + "," + LocalDate.ofEpochDay(id) + " 12:00:00"));
+      rig.producer.flush();
+      return !rig.kafka.records("purge-out").isEmpty();
+    });
+    assertThat(rig.kafka.records("purge-out").getFirst().value()).asString(UTF_8).isEqualTo("1");
   }
 
   private static void submit(String name, String script) throws Exception {

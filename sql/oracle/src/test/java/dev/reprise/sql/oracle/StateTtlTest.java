@@ -85,6 +85,41 @@ class StateTtlTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, MAX(n) AS n FROM t WHERE n = 0 GROUP BY k",
+        "SELECT k, n FROM t WHERE n = 0 QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY p DESC)"
+            + " = 1"
+      })
+  void aResultThatStaysTheSameStaysInAJoin(String side) {
+    String query = "SELECT a.n, b.n FROM t a JOIN (" + side + ") b ON a.k = b.k WHERE a.n > 0";
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + query))) {
+      for (int i = 0; i < 12; i++) {
+        test.sendLines("t", "1,0\n").advanceClock(Duration.ofSeconds(5));
+      }
+      assertThat(test.sendLines("t", "1,7\n").lines("result")).containsExactly("+I[7, 0]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INNER", "FULL"})
+  void aShorterTimeHoldsForTheRowsThatFollow(String kind) {
+    String script =
+        TABLES
+            + "SELECT a.n, b.n FROM (SELECT k, n FROM t WHERE n > 0) a %s JOIN (SELECT k, n FROM t WHERE n = 0) b ON a.k = b.k"
+                .formatted(kind);
+    try (var test = TestPipeline.of(SqlScript.of(script.replace("16 s", "1 h")))) {
+      test.sendLines("t", "1,1\n").run().upgrade(SqlScript.of(script));
+      for (int n = 2; n <= 5; n++) {
+        test.sendLines("t", "1," + n + "\n").advanceClock(Duration.ofSeconds(10));
+      }
+      assertThat(test.sendLines("t", "1,0\n").lines("result"))
+          .filteredOn(it -> !it.contains("null"))
+          .containsExactlyInAnyOrder("+I[1, 0]", "+I[5, 0]");
+    }
+  }
+
   private static List<Sent> sinceTheLastGap(List<Sent> rows) {
     int first = rows.size() - 1;
     while (first > 0 && rows.get(first).second - rows.get(first - 1).second < TTL_SECONDS) {

@@ -42,7 +42,7 @@ final class UserAggregateCode {
         source.member(
             "totals", "private UserTotals<%s> #; // For %s.".formatted(accumulator, instance));
     translation.statement(
-        "%s = new UserTotals<>(pipeline.codec(%s.class, Format.json()), %s::createAccumulator)"
+        "%s = new UserTotals<>(((StoredAsJson) pipeline).stateCodec(%s.class), %s::createAccumulator)"
             .formatted(totals, accumulator, instance));
   }
 

@@ -24,6 +24,11 @@ final class AvroTableFormat implements TableFormat {
   private final JavaSource source;
   private final String code;
 
+  /** Whether each value comes with its writer's schema. */
+  private boolean described;
+
+  private boolean reading;
+
   /** Whether TIMESTAMP is Avro's timestamp, as Flink has it by default, and not its local one. */
   private final boolean legacyTimestamps;
 
@@ -32,11 +37,12 @@ final class AvroTableFormat implements TableFormat {
     legacyTimestamps =
         options.oneOf(prefix + "timestamp_mapping.legacy", "true", "false").equals("true");
     options.oneOf(prefix + "encoding", "binary");
-    options.ignore(prefix + "codec");
+
     if (!prefix.contains("confluent")) {
       code = "Format.avro()";
       return;
     }
+    described = true;
     String url =
         Objects.requireNonNullElseGet(
             options.get(prefix + "schema-registry.url"), () -> options.required(prefix + "url"));
@@ -51,6 +57,23 @@ final class AvroTableFormat implements TableFormat {
             .formatted(
                 JavaSource.quote(user == null ? url : url.replace("://", "://" + user + "@")),
                 JavaSource.quote(subject));
+  }
+
+  @Override
+  public TableFormat inFiles() {
+    described = true;
+    return this;
+  }
+
+  @Override
+  public TableFormat forReading() {
+    reading = true;
+    return this;
+  }
+
+  @Override
+  public boolean skipsFields() {
+    return reading && described;
   }
 
   @Override
@@ -79,6 +102,7 @@ final class AvroTableFormat implements TableFormat {
   @Override
   public String annotations(List<Field> columns) {
     return "@WrittenWithSchema("
+        + (skipsFields() ? "ofTable = true, value = " : "")
         + JavaSource.quote(
             record("org.apache.flink.avro.generated.record", columns).replace('\'', '"'))
         + ") ";

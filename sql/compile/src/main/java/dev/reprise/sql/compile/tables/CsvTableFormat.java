@@ -36,8 +36,8 @@ final class CsvTableFormat implements TableFormat {
     options.oneOf(prefix + "quote-character", "\"");
     options.oneOf(prefix + "disable-quote-character", "false");
     options.oneOf(prefix + "allow-comments", "false");
-    options.ignore(
-        prefix + "write-bigdecimal-in-scientific-notation", prefix + "array-element-delimiter");
+    options.oneOf(prefix + "write-bigdecimal-in-scientific-notation", "false");
+    options.ignore(prefix + "array-element-delimiter");
   }
 
   @Override

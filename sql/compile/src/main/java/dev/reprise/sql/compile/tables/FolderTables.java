@@ -1,9 +1,13 @@
 package dev.reprise.sql.compile.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,12 +42,12 @@ final class FolderTables implements TableConnector {
   public TableFormat inputFormat(TableOptions options, Translation translation) {
     return isParquet(options)
         ? new ParquetReading(new RowTableFormat(translation.source()), translation)
-        : TableConnector.super.inputFormat(options, translation);
+        : TableConnector.super.inputFormat(options, translation).inFiles();
   }
 
   @Override
   public String input(Table table, TableOptions options, ScriptSettings settings) {
-    options.ignore("sink.", "auto-compaction", "compaction.", "source.report-statistics");
+    options.ignore("sink.", "avro.codec");
     Map<String, String> query = new TreeMap<>(Map.of("idle", TableUrls.idle(options, settings)));
     if (options.duration("source.monitor-interval").isZero()) {
       query.clear();
@@ -53,38 +57,45 @@ final class FolderTables implements TableConnector {
     } else {
       query.put("follow", "true");
     }
+    if (table.changes() == Table.Changes.RETRACTIONS && !table.primaryKey().isEmpty()) {
+      query.put("serial", "true"); // A key's changes must stay in order.
+    }
     if (options.flag("source.ordered")) {
       query.put("ordered", "true");
     }
+    String texts = "";
     if (isParquet(options)) {
-      options.ignore("parquet.");
+      options.oneOf("parquet.utc-timezone", "true");
+      options.ignore(
+          "parquet.compression", "parquet.write.int64.timestamp", "parquet.timestamp.time.unit");
       query.put("format", "parquet");
+      texts =
+          table.stored().stream()
+              .flatMap(it -> ParquetReading.texts(it.name().text(), it.type()))
+              .map(it -> URLEncoder.encode(it, UTF_8).replace("+", "%20"))
+              .collect(joining(","));
     } else if (!table.partitionColumns().isEmpty()) {
       query.put("partitions", "headers");
     }
-    return TableUrls.withQuery(folder(options), query);
+    return TableUrls.withQuery(folder(options), query) + (texts.isEmpty() ? "" : "&text=" + texts);
   }
 
   /** Only Parquet's and partitioned files roll. Others appear as each epoch commits. */
   @Override
   public String output(Table table, TableOptions options, boolean updates) {
-    options.ignore("source.", "scan.", "sink.rolling-policy.", "auto-compaction", "compaction.");
+    options.ignore("source.", "scan.");
+    options.oneOf("avro.codec", "null");
     if (!isParquet(options) && table.partitionColumns().isEmpty()) {
       return folder(options);
     }
-    // Without a policy, which is refused, committing a partition does nothing in Flink either.
-    options.ignore(
-        "sink.shuffle-by-partition.",
-        "sink.partition-commit.trigger",
-        "sink.partition-commit.delay",
-        "sink.partition-commit.watermark-time-zone",
-        "partition.time-extractor.");
     Map<String, String> query = TableUrls.rolling(table, options);
     query.put("file-size", megabytes(options, "sink.rolling-policy.file-size") + "m");
     if (isParquet(options)) {
       query.put("format", "parquet");
       TableUrls.pass(options, "parquet.compression", query, "compression");
-      options.ignore("parquet.");
+      options.oneOf("parquet.utc-timezone", "true");
+      options.oneOf("parquet.write.int64.timestamp", "true");
+      options.oneOf("parquet.timestamp.time.unit", "micros");
     }
     return TableUrls.withQuery(folder(options), query);
   }

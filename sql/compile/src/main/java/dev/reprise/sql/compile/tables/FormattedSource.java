@@ -110,7 +110,15 @@ final class FormattedSource implements RecordSource {
                     envelope.get("v", "before"),
                     envelope.get("v", "after"))
             : "";
-    if (!whole) {
+    // A raw message with no value is a row with NULL.
+    boolean keepsEmpty =
+        topic != null
+            && rows.format instanceof RawTableFormat
+            && table.changes() == Table.Changes.INSERTS;
+    String present = keepsEmpty ? "v == null ? " + value.create(List.of("null")) + " : v" : "v";
+    if (!whole && keepsEmpty) {
+      return "%s, Format.messages(%s, (m, v) -> %s)".formatted(value.token(), arguments, present);
+    } else if (!whole) {
       return corrupt.isEmpty()
           ? arguments
           : "%s, Format.messages(%s, (m, v) -> v == null%s ? null : v)"
@@ -132,12 +140,15 @@ final class FormattedSource implements RecordSource {
                         "pipeline.codec(%s, %s)"
                             .formatted(
                                 keys.row.token(), keys.format.reader(keys.row, keys.declared))));
-    return "%s.class, Format.messages(%s, (m, v) -> %snew %1$s(%s, v, m.timestamp(), %s, %s))"
+    return "%s.class, Format.messages(%s, (m, v) -> %snew %1$s(%s, %s, m.timestamp(), %s, %s))"
         .formatted(
             message,
             arguments,
-            table.changes() == Table.Changes.UPSERTS ? "" : "v == null" + corrupt + " ? null : ",
+            keepsEmpty || table.changes() == Table.Changes.UPSERTS
+                ? ""
+                : "v == null" + corrupt + " ? null : ",
             key,
+            present,
             metadata.contains("headers") || !inPath.isEmpty() ? "KafkaMessages.headers(m)" : "null",
             metadata.stream().anyMatch(this::isOfPlace) ? "m.header(KafkaMessages.PLACE)" : "null");
   }

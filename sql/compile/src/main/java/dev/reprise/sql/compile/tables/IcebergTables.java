@@ -25,6 +25,9 @@ final class IcebergTables implements TableConnector {
     options.oneOf("streaming", "false");
     Map<String, String> query = new TreeMap<>();
     for (String option : List.of("snapshot-id", "tag", "branch")) {
+      if (query.containsKey("snapshot") && options.get(option) != null) {
+        throw options.refusal(option, "can't go with another of snapshot-id, tag and branch");
+      }
       TableUrls.pass(options, option, query, "snapshot");
     }
     return url(table, options, query);

@@ -52,12 +52,8 @@ final class JdbcTables implements TableConnector {
 
   /** Rows are written as epochs commit, exactly once, whatever Flink's options for buffers say. */
   private static String url(TableOptions options, String... passedOn) {
-    options.ignore(
-        "sink.buffer-flush.",
-        "sink.max-retries",
-        "connection.max-retry-timeout",
-        "scan.",
-        "connections");
+    options.ignore("scan.", "connections");
+
     options.oneOf("driver", "org.postgresql.Driver");
     Matcher url = URL.matcher(options.required("url"));
     if (!url.matches()) {

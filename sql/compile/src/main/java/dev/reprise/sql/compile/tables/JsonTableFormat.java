@@ -43,7 +43,8 @@ final class JsonTableFormat implements TableFormat {
     options.oneOf(prefix + "fail-on-missing-field", "false");
     options.oneOf(prefix + "encode.ignore-null-fields", "false");
     options.oneOf(prefix + "map-null-key.mode", "FAIL");
-    options.ignore(prefix + "encode.decimal-as-plain-number", prefix + "decode.json-parser.");
+    options.oneOf(prefix + "encode.decimal-as-plain-number", "true");
+    options.ignore(prefix + "decode.json-parser.enabled");
   }
 
   boolean ignoresErrors() {

@@ -16,7 +16,7 @@ final class KafkaTables implements TableConnector {
 
   @Override
   public String input(Table table, TableOptions options, ScriptSettings settings) {
-    options.ignore("sink.", "scan.topic-partition-discovery.");
+    options.ignore("sink.");
     Map<String, String> query = options.under("properties.");
     query
         .keySet()
@@ -48,7 +48,7 @@ final class KafkaTables implements TableConnector {
       default -> {}
     }
     if (!query.containsKey("group")) {
-      query.remove("auto.offset.reset");
+      query.remove("auto.offset.reset", "latest"); // The startup mode says where to begin.
     }
     if (options.oneOf("scan.bounded.mode", "unbounded", "latest-offset").equals("latest-offset")) {
       query.put("follow", "false");
@@ -62,11 +62,7 @@ final class KafkaTables implements TableConnector {
    */
   @Override
   public String output(Table table, TableOptions options, boolean updates) {
-    options.ignore(
-        "scan.",
-        "sink.transactional-id-prefix",
-        "sink.transaction-naming-strategy",
-        "sink.buffer-flush.");
+    options.ignore("scan.");
     options.oneOf("sink.partitioner", "default", "round-robin");
     Map<String, String> query = options.under("properties.");
     query

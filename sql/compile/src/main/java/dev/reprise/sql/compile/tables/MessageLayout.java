@@ -52,6 +52,14 @@ record MessageLayout(List<Field> key, List<Field> value, String keyPrefix) {
         key, value.stream().filter(it -> !columns.contains(it.name())).toList(), keyPrefix);
   }
 
+  /** The same, with the primary key if no other is named, so that a key keeps to one partition. */
+  MessageLayout keyedByDefault(Table table) {
+    List<Field> all = PlanStep.Scan.whole(table).fields();
+    return key.isEmpty()
+        ? new MessageLayout(table.primaryKey().stream().map(all::get).toList(), value, keyPrefix)
+        : this;
+  }
+
   /** A column of the key, under the name that it has there. */
   Field inKey(Field column) {
     return new Field(
@@ -67,7 +75,9 @@ record MessageLayout(List<Field> key, List<Field> value, String keyPrefix) {
     options.oneOf("key.format", "json", "csv", "avro", "raw");
     return new WireRecord(
         translation.source(),
-        TableFormats.of("key.format", options, translation),
+        options.get("key.format") == null
+            ? new JsonTableFormat(options, "key.json.", translation)
+            : TableFormats.of("key.format", options, translation),
         key.stream().map(this::inKey).toList(),
         NeededFields.ALL);
   }

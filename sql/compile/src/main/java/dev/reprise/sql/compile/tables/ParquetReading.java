@@ -1,9 +1,14 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -42,6 +47,34 @@ record ParquetReading(RowTableFormat rows, Translation translation) implements T
   @Override
   public String writer(RowClass wire) {
     return rows.writer(wire);
+  }
+
+  @Override
+  public String reader(RowClass wire, RelDataType declared) {
+    return "Format.mended(%s, PathValues.mender(List.of(%s), List.of(%s)).ofRecords(false))"
+        .formatted(
+            writer(wire), named(wire, SqlTypeUtil::isBoolean), named(wire, SqlTypeUtil::isNumeric));
+  }
+
+  private static String named(RowClass wire, Predicate<RelDataType> test) {
+    return JavaSource.list(
+        wire.fields().stream()
+            .filter(it -> test.test(it.type()))
+            .map(it -> JavaSource.quote(it.name()))
+            .toList());
+  }
+
+  /** The fields of text within a column, as a folder's option {@code text} names them. */
+  static Stream<String> texts(String path, RelDataType type) {
+    List<RelDataType> parts = SqlTypes.parts(type);
+    return switch (type.getSqlTypeName()) {
+      case CHAR, VARCHAR -> Stream.of(path);
+      case ROW -> Field.of(type).stream().flatMap(it -> texts(path + "." + it.name(), it.type()));
+      case ARRAY -> texts(path, parts.getLast());
+      case MAP ->
+          Stream.concat(texts(path + ".key", parts.getFirst()), texts(path, parts.getLast()));
+      default -> Stream.empty();
+    };
   }
 
   @Override

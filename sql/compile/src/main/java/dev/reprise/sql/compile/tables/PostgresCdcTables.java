@@ -14,16 +14,6 @@ final class PostgresCdcTables implements TableConnector {
 
   @Override
   public String input(Table table, TableOptions options, ScriptSettings settings) {
-    // These choose how Flink reads the changes, and not which.
-    options.ignore(
-        "decoding.plugin.name",
-        "scan.incremental.",
-        "scan.snapshot.",
-        "scan.lsn-commit.",
-        "chunk-",
-        "connect.",
-        "connection.",
-        "heartbeat.");
     options.oneOf("changelog-mode", "all");
     Map<String, String> query = JdbcTables.login(options);
     query.compute("slot", (_, _) -> options.get("slot.name"));

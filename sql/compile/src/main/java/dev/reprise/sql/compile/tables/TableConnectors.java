@@ -37,7 +37,7 @@ final class TableConnectors {
   }
 
   static TableConnector of(Table table, TableOptions options) {
-    options.ignore("scan.parallelism", "sink.parallelism");
+    TuningOptions.of(nameOf(options)).forEach(options::ignore);
     TableConnector connector = Objects.requireNonNull(ALL.get(nameOf(options)));
     if (!table.definition().partitionedBy().isEmpty() && !connector.takesPartitions()) {
       throw SqlRefused.unsupported(

@@ -31,6 +31,11 @@ interface TableFormat {
     return this;
   }
 
+  /** The same format, as files have it. */
+  default TableFormat inFiles() {
+    return this;
+  }
+
   /** Whether a wire record may leave out the fields that no query reads. */
   default boolean skipsFields() {
     return false;

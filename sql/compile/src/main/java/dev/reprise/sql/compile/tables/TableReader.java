@@ -94,7 +94,16 @@ public final class TableReader {
   }
 
   private boolean isTombstone(RecordSource.Change change) {
-    return change.retracts() && table.changes() == Table.Changes.UPSERTS;
+    return change.retracts() && deletesByKey();
+  }
+
+  /** Whether a deletion may have nothing but its key. */
+  private boolean deletesByKey() {
+    return table.changes() == Table.Changes.UPSERTS
+        || (table.changes() == Table.Changes.RETRACTIONS
+            && !table.primaryKey().isEmpty()
+            && !table.hasExactChanges()
+            && translation.settings().repeatsChanges() == null);
   }
 
   static String notNull(JavaValue value, String complaint) {
@@ -108,7 +117,7 @@ public final class TableReader {
     if (table.changes() == Table.Changes.RETRACTIONS && table.primaryKey().isEmpty()) {
       refuseMetadataOfChanges(scan);
     }
-    boolean tombstones = table.changes() == Table.Changes.UPSERTS;
+    boolean tombstones = table.changes() == Table.Changes.UPSERTS || (upserts && deletesByKey());
     List<Field> declared = scan.fields();
     List<Field> fields =
         IntStream.range(0, declared.size())

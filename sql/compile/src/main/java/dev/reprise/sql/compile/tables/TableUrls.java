@@ -15,7 +15,7 @@ final class TableUrls {
 
   /** As in Flink, no partition falls idle unless the script says so. */
   static String idle(TableOptions options, ScriptSettings settings) {
-    options.ignore("scan.watermark.emit.", "scan.watermark.alignment.");
+
     Duration own = options.duration("scan.watermark.idle-timeout");
     Duration timeout = own.isZero() ? settings.idleTimeout() : own;
     return timeout.isZero() ? "never" : timeout.toMillis() + "ms";

@@ -87,11 +87,18 @@ public final class TableWriter {
         String complaint =
             "%s.%s is NOT NULL, but was given NULL; SET 'table.exec.sink.not-null-enforcer' = 'DROP' leaves such rows out"
                 .formatted(table.name(), column.name().text());
+        // A deletion by key need have no other column.
+        boolean optional =
+            rows.updates()
+                && takesUpserts()
+                && !table.primaryKey().contains(table.stored().indexOf(column));
         tests.add(
-            (translation.settings().dropsNulls()
-                    ? value.code()
-                    : TableReader.notNull(value, complaint))
-                + " != null");
+            "(%s%s != null)"
+                .formatted(
+                    optional ? "r.weight() < 0 || " : "",
+                    translation.settings().dropsNulls()
+                        ? value.code()
+                        : TableReader.notNull(value, complaint)));
       }
     }
     return tests.isEmpty()
@@ -151,6 +158,9 @@ public final class TableWriter {
   private void formatted(RowFlow rows, boolean kafka) {
     MessageLayout layout =
         MessageLayout.of(table, options, kafka).without(table.partitionColumns());
+    if (kafka && table.changes() == Table.Changes.RETRACTIONS) {
+      layout = layout.keyedByDefault(table);
+    }
     var wire =
         new WireRecord(
             translation.source(),
@@ -165,6 +175,12 @@ public final class TableWriter {
       value = envelope.write(value, rows.row().weight("r"));
     }
     List<String> addressing = addressing(rows, layout, kafka);
+    if (kafka && wire.format instanceof RawTableFormat) {
+      JavaValue only = values(rows, layout.value()).getFirst();
+      if (only.isNullable()) {
+        addressing.add("if (" + only + " == null) e.tombstone();");
+      }
+    }
     translation.statement(
         addressing.isEmpty()
             ? "%s.map(%s, r -> %s).writeTo(%s, %s)"
@@ -188,9 +204,12 @@ public final class TableWriter {
       String codec =
           translation.local(
               "pipeline.codec(%s, %s)".formatted(keys.row.token(), keys.format.writer(keys.row)));
+      List<JavaValue> key = values(rows, layout.key());
+      boolean optional = keys.format instanceof RawTableFormat && key.getFirst().isNullable();
       statements.add(
-          "KafkaMessages.setKey(e, %s, %s);"
-              .formatted(keys.write(values(rows, layout.key())), codec));
+          "%sKafkaMessages.setKey(e, %s, %s);"
+              .formatted(
+                  optional ? "if (" + key.getFirst() + " != null) " : "", keys.write(key), codec));
     }
     for (int i = 0; i < table.written().size(); i++) {
       Statement.Stored column = table.written().get(i);

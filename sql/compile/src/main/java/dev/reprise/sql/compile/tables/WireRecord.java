@@ -28,8 +28,8 @@ final class WireRecord {
     this.format = format;
     format.check(columns);
     declared = rowOf(columns);
-    List<Field> fields = wireFields(columns, format.skipsFields() ? needed : NeededFields.ALL);
-    row = RowClass.declare(source, fields, false, format.annotations(columns));
+    List<Field> kept = only(columns, format.skipsFields() ? needed : NeededFields.ALL);
+    row = RowClass.declare(source, wireFields(kept), false, format.annotations(kept));
   }
 
   /** The type whose record is this one, unless the format gives it annotations. */
@@ -43,27 +43,47 @@ final class WireRecord {
             fields.stream().map(Field::type).toList(), fields.stream().map(Field::name).toList()));
   }
 
-  private List<Field> wireFields(List<Field> fields, NeededFields needed) {
+  /** The declared fields that are needed, at any depth. */
+  private static List<Field> only(List<Field> fields, NeededFields needed) {
     return fields.stream()
         .filter(it -> needed.has(it.name()))
-        .map(it -> new Field(it.name(), wireType(it.type(), needed.within(it.name()))))
+        .map(it -> new Field(it.name(), only(it.type(), needed.within(it.name()))))
         .toList();
   }
 
-  private RelDataType wireType(RelDataType type, NeededFields needed) {
+  private static RelDataType only(RelDataType type, NeededFields needed) {
+    List<RelDataType> parts = SqlTypes.parts(type);
+    if (needed.equals(NeededFields.ALL)) {
+      return type;
+    }
+    return SqlTypes.nullable(
+        switch (type.getSqlTypeName()) {
+          case ROW -> rowOf(only(Field.of(type), needed));
+          case ARRAY -> SqlTypes.FACTORY.createArrayType(only(parts.getFirst(), needed), -1);
+          case MAP ->
+              SqlTypes.FACTORY.createMapType(parts.getFirst(), only(parts.getLast(), needed));
+          default -> type;
+        },
+        type.isNullable());
+  }
+
+  private List<Field> wireFields(List<Field> fields) {
+    return fields.stream().map(it -> new Field(it.name(), wireType(it.type()))).toList();
+  }
+
+  private RelDataType wireType(RelDataType type) {
     List<RelDataType> parts = SqlTypes.parts(type);
     return SqlTypes.nullable(
         switch (type.getSqlTypeName()) {
-          case ROW -> rowOf(wireFields(Field.of(type), needed));
-          case ARRAY -> SqlTypes.FACTORY.createArrayType(wireType(parts.getFirst(), needed), -1);
+          case ROW -> rowOf(wireFields(Field.of(type)));
+          case ARRAY -> SqlTypes.FACTORY.createArrayType(wireType(parts.getFirst()), -1);
           case MAP -> {
             if (!SqlTypeUtil.isCharacter(parts.getFirst())) {
               throw new SqlRefused(
                   Place.UNKNOWN,
                   "a format can't hold " + SqlTypes.text(type) + ", whose keys are not text");
             }
-            yield SqlTypes.FACTORY.createMapType(
-                parts.getFirst(), wireType(parts.getLast(), needed));
+            yield SqlTypes.FACTORY.createMapType(parts.getFirst(), wireType(parts.getLast()));
           }
           default -> format.wireType(type);
         });

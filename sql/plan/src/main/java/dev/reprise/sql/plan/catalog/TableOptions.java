@@ -102,9 +102,10 @@ public final class TableOptions {
     return found;
   }
 
-  /** Lets the options pass whose keys start with one of these, since they change no answer. */
-  public void ignore(String... prefixes) {
-    Stream.of(prefixes).forEach(this::under);
+  /** Lets these options pass. One that ends with a dot stands for all that start so. */
+  public void ignore(String... keys) {
+    asked.addAll(List.of(keys));
+    Stream.of(keys).filter(it -> it.endsWith(".")).forEach(this::under);
   }
 
   /** Refuses the first option that nothing has asked for. */

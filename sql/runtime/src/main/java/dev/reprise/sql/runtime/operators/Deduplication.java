@@ -117,7 +117,7 @@ public final class Deduplication {
           if (kept == null) {
             Weights.emit(out, result.of(copies.of(state.set(record), state), RowKind.INSERT));
           } else if (replaces.test(copies.of(record, state), copies.of(kept, state))
-              && !Weights.cancel(kept, state.set(record))) {
+              && (!Weights.cancel(kept, state.set(record)) || ttl.resends())) {
             Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
             Weights.emit(out, result.of(copies.of(record, state), RowKind.UPDATE_AFTER));
           }

@@ -51,7 +51,8 @@ public final class GroupAggregate {
             return;
           }
           O replacement = result.of(row, state.set(after), RowKind.UPDATE_AFTER);
-          if (!Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
+          if ((ttl.resends() && Weights.updates(resultType))
+              || !Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
             Weights.emit(out, result.of(row, before, RowKind.UPDATE_BEFORE));
             Weights.emit(out, replacement);
           }

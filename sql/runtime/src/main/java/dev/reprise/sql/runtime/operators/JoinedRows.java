@@ -5,6 +5,9 @@ import dev.reprise.api.ListState;
 import dev.reprise.api.MapState;
 import dev.reprise.api.StateField;
 import dev.reprise.sql.runtime.values.LongValues;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -27,7 +30,10 @@ sealed interface JoinedRows<R> {
             StateField.map(name + "_long_counts", String.class, Counts.class),
             ttl)
         : new Listed<>(
-            StateField.list(name, type), StateField.list(name + "_deadlines", Long.class), ttl);
+            StateField.list(name, type),
+            StateField.list(name + "_deadlines", Long.class),
+            StateField.list(name + "_order", Order.class),
+            ttl);
   }
 
   StateField<?>[] fields();
@@ -42,9 +48,15 @@ sealed interface JoinedRows<R> {
   /** As {@link StateTtl.Sweep#remove}. */
   long expire(KeyState<?> state, long now);
 
-  /** Rows in the order that they came. */
+  /** How a list's deadlines stand. They are sorted unless an upgrade has shortened the time. */
+  record Order(long latest, boolean sorted) {}
+
+  /** Rows in the order that they came, or that they expire. */
   record Listed<R>(
-      StateField<ListState<R>> field, StateField<ListState<Long>> deadlines, StateTtl ttl)
+      StateField<ListState<R>> field,
+      StateField<ListState<Long>> deadlines,
+      StateField<ListState<Order>> order,
+      StateTtl ttl)
       implements JoinedRows<R> {
     private static final Counts ONE = new Counts(1, 0, 0);
 
@@ -52,12 +64,17 @@ sealed interface JoinedRows<R> {
     public StateField<?>[] fields() {
       return ttl.millis() == 0
           ? new StateField<?>[] {field}
-          : new StateField<?>[] {field, deadlines};
+          : new StateField<?>[] {field, deadlines, order};
     }
 
     @Override
     public long expire(KeyState<?> state, long now) {
       ListState<Long> due = state.get(deadlines);
+      Order known = state.get(order).first();
+      if (known != null && !known.sorted()) {
+        sort(state);
+        note(state, new Order(known.latest(), true));
+      }
       for (Long first = due.first(); first != null; first = due.first()) {
         if (first > now) {
           return first;
@@ -65,7 +82,38 @@ sealed interface JoinedRows<R> {
         due.removeFirst();
         state.get(field).removeFirst();
       }
+      state.get(order).clear();
       return Long.MAX_VALUE;
+    }
+
+    private void sort(KeyState<?> state) {
+      List<Map.Entry<Long, R>> all = new ArrayList<>();
+      Iterator<Long> due = state.get(deadlines).iterator();
+      state.get(field).forEach(row -> all.add(Map.entry(due.next(), row)));
+      all.sort(Map.Entry.comparingByKey());
+      state.get(deadlines).clear();
+      state.get(field).clear();
+      for (Map.Entry<Long, R> each : all) {
+        state.get(deadlines).add(each.getKey());
+        state.get(field).add(each.getValue());
+      }
+    }
+
+    private void note(KeyState<?> state, Order known) {
+      state.get(order).clear();
+      state.get(order).add(known);
+    }
+
+    private void addDeadline(KeyState<?> state, long deadline) {
+      Order before = state.get(order).first();
+      state.get(deadlines).add(deadline);
+      Order after = before == null ? new Order(0, true) : before;
+      for (long each : before == null ? state.get(deadlines) : List.of(deadline)) {
+        after = new Order(Math.max(after.latest(), each), after.sorted() && each >= after.latest());
+      }
+      if (!after.equals(before)) {
+        note(state, after);
+      }
     }
 
     @Override
@@ -77,7 +125,7 @@ sealed interface JoinedRows<R> {
     public void add(KeyState<?> state, R row, int weight, long partners) {
       state.get(field).add(row);
       if (ttl.millis() > 0) {
-        state.get(deadlines).add(ttl.deadline());
+        addDeadline(state, ttl.deadline());
       }
     }
 

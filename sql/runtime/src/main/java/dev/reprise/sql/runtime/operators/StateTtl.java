@@ -42,6 +42,11 @@ public record StateTtl(long millis) {
     return Math.ceilDiv(System.currentTimeMillis() + millis, step) * step;
   }
 
+  /** Whether a result that has not changed is sent again, to renew later operators' copies. */
+  boolean resends() {
+    return millis > 0;
+  }
+
   /** A {@code process} in which all of a key's state expires together, once its value has aged. */
   <K, T, S, O> Flow<O> process(
       KeyedFlow<K, T> rows,
@@ -127,8 +132,11 @@ public record StateTtl(long millis) {
             resultType,
             (row, state, out) -> {
               onRecord.handle(row, state, out);
-              if (state.get(TIMER).size() == 0) {
-                state.get(TIMER).set(true, deadline());
+              // An upgrade may have shortened the time since the timer was set.
+              Long due = state.get(TIMER).timeOf(true);
+              long deadline = deadline();
+              if (due == null || deadline < due) {
+                state.get(TIMER).set(true, deadline);
               }
             },
             (_, state, _) -> {

@@ -1,0 +1,103 @@
+package dev.reprise.connect.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.RowSchema.Field;
+import dev.reprise.api.connect.RowSchema.TypeName;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.json.JsonOutput;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes text of the named fields within a value, if a file stores them as bytes or as JSON.
+ *
+ * @param type the value's type afterwards
+ * @param change null if the value stays as it is
+ */
+record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
+  /** No reader of text takes this, so it fails only a record whose field is used. */
+  private static final String NO_TEXT = "{\"bytes\":\"not UTF-8\"}";
+
+  /** A path has dots between the names of rows' fields, and nothing for a list or a map. */
+  static TextFields of(List<Field> columns, Set<String> paths) {
+    return of(new RowSchema.Type(TypeName.ROW, 0, 0, columns), "", paths);
+  }
+
+  @Nullable Object apply(@Nullable Object value) {
+    return value == null || change == null ? value : change.apply(value);
+  }
+
+  private static TextFields of(RowSchema.Type type, String path, Set<String> paths) {
+    if (type.name() == TypeName.BYTES && paths.contains(path)) {
+      return new TextFields(RowSchema.Type.of(TypeName.JSON), it -> json((byte[]) it));
+    } else if (type.name() == TypeName.JSON && paths.contains(path)) {
+      return new TextFields(RowSchema.Type.of(TypeName.STRING), null);
+    }
+    List<TextFields> parts = new ArrayList<>();
+    List<Field> fields = new ArrayList<>();
+    for (Field field : type.parts()) {
+      String inner =
+          type.name() != TypeName.ROW
+              ? path
+              : path.isEmpty() ? field.name() : path + "." + field.name();
+      parts.add(
+          type.name() == TypeName.MAP && parts.isEmpty()
+              ? ofKeys(field.type(), paths.contains(path + ".key"))
+              : of(field.type(), inner, paths));
+      fields.add(new Field(field.name(), parts.getLast().type, field.nullable()));
+    }
+    return new TextFields(
+        fields.isEmpty() ? type : new RowSchema.Type(type.name(), 0, 0, fields),
+        parts.stream().allMatch(it -> it.change == null) ? null : value -> changed(value, parts));
+  }
+
+  private static TextFields ofKeys(RowSchema.Type type, boolean text) {
+    return type.name() != TypeName.BYTES || !text
+        ? new TextFields(type, null)
+        : new TextFields(
+            RowSchema.Type.of(TypeName.STRING),
+            it -> {
+              try {
+                return decoded((byte[]) it);
+              } catch (CharacterCodingException e) {
+                throw new IllegalArgumentException("a map's key is not UTF-8", e);
+              }
+            });
+  }
+
+  private static Object changed(Object value, List<TextFields> parts) {
+    if (value instanceof List<?> items) {
+      return IntStream.range(0, items.size())
+          .mapToObj(i -> parts.get(i % parts.size()).apply(items.get(i)))
+          .toList();
+    }
+    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+    ((Map<?, ?>) value)
+        .forEach((key, it) -> map.put(parts.getFirst().apply(key), parts.getLast().apply(it)));
+    return map;
+  }
+
+  private static String json(byte[] bytes) {
+    try {
+      var out = new ByteWriter();
+      JsonOutput.writeString(decoded(bytes), out);
+      return new String(out.toArray(), UTF_8);
+    } catch (CharacterCodingException _) {
+      return NO_TEXT;
+    }
+  }
+
+  private static String decoded(byte[] bytes) throws CharacterCodingException {
+    return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+  }
+}

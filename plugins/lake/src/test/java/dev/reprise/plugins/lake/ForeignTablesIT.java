@@ -1,0 +1,61 @@
+package dev.reprise.plugins.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tables over Parquet that other tools wrote. */
+class ForeignTablesIT {
+  @TempDir Path dir;
+
+  @Test
+  void valuesGetTheirColumnsTypes() throws Exception {
+    DuckDb.run(
+        """
+        COPY (SELECT encode('Köln') "a, b", '{"n":3}'::JSON j, [{'s': 'x'::BLOB}] l, MAP {'k'::BLOB: 1} m,
+          'ab'::BLOB raw, '\\xFF'::BLOB unused, true paid, '08' mon) TO '%s/t' (FORMAT parquet, PARTITION_BY (paid, mon))
+        """
+            .formatted(dir));
+
+    assertThat(
+            select(
+                "`a, b`, j, l, m, TO_BASE64(`raw`), paid, mon",
+                "`a, b` STRING, j STRING, l ARRAY<ROW<s STRING>>, m MAP<STRING, INT>, `raw` BYTES,"
+                    + " unused STRING, paid BOOLEAN, mon INT"))
+        .containsExactly("[Köln, {\"n\":3}, [(x)], {k=1}, YWI=, TRUE, 8]");
+  }
+
+  @Test
+  void hadoopsLz4IsRead() throws Exception {
+    var schema = MessageTypeParser.parseMessageType("message m { required int32 n; }");
+    Path file = Files.createDirectory(dir.resolve("t")).resolve("part-0");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file))
+            .withType(schema)
+            .withCompressionCodec(CompressionCodecName.LZ4)
+            .build()) {
+      writer.write(new SimpleGroup(schema).append("n", 7));
+    }
+
+    assertThat(select("n", "n INT")).containsExactly("[7]");
+  }
+
+  private List<String> select(String values, String columns) throws Exception {
+    return new Command(dir)
+        .ok(
+            "sql",
+            "--final",
+            "-e",
+            "CREATE TABLE t (%s) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'parquet'); SELECT %s FROM t"
+                .formatted(columns, values));
+  }
+}

@@ -1,0 +1,107 @@
+package dev.reprise.sql.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.junit.TestPipeline;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A user's accumulator follows the rules for state. */
+@Tag("slow")
+public class AccumulatorsTest {
+  public record Seen(Set<String> all, Map<Integer, List<String>> byLength) {}
+
+  public static class InRecord {
+    public Seen createAccumulator() {
+      return new Seen(new HashSet<>(), new HashMap<>());
+    }
+
+    public void accumulate(Seen seen, String word) {
+      seen.all.add(word);
+      seen.byLength.computeIfAbsent(word.length(), _ -> new ArrayList<>()).add(word);
+    }
+
+    public String getValue(Seen seen) {
+      return seen.all + " " + seen.byLength;
+    }
+  }
+
+  public static final class LinkedInRecord extends InRecord {
+    @Override
+    public Seen createAccumulator() {
+      return new Seen(new LinkedHashSet<>(), new HashMap<>());
+    }
+  }
+
+  public static final class Linked {
+    final Set<String> all = new LinkedHashSet<>();
+
+    public Linked createAccumulator() {
+      return new Linked();
+    }
+
+    public void accumulate(Linked seen, String word) {
+      seen.all.add(word);
+    }
+
+    public String getValue(Linked seen) {
+      return seen.all.toString();
+    }
+  }
+
+  public static final class Reversed {
+    final PriorityQueue<String> all = new PriorityQueue<>(Comparator.reverseOrder());
+
+    public Reversed createAccumulator() {
+      return new Reversed();
+    }
+
+    public void accumulate(Reversed seen, String word) {
+      seen.all.add(word);
+    }
+
+    public String getValue(Reversed seen) {
+      return seen.all.peek();
+    }
+  }
+
+  @Test
+  void aRecordsCollectionsCanBeChanged() {
+    assertThat(run("InRecord")).last().isEqualTo("+I[[a, b] {1=[b, a, b]}]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Linked, LinkedHashSet",
+    "LinkedInRecord, LinkedHashSet",
+    "Reversed, has a comparator"
+  })
+  void anOrderIsNeverLostInSilence(String function, String complaint) {
+    assertThatThrownBy(() -> run(function)).hasStackTraceContaining(complaint);
+  }
+
+  private static List<String> run(String function) {
+    String script =
+        """
+        CREATE FUNCTION f AS '%s$%s';
+        CREATE TABLE t (s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+        SELECT f(s) FROM t
+        """
+            .formatted(AccumulatorsTest.class.getName(), function);
+    try (var test = TestPipeline.of(SqlScript.of(script)).parallelism(1)) {
+      return test.sendLines("t", "b\na\nb").lines("result");
+    }
+  }
+}
