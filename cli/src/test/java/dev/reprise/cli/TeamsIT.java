@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.cli.tally.Tally;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -64,6 +66,15 @@ class TeamsIT {
             "/in?follow=true",
             "in: seen=3\n",
             "in: last=");
+
+    declare("parallelism: 1\nparameters: {factr: 3}\nstate: stopped");
+    assertThat(ci.run("apply", "team").exitedWith(2).out()).contains("refused", "factr");
+    assertThat(
+            new Manifest(new DirectoryStore(dir.resolve("cluster/store")), "ours-sums")
+                .read()
+                .switches())
+        .as("stops and resumptions")
+        .isZero();
 
     admin.ok("rotate-secret");
     declare("parallelism: 1\nparameters: {factor: 2}");

@@ -3,6 +3,7 @@ package dev.reprise.client;
 import dev.reprise.protocol.Term;
 import dev.reprise.store.Anchors;
 import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
 import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -42,13 +43,18 @@ public final class Backup {
   /** Copies a store to an empty one, and tells {@code progress} of each pipeline. */
   public static void take(Store original, Store target, Consumer<StoreCopy.Copied> progress)
       throws IOException {
+    Stores.checkServers(original);
     Store store = Anchors.tieIfUsed(original);
     if (FolderCheck.within(target, store, "")) {
       throw new IllegalArgumentException(
           "%s is inside %s; give a place outside it".formatted(target.url(), store.url()));
     }
     try (ClusterClient client = ClusterClient.connectIfRunning(store)) {
-      var copy = StoreCopy.begin(store, target);
+      var copy =
+          StoreCopy.begin(
+              store,
+              target,
+              Term.current(store).filter(Term::comesFromAnEarlierRelease).isPresent());
       for (String name : Manifest.pipelines(store)) {
         History history = new Manifest(store, name).read();
         if (history.state() != History.State.ABSENT) {
@@ -65,7 +71,7 @@ public final class Backup {
           }
         }
       }
-      copy.seal(Term.levelOf(store));
+      copy.seal(Term.levelOf(store), Term.urlOf(store));
     }
   }
 

@@ -133,10 +133,7 @@ public final class ClusterClient implements AutoCloseable {
     }
     FolderCheck.checkPlaces(job, store);
     History earlier = new Manifest(store, job.name()).read();
-    if (earlier.state() != History.State.ABSENT
-        && earlier.obstacleToForgetting(System.currentTimeMillis()) == null) {
-      forget(earlier);
-    }
+
     // A stalled leader of an earlier pipeline of this name may yet delete the jars that it knew.
     String suffix = earlier.change() == 0 ? "" : "-" + UUID.randomUUID();
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
@@ -145,6 +142,12 @@ public final class ClusterClient implements AutoCloseable {
       new ZoneSurvey(storeJar(job, suffix), job.parameters()).check(this, plan, Map.of());
     }
     List<String> captured = captured(job, plan);
+    if (earlier.state() != History.State.ABSENT
+        && earlier.obstacleToForgetting(System.currentTimeMillis()) == null) {
+      // Its last state goes only once nothing is left that could refuse the job.
+      FolderCheck.claimAnew(job, store);
+      forget(earlier);
+    }
     // A name that is taken is the leader's to refuse.
     if (!isTaken(job.name())) {
       FolderCheck.claim(job, store, _ -> true);
@@ -193,8 +196,37 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */
   public PipelineStatus upgrade(String name, Upgrade change) throws IOException {
+    return upgrade(name, change, () -> {});
+  }
+
+  /**
+   * Stops a running pipeline for an upgrade, so that the new version does not run. If that is
+   * refused, it runs on.
+   */
+  public PipelineStatus stopAndUpgrade(String name, Upgrade change) throws IOException {
+    var stopped = new AtomicBoolean();
+    try {
+      return upgrade(
+          name,
+          change,
+          () -> {
+            stop(name);
+            stopped.set(true);
+          });
+    } catch (IllegalArgumentException refusal) {
+      // The leader judges it again, by what has committed since the checks.
+      if (stopped.get() && !history(name).ended()) {
+        resume(name);
+      }
+      throw refusal;
+    }
+  }
+
+  private PipelineStatus upgrade(String name, Upgrade change, Parallel.Step onceChecked)
+      throws IOException {
     PipelineStatus status =
-        untilCurrent(() -> new Upgrader(this, store, history(name), name, change).run());
+        untilCurrent(() ->
+            new Upgrader(this, store, history(name), name, change).onceChecked(onceChecked).run());
     return change.redirected().isEmpty() ? status : restorer().afterRedirect(status, change);
   }
 
@@ -459,8 +491,17 @@ public final class ClusterClient implements AutoCloseable {
     forget(history(name));
   }
 
-  private void forget(History history) throws IOException {
+  /** Throws what {@link #forget} would throw even after a purge. */
+  public void checkMayForget(String name) throws IOException {
+    checkMayForget(history(name));
+  }
+
+  private void checkMayForget(History history) throws IOException {
     OutputPlaces.of(store, history).refuseIfSharedWithARunningRelative(this, store);
+  }
+
+  private void forget(History history) throws IOException {
+    checkMayForget(history);
     var request =
         new Request.Forget(history.version().submission().name(), history.version().request());
     if (router.ask(request) instanceof Reply.Refused(String why)) {

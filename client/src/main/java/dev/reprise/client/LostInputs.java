@@ -68,20 +68,8 @@ final class LostInputs {
     return objections;
   }
 
-  /**
-   * The inputs for which nothing says all that was read.
-   *
-   * @param last footprints among which is the last of the lost history
-   */
-  List<String> unaccountedFor(List<Footprint> last) {
-    List<ReadNote> notes = open(last);
-    return own.entrySet().stream()
-        .filter(it ->
-            notes.size() < last.size()
-                || notes.stream().noneMatch(note -> note.inputs().containsKey(it.getKey()))
-                || !ReadByAnother.namesAll(filesOf(it.getKey(), notes), it.getValue()))
-        .map(Map.Entry::getKey)
-        .toList();
+  Set<String> followed() {
+    return own.keySet();
   }
 
   private static List<FileRead> filesOf(String input, List<ReadNote> notes) {

@@ -1,15 +1,11 @@
 package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
-import dev.reprise.connect.FolderUrl;
-import dev.reprise.connect.OutputUrl;
-import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
-import dev.reprise.store.Stores;
 import dev.reprise.store.backup.NeededObjects;
 import dev.reprise.store.manifest.AwaitedRestore;
 import dev.reprise.store.manifest.Epoch;
@@ -48,10 +44,9 @@ final class RestoreCheck {
   private final History history;
   private final String name;
 
-  /** The places that the pipeline has yet to publish to, and then the folders that it has left. */
+  /** The places that the pipeline has yet to publish to. */
   private final List<PlaceSurvey> ahead;
 
-  private final List<PlaceSurvey> folders;
   private final List<Footprint> lost;
 
   RestoreCheck(ClusterClient client, Store store, History history) throws IOException {
@@ -68,7 +63,6 @@ final class RestoreCheck {
     }
     List<PlaceSurvey> surveys = PlaceSurvey.of(client, store, history, places);
     ahead = surveys.subList(0, count);
-    folders = surveys.stream().filter(it -> Connectors.isFolder(it.place().url())).toList();
     lost =
         Stream.concat(
                 surveys.stream().flatMap(it -> it.foreign().stream()),
@@ -109,7 +103,7 @@ final class RestoreCheck {
   void refuseFollowedInputs(Map<String, String> inputs) throws IOException {
     refuse(
         new LostInputs(store, history, inputs)
-            .unaccountedFor(List.of()).stream().map(RestoreCheck::needsVouching).toList());
+            .followed().stream().map(RestoreCheck::needsVouching).toList());
   }
 
   private static String needsVouching(String input) {
@@ -117,25 +111,12 @@ final class RestoreCheck {
         .formatted(input);
   }
 
-  /** For a command that goes on without {@code --inputs-whole}. */
-  static void warnOfInputs(Map<String, String> inputs) {
-    for (String input : FolderUrl.followed(inputs)) {
-      LOG.warn(
-          "Input '{}' must hold every file that came since the backup. A deleted one that no note"
-              + " names is skipped",
-          input);
-    }
-  }
-
   /**
    * The request that lets the pipeline go on. It throws all that stands in the way at once.
    *
    * @param redirected the outputs to which this command has given a place
-   * @param notesSuffice whether a folder's notes may stand for the operator's word on the inputs,
-   *     for a command that has no way to give it
    */
-  Request.Restore request(RestoreChoice choice, Collection<String> redirected, boolean notesSuffice)
-      throws IOException {
+  Request.Restore request(RestoreChoice choice, Collection<String> redirected) throws IOException {
     List<String> objections = new ArrayList<>(missingObjects().stream().toList());
     if (choice.moved()) {
       lost.stream()
@@ -157,7 +138,7 @@ final class RestoreCheck {
     if (publishes && !choice.republish()) {
       used.stream().map(this::objection).distinct().forEach(objections::add);
     }
-    objections.addAll(aboutInputs(choice, notesSuffice));
+    objections.addAll(aboutInputs(choice));
     refuse(objections);
     List<Stamp> met =
         used.stream().flatMap(it -> it.foreign().stream()).map(Footprint::stamp).toList();
@@ -172,9 +153,16 @@ final class RestoreCheck {
             all.stream()
                 .filter(it -> !it.hasOutput() || (choice.republish() && met.contains(it)))
                 .toList(),
-            choice.republish()
-                ? used.stream().map(it -> it.place().output()).distinct().toList()
-                : List.of(),
+            ahead.stream()
+                // The original may still be running, and a connector's name for its writer may span
+                // places.
+                .filter(it ->
+                    isNew(it, redirected)
+                        ? !Connectors.isFolder(it.place().url())
+                        : choice.republish() && used.contains(it))
+                .map(it -> it.place().output())
+                .distinct()
+                .toList(),
             choice.republish()
                 ? List.of()
                 : used.stream().map(it -> it.place().url()).distinct().toList());
@@ -192,28 +180,6 @@ final class RestoreCheck {
             .mapToLong(Stamp::attempt)
             .reduce(history.nextAttempt(), Math::max);
     return known + ThreadLocalRandom.current().nextLong(LONGEST_LEAP);
-  }
-
-  /**
-   * Tells the folders that have a lost history's footprints that the pipeline goes on elsewhere, so
-   * that a second restore does not take those for the last.
-   */
-  void leaveAllBut(Collection<String> kept) {
-    for (PlaceSurvey survey : folders) {
-      String url = survey.place().url();
-      if (!survey.foreign().isEmpty() && !kept.contains(url)) {
-        try (Store folder = Stores.open(OutputUrl.parse(url).url())) {
-          FolderFootprints.noteLeft(folder, survey.foreign());
-        } catch (IOException e) {
-          LOG.warn(
-              "Can't note in {} that {} has left it, so another restore of this backup may not ask"
-                  + " about files that are read from now on: {}",
-              url,
-              name,
-              e.toString());
-        }
-      }
-    }
   }
 
   /**
@@ -235,26 +201,13 @@ final class RestoreCheck {
 
   /**
    * A footprint is left after its commit, so it can show that a file is missing, but not that none
-   * is. That of the last published epoch is in the output folders that were in use, if none was
-   * left.
+   * is.
    */
-  private List<String> aboutInputs(RestoreChoice choice, boolean notesSuffice) throws IOException {
+  private List<String> aboutInputs(RestoreChoice choice) throws IOException {
     var inputs = new LostInputs(store, history, history.version().submission().inputs());
-    Collection<String> inUse = history.committed().submission().outputs().values();
-    List<PlaceSurvey> keepers =
-        folders.stream().filter(it -> inUse.contains(it.place().url())).toList();
-    List<Footprint> last =
-        keepers.stream().allMatch(PlaceSurvey::complete)
-            ? keepers.stream().flatMap(it -> it.foreign().stream()).filter(lost::contains).toList()
-            : List.of();
-    // Release 0.4.0 noted nothing of an epoch that had no file for the folder.
-    boolean current = last.stream().anyMatch(it -> it.stamp().token() != null);
     List<String> objections = new ArrayList<>();
-    for (String input :
-        choice.inputsWhole()
-            ? List.<String>of()
-            : inputs.unaccountedFor(notesSuffice && current ? last : List.of())) {
-      objections.add(needsVouching(input));
+    if (!choice.inputsWhole()) {
+      inputs.followed().forEach(input -> objections.add(needsVouching(input)));
     }
     objections.addAll(inputs.missing(lost));
     return objections;

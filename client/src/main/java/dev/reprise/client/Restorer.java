@@ -47,10 +47,7 @@ public final class Restorer {
     return IntStream.range(0, names.size()).filter(waits::get).mapToObj(names::get).toList();
   }
 
-  /**
-   * Restores a pipeline if it waits for that, or throws all that must still be decided. New URLs
-   * take effect either way, but nothing runs until this returns.
-   */
+  /** Restores a pipeline if it waits for that, or throws all that must still be decided. */
   public PipelineStatus restore(String name, RestoreChoice choice) throws IOException {
     History before = client.history(name);
     if (RestoreCheck.whyWaiting(client, store, before, _ -> true) == null) {
@@ -78,23 +75,21 @@ public final class Restorer {
               choice.republish(),
               List.copyOf(choice.outputs().keySet()),
               List.of());
-      ClusterClient.untilCurrent(
-          () -> new Upgrader(client, store, client.history(name), name, change).run());
+      ClusterClient.untilCurrent(() ->
+          new Upgrader(client, store, client.history(name), name, change)
+              .checking(outcome ->
+                  new RestoreCheck(client, store, outcome)
+                      .request(choice, choice.outputs().keySet()))
+              .run());
     }
-    return release(name, choice, choice.outputs().keySet(), false);
+    return release(name, choice, choice.outputs().keySet());
   }
 
-  private PipelineStatus release(
-      String name, RestoreChoice choice, Collection<String> redirected, boolean notesSuffice)
+  private PipelineStatus release(String name, RestoreChoice choice, Collection<String> redirected)
       throws IOException {
-    return ClusterClient.untilCurrent(() -> {
-      History history = client.history(name);
-      var check = new RestoreCheck(client, store, history);
-      PipelineStatus status = client.ask(check.request(choice, redirected, notesSuffice));
-      check.leaveAllBut(
-          history.ended() ? List.of() : history.version().submission().outputs().values());
-      return status;
-    });
+    return ClusterClient.untilCurrent(() ->
+        client.ask(
+            new RestoreCheck(client, store, client.history(name)).request(choice, redirected)));
   }
 
   /**
@@ -106,9 +101,7 @@ public final class Restorer {
       return status;
     }
     try {
-      PipelineStatus released = release(name, RestoreChoice.NONE, change.redirected(), true);
-      RestoreCheck.warnOfInputs(client.history(name).version().submission().inputs());
-      return released;
+      return release(name, RestoreChoice.NONE, change.redirected());
     } catch (IllegalArgumentException refusal) {
       LOG.warn(
           "The redirect is made, but `reprise restore {}` has more to ask. {}",

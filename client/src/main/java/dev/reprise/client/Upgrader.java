@@ -11,11 +11,14 @@ import dev.reprise.protocol.Request;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Checked;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Pedigree;
@@ -54,6 +57,8 @@ final class Upgrader {
 
   private @Nullable ForkClaim claim;
   private boolean inputsWhole;
+  private @Nullable Check ofOutcome;
+  private Parallel.Step onceChecked = () -> {};
 
   /** The outputs that the new code lacks, and that have a URL only for their waiting epochs. */
   private Set<String> removed = Set.of();
@@ -69,6 +74,22 @@ final class Upgrader {
     this.history = history;
     this.current = history.version();
     this.forks = !name.equals(current.submission().name());
+  }
+
+  interface Check {
+    void refuse(History outcome) throws IOException;
+  }
+
+  /** Adds a check of the history as the upgrade would leave it. */
+  Upgrader checking(Check check) {
+    ofOutcome = check;
+    return this;
+  }
+
+  /** Adds a step between the last check and the request. */
+  Upgrader onceChecked(Parallel.Step step) {
+    onceChecked = step;
+    return this;
   }
 
   /** Carries on from the state in a repair's folder, unless the pipeline already has. */
@@ -197,6 +218,15 @@ final class Upgrader {
         checkMeanings(start, jar, submission, plan);
       }
 
+      if (ofOutcome != null) {
+        ofOutcome.refuse(
+            history.after(
+                new Change(
+                    history.change() + 1,
+                    history.fence(),
+                    0,
+                    List.of(new Entry.Upgraded(id, submission, plan)))));
+      }
       FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
       origin =
           other == null
@@ -214,6 +244,7 @@ final class Upgrader {
     }
     try {
       if (!forks) {
+        onceChecked.run();
         var seen = Request.Seen.in(history, change.kept());
         return client.ask(new Request.Upgrade(id, seen, submission, plan, dropped(start), origin));
       }
@@ -259,11 +290,8 @@ final class Upgrader {
       // A fork from an earlier epoch is the way on from a copy that lacks its last state.
       if (forks && change.fromEpoch() == 0) {
         throw new IllegalArgumentException(waiting);
-      } else if (forks) {
-        if (!inputsWhole) {
-          check.refuseFollowedInputs(job.inputs());
-        }
-        check.leaveAllBut(job.outputs().values());
+      } else if (forks && !inputsWhole) {
+        check.refuseFollowedInputs(job.inputs());
       }
     }
     for (Pedigree.Restore restore : history.pedigree().restores()) {

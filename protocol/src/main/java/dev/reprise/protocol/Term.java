@@ -53,6 +53,12 @@ public record Term(
     return Math.max(level, supported.oldest());
   }
 
+  /** The URL at which a store last had a cluster. For a copy, that is its original's. */
+  public static String urlOf(Store store) throws IOException {
+    Optional<String> known = current(store).map(Term::storeUrl);
+    return known.isPresent() ? known.get() : StoreCopy.original(store).orElse(store.url());
+  }
+
   /** The newest term, if any node has ever started. Its controller may have died since. */
   public static Optional<Term> current(Store store) throws IOException {
     while (true) {

@@ -243,7 +243,7 @@ public final class ShardedStore implements Deferring {
   }
 
   /** An empty server fits any list, so only the others can show that the list has changed. */
-  private void checkAllLabels() throws IOException {
+  void checkAllLabels() throws IOException {
     if (!allAgree) {
       Parallel.forEach(Thread::startVirtualThread, holders(""), this::checkedLabel);
       allAgree = true;

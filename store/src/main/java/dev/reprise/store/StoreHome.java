@@ -14,6 +14,8 @@ import java.util.UUID;
 public final class StoreHome {
   public static final String OBJECT = "cluster/.home/id";
 
+  private static final String ABANDONED = "restored-";
+
   private StoreHome() {}
 
   /** Text that no copy of the store gives. The first caller makes the object. */
@@ -23,6 +25,11 @@ public final class StoreHome {
 
   /** Makes the store count as a copy of itself. No node may be running. */
   public static void abandon(Store store) throws IOException {
-    store.put(OBJECT, ByteBuffer.wrap(UUID.randomUUID().toString().getBytes(UTF_8)));
+    store.put(OBJECT, ByteBuffer.wrap((ABANDONED + UUID.randomUUID()).getBytes(UTF_8)));
+  }
+
+  /** Whether even a pipeline that has never had a home is a copy there. */
+  public static boolean isAbandoned(String home) {
+    return home.startsWith(ABANDONED);
   }
 }

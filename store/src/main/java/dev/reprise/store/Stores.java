@@ -61,7 +61,19 @@ public final class Stores {
   /** Checks that the store takes writes and honours create-if-absent, which fencing rests on. */
   public static void probe(Store store) throws IOException {
     probeCreate(store, "probes/" + UUID.randomUUID(), "commit an epoch");
-    if (!(store instanceof ShardedStore) && ShardedStore.isLabelled(store)) {
+    if (!(store instanceof ShardedStore)) {
+      checkServers(store);
+    }
+  }
+
+  /**
+   * Throws unless a store's URL names all of its servers, in their order. Otherwise only a write
+   * would notice.
+   */
+  public static void checkServers(Store store) throws IOException {
+    if (store instanceof ShardedStore sharded) {
+      sharded.checkAllLabels();
+    } else if (ShardedStore.isLabelled(store)) {
       throw new IOException(
           store.url() + " is one of several servers of a store; give the URL that names them all");
     }

@@ -65,6 +65,7 @@ public final class PurgeCommand extends PipelineCommand {
         throw new IllegalArgumentException(
             name + " has not ended; cancel it first, or give a range");
       }
+      client.checkMayForget(name);
       purge(client, Instant.EPOCH, Instant.ofEpochMilli(Long.MAX_VALUE));
       client.forget(name);
       Terminal.note(name + " has been deleted, and its name is free.");

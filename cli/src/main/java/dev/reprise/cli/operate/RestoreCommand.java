@@ -106,6 +106,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         return awaitNodes();
       }
+      Stores.checkServers(store);
       StoreCopy.checkSealed(store);
       try (var client =
           chooses ? ClusterClient.connect(store) : ClusterClient.connectIfRunning(store)) {

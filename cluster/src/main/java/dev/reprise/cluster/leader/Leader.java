@@ -420,7 +420,7 @@ public final class Leader {
     clients.propose(draft);
     Seating seating = null;
     if (draft.history().state() != History.State.ABSENT) {
-      guard.propose(draft);
+      guard.propose(base, draft);
       proposeEpochs(draft);
       if (!tasksRun()) {
         cursors.propose(draft);

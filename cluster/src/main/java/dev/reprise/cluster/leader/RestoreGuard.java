@@ -102,8 +102,10 @@ final class RestoreGuard {
   }
 
   /** Ties a pipeline that is new, or that an earlier release made, to the store that it is in. */
-  void propose(ChangeDraft draft) {
-    if (draft.history().pedigree().homes().isEmpty()) {
+  void propose(History base, ChangeDraft draft) {
+    Pedigree pedigree = draft.history().pedigree();
+    if (pedigree.homes().isEmpty()
+        && (base.state() == History.State.ABSENT || !pedigree.isCopyAt(home))) {
       draft.add(new Entry.Housed(List.of(home)));
     }
   }

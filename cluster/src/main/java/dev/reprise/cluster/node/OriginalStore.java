@@ -16,8 +16,8 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out that a store is a copy even if the controller that it names has gone. A term says where
- * its store was, and a cluster with the same secret may still be running there.
+ * Finds out that a store is a copy even if the controller that it names has gone. A term or a
+ * backup says where its store was, and a cluster with the same secret may still be running there.
  */
 final class OriginalStore {
   /** The original may be lost, which is why a backup is restored. */
@@ -29,7 +29,7 @@ final class OriginalStore {
   private OriginalStore() {}
 
   static void refuseIfRunning(Store store) throws IOException {
-    String url = Term.current(store).map(Term::storeUrl).orElse(store.url());
+    String url = Term.urlOf(store);
     if (url.equals(store.url())) {
       return;
     }

@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.Upgrade;
+import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.FileTrees;
+import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,34 +136,33 @@ class AwaitedRestoreTest {
   }
 
   @Test
-  void aFolderThatTheLostHistoryLeftDoesNotSpeakForTheInput() throws Exception {
-    try (var cluster = new TestCluster(dir, 1)) {
-      cluster.client.resume("p");
-      table.send();
-      table.awaitPublished(cluster.client, "p");
-      cluster.client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("unsigned", dir + "/later")));
-      table.awaitLeft();
-    }
-    Restores.putBack(backup, dir, false);
-    try (var cluster = new TestCluster(dir, 1)) {
-      var repeat = new RestoreChoice(Map.of(), Map.of(), true, false, false);
-      assertThat(refusal(cluster.client, "p", repeat)).contains("--inputs-whole");
-      assertThat(waitsAfterRedirect(cluster.client, "again")).isTrue();
-    }
-  }
-
-  @Test
-  void norDoesOneThatAnEarlierRestoreLeft() throws Exception {
+  void aRedirectDoesNotVouchForTheInputWhateverTheFolderHasNoted() throws Exception {
     readAndDelete("a.jsonl");
     Files.writeString(dir.resolve("in/a.jsonl"), "{\"n\":-2}\n");
     Restores.putBack(backup, dir, false);
     try (var cluster = new TestCluster(dir, 1)) {
-      assertThat(waitsAfterRedirect(cluster.client, "later")).isFalse();
-    }
-    Restores.putBack(backup, dir, false);
-    try (var cluster = new TestCluster(dir, 1)) {
       assertThat(waitsAfterRedirect(cluster.client, "again")).isTrue();
       assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).contains("--inputs-whole");
+      assertThat(refusal(cluster.client, "p", WHOLE)).isNull();
+    }
+  }
+
+  @Test
+  void aRestoreThatIsRefusedChangesNoUrl() throws Exception {
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      var manifest = new Manifest(cluster.store, "p");
+      var before = manifest.read().version();
+      var choice =
+          new RestoreChoice(
+              Map.of("unsigned", dir + "/again"),
+              Map.of("rows", dir + "/in?follow=true&lost=a.jsonl"),
+              false,
+              false,
+              false);
+      assertThat(refusal(cluster.client, "p", choice)).contains("--inputs-whole");
+      assertThat(manifest.read().version()).isEqualTo(before);
+      assertThat(dir.resolve("again")).doesNotExist();
     }
   }
 
@@ -257,6 +258,27 @@ class AwaitedRestoreTest {
       }
     }
     assertThat(attempts).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPipelineOfAnEarlierReleaseWaitsOnceItsStoreIsDeclaredRestored() throws Exception {
+    try (var store = new DirectoryStore(dir.resolve("store"))) {
+      var manifest = new Manifest(store, "p");
+      var history = manifest.read();
+      manifest.append(
+          history,
+          history.fence(),
+          System.currentTimeMillis(),
+          List.of(new Entry.Housed(List.of())));
+    }
+    Restores.declare(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      assertThat(cluster.client.resume("p").problem()).contains("reprise restore p");
+      assertThat(refusal(cluster.client, "p", RestoreChoice.NONE)).contains("--inputs-whole");
+      assertThat(refusal(cluster.client, "p", WHOLE)).isNull();
+      fork(cluster.client, "new");
+      assertThat(cluster.client.restorer().waiting(true)).isEmpty();
+    }
   }
 
   @Test

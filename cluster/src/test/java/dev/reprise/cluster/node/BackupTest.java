@@ -9,20 +9,27 @@ import dev.reprise.client.Backup;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.protocol.Term;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.FileTrees;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
 import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -109,7 +116,7 @@ class BackupTest {
     var backup = new DirectoryStore(dir.resolve("backup"));
     var restored = new DirectoryStore(dir.resolve("restored"));
     var _ = Secret.readOrCreate(original);
-    StoreCopy.begin(original, backup).seal(later);
+    StoreCopy.begin(original, backup, false).seal(later, original.url());
 
     Backup.take(backup, restored, _ -> {});
 
@@ -117,6 +124,44 @@ class BackupTest {
         .isThrownBy(
             () -> Node.start(Node.Options.local(restored.url(), dir.resolve("node"))).close())
         .withMessageContaining("the cluster is at feature level " + later);
+  }
+
+  @Test
+  void aUrlThatLacksSomeOfTheStoresServersIsRefused() throws Exception {
+    var servers = List.of(new MemoryStore(), new MemoryStore(), new MemoryStore());
+    var whole = new ShardedStore("three", 3, servers::get);
+    var _ = Secret.readOrCreate(whole);
+    for (Store part :
+        List.of(
+            whole.holder(Secret.OBJECT),
+            new ShardedStore("two", 2, _ -> whole.holder(Secret.OBJECT)))) {
+      assertThatIOException()
+          .isThrownBy(() -> Backup.take(part, new DirectoryStore(dir.resolve("backup")), _ -> {}))
+          .withMessageContaining("servers");
+    }
+  }
+
+  @Test
+  void aStoreOfAnEarlierReleaseIsCopiedAsItIsSoThatItsReleaseCanReadIt() throws Exception {
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString());
+      table.awaitPublished(cluster.client, "p");
+    }
+    var store = new DirectoryStore(dir.resolve("store"));
+    Term term = Term.current(store).orElseThrow();
+    store.put(
+        term.name(),
+        ByteBuffer.wrap(VersionedJson.seal(new Term(term.number(), term.controller(), 0, 0))));
+    var backup = new DirectoryStore(dir.resolve("backup"));
+
+    Backup.take(store, backup, _ -> {});
+
+    assertThat(Term.current(backup)).isEqualTo(Term.current(store));
+    var objects = store.list("pipelines/", "").stream().map(Store.Listed::name).toList();
+    assertThat(backup.list("pipelines/", "")).map(Store.Listed::name).isEqualTo(objects);
+    assertThat(objects).allSatisfy(it -> assertThat(backup.read(it)).isEqualTo(store.read(it)));
+    assertThat(Pedigree.NONE.isCopyAt(StoreHome.of(backup))).isTrue();
   }
 
   @Test

@@ -154,4 +154,16 @@ class CopiedStoreTest {
     }
     return copy;
   }
+
+  @Test
+  void aNodeOnARestoredBackupStopsWhileTheOriginalRuns() throws Exception {
+    try (var _ = new TestCluster(dir, 1);
+        Store copy = Stores.open(dir.resolve("copy").toString())) {
+      Restores.backUp(dir.resolve("store"), dir.resolve("backup"));
+      Restores.backUp(dir.resolve("backup"), dir.resolve("copy"));
+      assertThatIOException()
+          .isThrownBy(() -> start(copy).close())
+          .withMessageContaining("is a copy of");
+    }
+  }
 }

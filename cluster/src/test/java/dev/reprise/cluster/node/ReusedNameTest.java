@@ -37,6 +37,9 @@ class ReusedNameTest {
 
       cluster.client.purge("p", Instant.EPOCH, Instant.now().plusSeconds(60));
       History stale = manifest.read();
+      assertThatThrownBy(() -> cluster.client.submit(second))
+          .hasMessageContaining("already has output");
+      assertThat(manifest.read().state()).as("after a refusal").isEqualTo(stale.state());
       Files.move(dir.resolve("out-p"), dir.resolve("old-output"));
       cluster.client.submit(second);
       PipelineStatus status = cluster.client.await("p");

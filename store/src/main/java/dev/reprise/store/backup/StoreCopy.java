@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
@@ -44,6 +45,9 @@ public final class StoreCopy {
   /** The feature level of the cluster that was copied, for the first node on the copy. */
   private static final String LEVEL = "cluster/level";
 
+  /** The URL at which the cluster that was copied has its store. */
+  private static final String ORIGINAL = "copy/original";
+
   /** No store has this home, so the copy's pipelines wait wherever it is put. */
   private static final String NO_HOME = "backup";
 
@@ -62,12 +66,19 @@ public final class StoreCopy {
   private final Store target;
   private final Semaphore room = new Semaphore(OBJECTS_AT_ONCE);
 
-  private StoreCopy(Store source, Store target) {
+  private final boolean asItIs;
+
+  private StoreCopy(Store source, Store target, boolean asItIs) {
+    this.asItIs = asItIs;
     this.source = source;
     this.target = target;
   }
 
-  public static StoreCopy begin(Store source, Store target) throws IOException {
+  /**
+   * With {@code asItIs}, every object is copied and none is rewritten, so that the earlier release
+   * which wrote them can read the copy. No node may then be running.
+   */
+  public static StoreCopy begin(Store source, Store target, boolean asItIs) throws IOException {
     checkSealed(source);
     if (source.list(Store.PRIVATE, "").isEmpty() && Manifest.pipelines(source).isEmpty()) {
       throw new IllegalArgumentException(source.url() + " is not a store or a backup of one");
@@ -79,7 +90,7 @@ public final class StoreCopy {
               + " is not empty, and nothing is ever overwritten; move it aside, or give a new"
               + " place");
     }
-    return new StoreCopy(source, target);
+    return new StoreCopy(source, target, asItIs);
   }
 
   /** Throws if the store is a copy that was never finished. */
@@ -118,9 +129,11 @@ public final class StoreCopy {
     objects.forEach(object -> present.remove(object.name()));
     Parallel.forEach(
         Thread::startVirtualThread,
-        present.stream().filter(it -> isNote(it, history)).toList(),
+        present.stream().filter(it -> asItIs || isNote(it, history)).toList(),
         this::copyIfThere);
-    new Manifest(target, name).copy(manifest, asCopied(history, withState));
+    if (!asItIs) {
+      new Manifest(target, name).copy(manifest, asCopied(history, withState));
+    }
     return new Copied(
         name,
         history.lastEpoch(),
@@ -177,12 +190,23 @@ public final class StoreCopy {
     }
   }
 
+  /** Where the store was from which a copy descends. Any other store has no such URL. */
+  public static Optional<String> original(Store copy) throws IOException {
+    return copy.has(ORIGINAL)
+        ? Optional.of(new String(copy.read(ORIGINAL), UTF_8))
+        : Optional.empty();
+  }
+
   /** Call it once every pipeline has been copied, with the source's feature level by then. */
-  public void seal(int level) throws IOException {
+  public void seal(int level, String original) throws IOException {
+    target.put(ORIGINAL, ByteBuffer.wrap(original.getBytes(UTF_8)));
     target.put(LEVEL, ByteBuffer.wrap(VersionedJson.seal(level)));
-    for (String prefix : LASTING) {
+    for (String prefix : asItIs ? List.of("cluster/", Store.PRIVATE) : LASTING) {
       Parallel.forEach(
           Thread::startVirtualThread, source.list(prefix, ""), it -> copyIfThere(it.name()));
+    }
+    if (asItIs) {
+      StoreHome.abandon(target);
     }
     target.put(SEALED);
   }

@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import dev.reprise.store.StoreHome;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -7,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What tells a pipeline's history from the others that copies of its store may have.
  *
- * @param homes where it may run, as {@link dev.reprise.store.StoreHome} gives them. There is none
- *     until a release after 0.4.0 has led it
+ * @param homes where it may run, as {@link StoreHome} gives them. There is none until a release
+ *     after 0.4.0 has led it
  * @param token that of the newest attempt
  * @param restores oldest first. Each ends one timeline and begins another
  */
@@ -26,7 +27,7 @@ public record Pedigree(List<String> homes, @Nullable String token, List<Restore>
    * @param afterAttempt the new timeline numbers its attempts above this
    * @param lost the stamps of other histories that the restore found
    * @param accepted those of them in spite of which a place may be written to
-   * @param republished the outputs that start afresh in a place which another history may have used
+   * @param republished the outputs that start afresh under names of this timeline's own
    * @param unproven the URLs of such places of a pipeline that had ended, for its forks to decide
    *     on
    */
@@ -44,7 +45,7 @@ public record Pedigree(List<String> homes, @Nullable String token, List<Restore>
   }
 
   public boolean isCopyAt(String home) {
-    return !homes.isEmpty() && !homes.contains(home);
+    return homes.isEmpty() ? StoreHome.isAbandoned(home) : !homes.contains(home);
   }
 
   /** The timeline that last republished an output, whose name sets its notes apart; or null. */
