@@ -65,13 +65,27 @@ final class FolderCheck {
    * submitted at once, the first to claim the folder has it.
    */
   static void claim(Job job, Store store, Predicate<String> isNew) throws IOException {
+    claim(job, store, isNew, OutputFolder::claim);
+  }
+
+  /** The same while the store still has an earlier pipeline of the job's name. */
+  static void claimAnew(Job job, Store store) throws IOException {
+    claim(job, store, _ -> true, OutputFolder::claimAnew);
+  }
+
+  private interface Claim {
+    OutputFolder of(Store store, String pipeline, String output, Store folder) throws IOException;
+  }
+
+  private static void claim(Job job, Store store, Predicate<String> isNew, Claim claim)
+      throws IOException {
     for (var output : outputFolders(job).entrySet()) {
       OutputUrl to = output.getValue();
       if (!isNew.test(to.url())) {
         continue;
       }
       try (Store folder = Stores.open(to.folder())) {
-        claim(store, job.name(), output.getKey(), folder);
+        claim(store, job.name(), output.getKey(), folder, claim);
       } catch (OutputFolder.Taken e) {
         throw new IllegalArgumentException(e.getMessage(), e);
       } catch (IOException e) {
@@ -83,7 +97,7 @@ final class FolderCheck {
     }
   }
 
-  private static void claim(Store store, String pipeline, String output, Store folder)
+  private static void claim(Store store, String pipeline, String output, Store folder, Claim claim)
       throws IOException {
     for (Store.Listed file : folder.list(pipeline + "-e", "")) {
       if (Layout.isPublished(pipeline, file.name())) {
@@ -99,7 +113,7 @@ final class FolderCheck {
             "%s already has output of a pipeline called %s; choose another folder or another name, or delete its files and %s there if it is gone for good"
                 .formatted(folder.url(), pipeline, roll));
       }
-      if (OutputFolder.claim(store, pipeline, output, folder).used()) {
+      if (claim.of(store, pipeline, output, folder).used()) {
         throw new OutputFolder.Taken(folder, pipeline);
       }
     } catch (AccessDeniedException _) {

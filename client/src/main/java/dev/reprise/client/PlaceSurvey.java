@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writers the pipelines whose marks a connector has there
  * @param foreign the footprints that the store did not commit
- * @param complete whether they say all that their history had read when it ended
  * @param doubt why the place may have been used although it shows no sign of that, or null
  * @param failed whether it may have marks that could not be read
  */
@@ -43,7 +42,6 @@ record PlaceSurvey(
     Place place,
     List<String> writers,
     List<Footprint> foreign,
-    boolean complete,
     @Nullable String doubt,
     boolean failed) {
   /** A place may be left just because it hangs. */
@@ -111,11 +109,11 @@ record PlaceSurvey(
   }
 
   private static PlaceSurvey unread(Place place, String why) {
-    return new PlaceSurvey(place, List.of(), List.of(), false, why, true);
+    return new PlaceSurvey(place, List.of(), List.of(), why, true);
   }
 
   private static PlaceSurvey unmarked(Place place, String why) {
-    return new PlaceSurvey(place, List.of(), List.of(), false, why, false);
+    return new PlaceSurvey(place, List.of(), List.of(), why, false);
   }
 
   /**
@@ -139,12 +137,7 @@ record PlaceSurvey(
       try (Store folder = Stores.open(url.url())) {
         var found = FolderFootprints.read(store, submission.name(), family, folder);
         return new PlaceSurvey(
-            place,
-            List.of(),
-            Footprint.foreign(store, history, found.all()),
-            found.complete(),
-            null,
-            false);
+            place, List.of(), Footprint.foreign(store, history, found), null, false);
       }
     }
     if (url.atOnce()) {
@@ -158,7 +151,6 @@ record PlaceSurvey(
             place,
             marks.stream().map(it -> it.stamp().pipeline()).toList(),
             Footprint.foreign(store, history, marks),
-            false,
             null,
             false);
   }

@@ -220,25 +220,25 @@ final class Applier {
   private void change(Declaration wanted, History history, List<Remedy> remedies)
       throws IOException {
     String name = wanted.name();
-    if (remedies.contains(Remedy.SWITCH) && !history.stopped()) {
-      client.stop(name);
-    }
+    boolean stops = remedies.contains(Remedy.SWITCH) && !history.stopped();
     if (remedies.contains(Remedy.NEW_CODE)
         || remedies.contains(Remedy.NEW_PARAMETERS)
         || remedies.contains(Remedy.UPGRADE)) {
-      client.upgrade(
-          name,
+      Upgrade change =
           upgrade(
               wanted,
               history.version().submission(),
-              remedies.contains(Remedy.NEW_CODE) ? compile(wanted.code()) : null));
+              remedies.contains(Remedy.NEW_CODE) ? compile(wanted.code()) : null);
+      var _ = stops ? client.stopAndUpgrade(name, change) : client.upgrade(name, change);
     }
     if (remedies.contains(Remedy.RESCALE) && wanted.scaling() != null) {
       client.autoScale(name, wanted.scaling());
     } else if (remedies.contains(Remedy.RESCALE)) {
       client.rescale(name, wanted.parallelism());
     }
-    if (remedies.contains(Remedy.SWITCH) && history.stopped()) {
+    if (stops) {
+      client.stop(name);
+    } else if (remedies.contains(Remedy.SWITCH)) {
       client.resume(name);
     }
   }

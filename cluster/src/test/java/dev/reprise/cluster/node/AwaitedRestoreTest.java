@@ -315,4 +315,18 @@ class AwaitedRestoreTest {
     long epoch = client.status("p").epoch();
     eventually(() -> client.status("p").epoch() > epoch + 1);
   }
+
+  @Test
+  void aConnectorsNewPlaceGetsAWriterOfAnotherName() throws Exception {
+    Restores.putBack(backup, dir, false);
+    try (var cluster = new TestCluster(dir, 1)) {
+      var place = Map.of("unsigned", "table://" + Files.createDirectory(dir.resolve("drill")));
+      cluster
+          .client
+          .restorer()
+          .restore("p", new RestoreChoice(place, Map.of(), false, true, false));
+      assertThat(new Manifest(cluster.store, "p").read().pedigree().republisher("unsigned"))
+          .isNotNull();
+    }
+  }
 }

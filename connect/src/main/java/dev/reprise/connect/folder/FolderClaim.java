@@ -7,11 +7,13 @@ import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoreIdentity;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,10 @@ final class FolderClaim {
   /** It may be repeated. */
   void take() throws IOException {
     follow();
+    takeAsItIs();
+  }
+
+  void takeAsItIs() throws IOException {
     if (anchor != null && folder instanceof RenamingStore directory) {
       // Otherwise the probe's draft would change the top directory's time, which is evidence.
       folder = directory.anchoredAt(anchor);
@@ -152,7 +158,7 @@ final class FolderClaim {
     }
   }
 
-  FolderFootprints footprints(String family) throws IOException {
+  List<Footprint> footprints(String family) throws IOException {
     return FolderFootprints.in(folder, store, pipeline, family);
   }
 

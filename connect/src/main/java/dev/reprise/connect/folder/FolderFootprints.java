@@ -27,15 +27,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * .commit-OUTPUT  the footprint of a commit that need not have had files for this folder
- * .left           empty: the pipeline has gone on elsewhere, and may have read more than is noted
+ * .left           empty: the pipeline has gone on elsewhere. Only release 0.5.0 reads it
  * </pre>
  *
  * <p>A rolling folder also has the stamp of each output's last roll in {@code
  * .reprise/marks/FAMILY/}.
- *
- * @param complete whether every pipeline that left them kept them up to date for as long as it ran
  */
-public record FolderFootprints(List<Footprint> all, boolean complete) {
+public final class FolderFootprints {
   static final String COMMIT = ".commit-";
   static final String LEFT = ".left";
   private static final String ROLLS = FolderClaim.HIDDEN + "marks/";
@@ -45,23 +43,14 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
 
   private static final Pattern MARK = Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
 
+  private FolderFootprints() {}
+
   /** Writes nothing, and throws if the folder is not the one that the pipeline has claimed. */
-  public static FolderFootprints read(Store store, String pipeline, String family, Store place)
+  public static List<Footprint> read(Store store, String pipeline, String family, Store place)
       throws IOException {
     var claim = new FolderClaim(store, pipeline, place);
     claim.follow();
     return in(claim.folder(), store, pipeline, family);
-  }
-
-  /** Notes that the pipelines which left these footprints, or their forks, go on elsewhere. */
-  public static void noteLeft(Store place, List<Footprint> footprints) throws IOException {
-    Store folder = OutputFolder.withoutLinks(place);
-    List<String> writers = footprints.stream().map(it -> it.stamp().pipeline()).toList();
-    for (String writer : folder.folders(FolderClaim.HIDDEN)) {
-      if (writers.contains(writer)) {
-        folder.put(FolderClaim.hidden(writer) + LEFT);
-      }
-    }
   }
 
   public static String ofRolls(String family) {
@@ -74,7 +63,7 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
     List<String> marks = stampsOfRolls(folder, family);
     // Only a claim says whose a mark with no stamp is.
     String claimant = folder.has(FolderClaim.hidden(pipeline) + FolderClaim.OWNER) ? pipeline : "";
-    for (Footprint each : ofPipelines(folder, claimant, family).all) {
+    for (Footprint each : ofPipelines(folder, claimant, family)) {
       if (!each.stamp().output().equals(OLD_FORK)) {
         marks.add(new String(Json.bytes(each.stamp()), UTF_8));
       }
@@ -103,10 +92,10 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
     return stamps;
   }
 
-  static FolderFootprints in(Store folder, Store store, String pipeline, String family)
+  static List<Footprint> in(Store folder, Store store, String pipeline, String family)
       throws IOException {
-    FolderFootprints found = ofPipelines(folder, pipeline, family);
-    List<Footprint> all = new ArrayList<>(found.all);
+    List<Footprint> found = ofPipelines(folder, pipeline, family);
+    List<Footprint> all = new ArrayList<>(found);
     Predicate<Footprint> oldFork = it -> it.stamp().output().equals(OLD_FORK);
     if (all.stream().anyMatch(oldFork) && store.has(Layout.forks(pipeline) + "handover")) {
       all.removeIf(oldFork); // The store knows of that fork.
@@ -115,14 +104,12 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
     for (String stamp : rolls) {
       all.add(new Footprint(Json.parse(stamp.getBytes(UTF_8), Stamp.class), null));
     }
-    return new FolderFootprints(
-        all, found.complete && rolls.isEmpty() && all.stream().noneMatch(oldFork));
+    return all;
   }
 
-  private static FolderFootprints ofPipelines(Store folder, String pipeline, String family)
+  private static List<Footprint> ofPipelines(Store folder, String pipeline, String family)
       throws IOException {
     List<Footprint> all = new ArrayList<>();
-    boolean complete = true;
     for (String writer : folder.folders(FolderClaim.HIDDEN)) {
       boolean own = writer.equals(pipeline);
       List<Footprint> found;
@@ -135,10 +122,9 @@ public record FolderFootprints(List<Footprint> all, boolean complete) {
         continue; // What a stranger keeps in a shared folder must not stop this pipeline.
       }
       found.removeIf(it -> !it.stamp().family().equals(family));
-      complete &= found.isEmpty() || !folder.has(FolderClaim.hidden(writer) + LEFT);
       all.addAll(found);
     }
-    return new FolderFootprints(all, complete);
+    return all;
   }
 
   /** Marks that have no stamp count as {@code family}'s, or are left out if that is null. */

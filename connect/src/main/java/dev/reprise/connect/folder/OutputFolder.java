@@ -167,6 +167,14 @@ public final class OutputFolder {
     return new OutputFolder(claim, pipeline, output, new MarksUnderWay());
   }
 
+  /** The same, but it ignores what the store has noted for an earlier pipeline of that name. */
+  public static OutputFolder claimAnew(Store store, String pipeline, String output, Store folder)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, folder);
+    claim.takeAsItIs();
+    return new OutputFolder(claim, pipeline, output, new MarksUnderWay());
+  }
+
   /**
    * The same for a leader. From then on, no other folder at that URL will do.
    *
@@ -406,7 +414,7 @@ public final class OutputFolder {
 
   /** What the folder remembers of a family's commits. */
   public List<Footprint> footprints(String family) throws IOException {
-    return requireNonNull(claim).footprints(family).all();
+    return requireNonNull(claim).footprints(family);
   }
 
   /**

@@ -42,14 +42,6 @@ public final class ReadByAnother {
     return missing;
   }
 
-  /**
-   * Whether the other history's list names every file that it read since the two parted. A list
-   * keeps only the latest deleted files, so that is sure only if it has dropped none since then.
-   */
-  public static boolean namesAll(List<FileRead> others, List<FileRead> own) {
-    return others.stream().filter(FileRead::standsForForgotten).allMatch(own::contains);
-  }
-
   /** The files of which the other history read more than this one has. */
   private static List<FileRead> further(List<FileRead> others, List<FileRead> own) {
     Set<String> reached =

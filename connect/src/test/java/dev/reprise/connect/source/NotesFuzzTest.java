@@ -102,7 +102,7 @@ class NotesFuzzTest {
                   .orElseThrow();
           folder.put(mark, ByteBuffer.wrap(damaged(folder.read(mark), fuzz)));
           try {
-            assertThat(FolderFootprints.read(store, "p", "p-1", folder).all()).hasSizeLessThan(2);
+            assertThat(FolderFootprints.read(store, "p", "p-1", folder)).hasSizeLessThan(2);
             publish(folder, 1);
             publish(folder, 2);
             assertThat(folder.read("p-out-2")).asString(UTF_8).isEqualTo("p-out-2");

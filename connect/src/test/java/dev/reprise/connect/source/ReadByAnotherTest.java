@@ -17,15 +17,6 @@ class ReadByAnotherTest {
   @TempDir Path in;
 
   @Test
-  void aListNamesAllOnlyIfItHasDroppedNothingSinceTheHistoriesParted() {
-    List<FileRead> dropped = List.of(FileRead.forgotten(1, 20));
-    assertThat(ReadByAnother.namesAll(List.of(read("a", 7)), List.of())).isTrue();
-    assertThat(ReadByAnother.namesAll(dropped, dropped)).isTrue();
-    assertThat(ReadByAnother.namesAll(dropped, List.of())).isFalse();
-    assertThat(ReadByAnother.namesAll(dropped, List.of(FileRead.forgotten(1, 30)))).isFalse();
-  }
-
-  @Test
   void aDeletedFileIsMissingUnlessThisHistoryHasReadItToo() throws IOException {
     List<FileRead> others = List.of(read("a", 7), read("b", 8));
     assertThat(

@@ -1,0 +1,15 @@
+# Refused commands had already changed things
+
+**Found by** the independent checks in `upkeep/` and `records/`, both models.
+
+**How it showed.** A refused `submit` had deleted a cancelled pipeline's last state, a refused `apply` had stopped its pipeline, and a refused `restore` had moved an output (`refused-*.sh`). `purge --all` could likewise delete captures before it was refused.
+
+**Cause.** Each was a sequence of smaller commands, of which each made only its own checks.
+
+**Fix.** `Upgrader` takes a check of the history as it would leave it, which `restore` uses, and a step to run after its last check, in which `apply` stops. `submit` claims its folders before it frees the name. `purge --all` first asks whether the name can be freed.
+
+**Test.** `ReusedNameTest` and `AwaitedRestoreTest.aRestoreThatIsRefusedChangesNoUrl`, both seen to fail. `TeamsIT` counts that a refused `apply` made no stop; it was not run without the fix. `purge --all` has no test of its own.
+
+**What failed on the way.** Upgrading before the stop would have let the new code run. Claiming a folder the usual way reads the old pipeline's notes, and so refuses a folder that was emptied on purpose.
+
+**Cost.** `submit` probes a folder twice when it reuses a name. If only the leader refuses an `apply`, the pipeline is stopped for a moment and resumed.
