@@ -60,7 +60,11 @@ final class OriginalStore {
       for (int look = 0; look < LOOKS; look++) {
         Thread.sleep(LOOK_MILLIS);
         Term now = Term.current(original).orElseThrow();
-        var verdict = proof.judge(new Reply.Pulsed(now, true));
+        // A backup has no term, where another name of the original would show this one.
+        var verdict =
+            Term.current(store).isEmpty()
+                ? StoreProof.Verdict.COPY
+                : proof.judge(new Reply.Pulsed(now, true));
         if (!now.equals(first) && verdict != StoreProof.Verdict.UNSETTLED) {
           return verdict == StoreProof.Verdict.COPY ? proof.refusalToRun(now.controller()) : null;
         }
