@@ -8,7 +8,7 @@
 
 **Fix.** `Upgrader` takes a check of the history as it would leave it, which `restore` uses, and a step to run after its last check, in which `apply` stops. `submit` claims its folders before it frees the name. `purge --all` first asks whether the name can be freed.
 
-**Test.** `ReusedNameTest` and `AwaitedRestoreTest.aRestoreThatIsRefusedChangesNoUrl`, both seen to fail. `TeamsIT` counts that a refused `apply` made no stop; it was not run without the fix. `purge --all` has no test of its own.
+**Test.** `ReusedNameTest` and `AwaitedRestoreTest.aRestoreThatIsRefusedChangesNoUrl`, both seen to fail. `TeamsIT` counts that a refused `apply` made no stop; it was not run without the fix. `ReusedNameTest` also has the check that `purge --all` makes, for a hold that a tester of the second landing showed to matter.
 
 **What failed on the way.** Upgrading before the stop would have let the new code run. Claiming a folder the usual way reads the old pipeline's notes, and so refuses a folder that was emptied on purpose.
 

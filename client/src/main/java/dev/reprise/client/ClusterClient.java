@@ -493,7 +493,12 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Throws what {@link #forget} would throw even after a purge. */
   public void checkMayForget(String name) throws IOException {
-    checkMayForget(history(name));
+    History history = history(name);
+    String obstacle = history.obstacleBesidesCaptures(System.currentTimeMillis());
+    if (obstacle != null) {
+      throw new IllegalArgumentException("%s can't be deleted, as %s".formatted(name, obstacle));
+    }
+    checkMayForget(history);
   }
 
   private void checkMayForget(History history) throws IOException {

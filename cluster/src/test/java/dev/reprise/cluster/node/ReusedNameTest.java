@@ -12,6 +12,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,11 @@ class ReusedNameTest {
       var manifest = new Manifest(cluster.store, "p");
       eventually(() -> manifest.read().published() == manifest.read().lastEpoch());
       assertThatThrownBy(() -> cluster.client.submit(second)).hasMessageContaining("purge p --all");
+
+      Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+      cluster.client.hold("p", tomorrow, tomorrow, tomorrow);
+      assertThatThrownBy(() -> cluster.client.checkMayForget("p")).hasMessageContaining("hold");
+      cluster.client.hold("p", tomorrow, tomorrow, Instant.EPOCH);
 
       cluster.client.purge("p", Instant.EPOCH, Instant.now().plusSeconds(60));
       History stale = manifest.read();

@@ -269,6 +269,12 @@ public record History(
 
   /** Why the name can't be freed for another pipeline, or null if it can. */
   public @Nullable String obstacleToForgetting(long nowMillis) {
+    String obstacle = obstacleBesidesCaptures(nowMillis);
+    return obstacle != null || isPurged(nowMillis) ? obstacle : "its captures are kept under it";
+  }
+
+  /** The same once it has been purged. */
+  public @Nullable String obstacleBesidesCaptures(long nowMillis) {
     if (!ended()) {
       return "it has not ended";
     } else if (published < lastEpoch || cursorsOwed) {
@@ -276,11 +282,13 @@ public record History(
     } else if (holds.stream().anyMatch(hold -> hold.untilMillis() > nowMillis)) {
       return "it has a hold";
     }
-    boolean purged =
-        crashes.isEmpty()
-            && epochs.stream()
-                .allMatch(
-                    it -> it.status() == Epoch.Status.EXPIRED && it.deleteAtMillis() <= nowMillis);
-    return purged ? null : "its captures are kept under it";
+    return null;
+  }
+
+  private boolean isPurged(long nowMillis) {
+    return crashes.isEmpty()
+        && epochs.stream()
+            .allMatch(
+                it -> it.status() == Epoch.Status.EXPIRED && it.deleteAtMillis() <= nowMillis);
   }
 }
