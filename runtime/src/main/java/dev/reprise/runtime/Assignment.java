@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.runtime.exchange.Caution;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param carriesOn whether that attempt ran this version too, or one that differs only by a rescale
  * @param pedigree has the token of the attempt, for the names of its parts
  * @param level the feature level, whose formats and rules all of the attempt's tasks keep to
+ * @param cautious whether it follows an attempt that was swamped by slow records
  */
 public record Assignment(
     Submission submission,
@@ -34,7 +36,8 @@ public record Assignment(
     long restoredAttempt,
     boolean carriesOn,
     Pedigree pedigree,
-    int level) {
+    int level,
+    boolean cautious) {
 
   /** One of a version that has not committed. */
   public Assignment(
@@ -59,7 +62,7 @@ public record Assignment(
         restoredAttempt,
         false,
         Pedigree.NONE,
-        FeatureLevel.Supported.BY_THIS_RELEASE.newest());
+        FeatureLevel.Supported.BY_THIS_RELEASE.newest(), false);
   }
 
   /** One that starts from snapshots that the attempt before took with the same plan, or none. */
@@ -83,6 +86,10 @@ public record Assignment(
         restore.isEmpty() ? 0 : attempt - 1);
   }
 
+  Caution caution() {
+    return cautious ? Caution.AFTER_SWAMPING : Caution.NONE;
+  }
+
   /** How many of an operator's tasks run here, counting at least one. */
   int tasksOf(Plan.Operator operator) {
     return (int)
@@ -104,6 +111,6 @@ public record Assignment(
         restoredAttempt,
         carriesOn,
         pedigree,
-        level);
+        level, cautious);
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.data.batch.Rows;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
@@ -31,7 +32,13 @@ final class KeyedRunner extends TaskRunner {
   /** How long timers may hold up the records that a barrier is behind. */
   private static final long PATIENCE_NANOS = 100_000_000;
 
+  /** What a read of cold keys is taken to last, if the store is slow enough to read them together. */
+  private static final long COLD_READ_NANOS = 250_000_000;
+
   private final Inbox inbox;
+  private final TimerSlices slices = new TimerSlices(System::nanoTime);
+  private final TimerSlices rings = new TimerSlices(System::nanoTime);
+  private volatile long coldReadNanos;
   private @Nullable KeyedState state;
   private @Nullable ClockTimerIndex clockTimerIndex;
   private final List<KeyedState> openedStates = new ArrayList<>();
@@ -118,6 +125,8 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   long step(long now) {
+    coldReadNanos = Objects.requireNonNull(state).readsSlowly() ? COLD_READ_NANOS : 0;
+    inbox.overlap(waitNanos());
     boolean firing = driver.mustFire();
     boolean awaitsTables = task.timersDue() && !firing;
     if (firing && !makingWay) {
@@ -138,7 +147,9 @@ final class KeyedRunner extends TaskRunner {
       return firing ? 0 : Math.min(sleep, inbox.waitNanos());
     }
     if (!driver.waitsForTimers(hurried)) {
+      inHand = Rows.packedCount(arrival.batch().records());
       handle(arrival, hurried);
+      inHand = 0;
       makingWay = hurried && overtaken;
     }
     return 0;
@@ -190,11 +201,14 @@ final class KeyedRunner extends TaskRunner {
 
   private void fireSlice() {
     long before = task.outbox().events();
-    taskEffects.prepareTimers(TIMERS_A_SLICE);
+    int limit = Math.min(TIMERS_A_SLICE, slices.begin());
+    taskEffects.prepareTimers(limit);
     taskEffects.outside.enter();
-    applied(task.fireSlice(TIMERS_A_SLICE));
+    applied(task.fireSlice(limit));
     driver.afterCause();
-    eventsSinceRing += task.outbox().events() - before;
+    long fired = task.outbox().events() - before;
+    slices.end(fired, waitNanos());
+    eventsSinceRing += fired;
   }
 
   /**
@@ -204,15 +218,28 @@ final class KeyedRunner extends TaskRunner {
    */
   private long ring(ClockTimerIndex index) {
     long now = System.currentTimeMillis();
-    LogEntry.DueKeys due = index.take(now, Math.toIntExact(TIMERS_A_SLICE + eventsSinceRing));
+    int limit = Math.min(TIMERS_A_SLICE, rings.begin());
+    LogEntry.DueKeys due = index.take(now, Math.toIntExact(limit + eventsSinceRing));
     eventsSinceRing = 0;
     if (due == null) {
       return TimeUnit.MILLISECONDS.toNanos(index.nothingBefore() - now);
     }
+    long before = task.outbox().events();
     taskEffects.prepare(due);
     apply(due);
     driver.afterCause();
+    rings.end(task.outbox().events() - before, waitNanos());
     return 0;
+  }
+
+  @Override
+  long waitNanos() {
+    return super.waitNanos() + coldReadNanos;
+  }
+
+  @Override
+  long queuedRecords() {
+    return inbox.queuedRecords();
   }
 
   @Override

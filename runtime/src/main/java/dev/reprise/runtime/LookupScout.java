@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.capture.log.LogHeader;
@@ -61,6 +62,9 @@ public final class LookupScout {
     @Nullable Question guessed;
     boolean waited;
 
+    /** What its calls have taken, without their waits for a turn. */
+    long callMillis;
+
     Try(Survey survey, LogEntry.Cause event) {
       this.survey = survey;
       this.event = event;
@@ -112,6 +116,9 @@ public final class LookupScout {
 
   private long answered;
 
+  private final AtomicLong waitsEnded = new AtomicLong();
+  private final AtomicLong longestWaitMillis = new AtomicLong();
+
   /**
    * Makes a task's scout.
    *
@@ -138,6 +145,16 @@ public final class LookupScout {
   /** How many events have been surveyed, and not yet handed over. */
   public int events() {
     return events;
+  }
+
+  /** How often a try has got an answer that it waited for. Any thread may ask. */
+  long waitsEnded() {
+    return waitsEnded.get();
+  }
+
+  /** About the longest that one event's calls have lately taken. Any thread may ask. */
+  long longestWaitMillis() {
+    return longestWaitMillis.get();
   }
 
   public Survey survey(LogEntry.Lines chunk) {
@@ -264,8 +281,10 @@ public final class LookupScout {
       if (awaited != null) {
         asksAgain |= next.waited;
         next.waited = true;
+        Try waiter = next;
         var _ =
-            awaited.whenComplete((_, _) -> {
+            awaited.whenComplete((answer, _) -> {
+              noteWait(waiter, answer);
               runnable.add(lane);
               wake.run();
             });
@@ -273,6 +292,12 @@ public final class LookupScout {
         return;
       }
     }
+  }
+
+  private void noteWait(Try waiter, @Nullable Answer answer) {
+    waiter.callMillis += answer == null ? 0 : answer.millis();
+    longestWaitMillis.updateAndGet(before -> Math.max(before * 15 / 16, waiter.callMillis));
+    waitsEnded.incrementAndGet();
   }
 
   /** With no event behind it, repeating a try serves only to find a further question. */

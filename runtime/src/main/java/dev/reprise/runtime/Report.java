@@ -40,6 +40,7 @@ public sealed interface Report {
    * @param event the record or timer being handled, as text, if the pipeline's code or input is at
    *     fault
    * @param crash the durable evidence that replays to the exception, if there is any
+   * @param swamped whether the task only had more slow records than a barrier can wait for
    */
   record Failed(
       long epoch,
@@ -47,6 +48,11 @@ public sealed interface Report {
       int task,
       String exception,
       @Nullable String event,
-      @Nullable StoredObject crash)
-      implements Report {}
+      @Nullable StoredObject crash,
+      boolean swamped)
+      implements Report {
+    public Failed(long epoch, String operator, int task, String exception, @Nullable String event, @Nullable StoredObject crash) {
+      this(epoch, operator, task, exception, event, crash, false);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Source;
 import dev.reprise.capture.recorder.CompressionTrials;
@@ -53,6 +54,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   /** Only the watchdog uses it. */
   int ticksSinceClosed;
 
+  /** Likewise. */
+  private boolean swamped;
+
   /** What a {@link Rehearsal} reads in place of each input. It is null in a real attempt. */
   private final @Nullable Map<String, Source> samples;
 
@@ -78,7 +82,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     this.worker = worker;
     this.assignment = assignment;
     this.code = code;
-    this.shuffles = new NodeShuffles(assignment.plan(), assignment.tasks()::contains, remote);
+    this.shuffles = new NodeShuffles(assignment.plan(), assignment.tasks()::contains, remote, assignment.level(), assignment.caution());
     this.reports = reports;
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
@@ -240,6 +244,24 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     report(
         new Report.Failed(
             assignment.firstEpoch(), first.operator().name(), first.index(), why, null, null));
+  }
+
+  /** Ends the attempt if a task is {@linkplain Swamping swamped}, and the next can avoid that. */
+  void checkForSwamping(long now) {
+    if (swamped || assignment.level() < Credit.PACED_LEVEL) {
+      return;
+    }
+    // A task also waits for the lookups of those that it feeds.
+    long waitNanos = runners.stream().mapToLong(TaskRunner::waitNanos).max().orElse(0);
+    for (TaskRunner runner : runners) {
+      if (runner.isSwamped(waitNanos, now)) {
+        swamped = true;
+        String why = "its records have turned slow, so the epoch runs again with shorter queues";
+        Plan.Task task = runner.self;
+        report(new Report.Failed(injected, task.operator().name(), task.index(), why, null, null, true));
+        return;
+      }
+    }
   }
 
   String pipeline() {

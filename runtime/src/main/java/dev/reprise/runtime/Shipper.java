@@ -38,6 +38,9 @@ final class Shipper {
   private static final int ALL_EDGES_BYTES = 512 << 10;
   private static final int BATCH_BYTES = 32 << 10;
 
+  /** This fills a batch with about a third of so many small records. */
+  private static final int FIRST_BYTES_A_RECORD = 5;
+
   private static final long LINGER_NANOS_A_CHANNEL = 250_000;
 
   /** Hurrying gains nothing while a task still has input, or its node has no core to spare. */
@@ -51,6 +54,10 @@ final class Shipper {
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Exit> exits = new ArrayList<>();
   private final long lingerNanos;
+
+  /** Lets the consumers' first lookups overlap. It is 0 once a batch has gone. */
+  private int firstBatchBytes;
+
   private long flushedAt = System.nanoTime();
   private long watermarksSentAt = flushedAt;
   private long leastWatermark = Long.MIN_VALUE;
@@ -95,6 +102,8 @@ final class Shipper {
     outbox.enforceLimits(operator.ports(), plan);
     outbox.keepStamps();
     outbox.whenFull(edgeBytes, BATCH_BYTES, this::empty);
+    firstBatchBytes = runner.taskEffects.firstRecords() * FIRST_BYTES_A_RECORD / operator.parallelism();
+    outbox.limitBatches(this::batchBytes);
     if (task instanceof SourceTask source) {
       source.compareNewPartitionsWith(() -> Math.max(runner.lastWatermark(), highestOfConsumers()));
     }
@@ -149,6 +158,11 @@ final class Shipper {
         .toList();
   }
 
+  private int batchBytes(int route) {
+    Outlet outlet = ((Edge) exits.get(route)).outlet;
+    return Math.max(firstBatchBytes, outlet.batchBytes(route - outlet.firstRoute()));
+  }
+
   private void empty(int route) {
     switch (exits.get(route)) {
       case Edge edge -> send(edge.outlet, route, false);
@@ -163,6 +177,7 @@ final class Shipper {
     } else if (runner.mustRecordOutputTo(outlet.target())) {
       runner.record(new LogEntry.Output(route, records));
     }
+    firstBatchBytes = 0;
     // The end is for all consumers to hear together.
     long watermark = watermark() == Long.MAX_VALUE ? runner.lastWatermark() : watermark();
     Batch batch = Batch.copyOf(records, outbox.stampsOfBatch(), watermark, null);

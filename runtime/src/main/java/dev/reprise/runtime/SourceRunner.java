@@ -73,6 +73,7 @@ final class SourceRunner extends TaskRunner {
   private final SourceLeadLimit lead;
   private final PollSchedule schedule;
   private final RateLimit rate = new RateLimit();
+  private final ReadSizes sizes = new ReadSizes(System::nanoTime);
 
   /** The idle partitions that have not had their turn. */
   private final Queue<Integer> idleToRead = new ArrayDeque<>();
@@ -271,6 +272,14 @@ final class SourceRunner extends TaskRunner {
   }
 
   private void take(LogEntry.Lines lines) {
+    long before = task.outbox().events();
+    inHand = sizes.begin(lines.lines().length());
+    handle(lines);
+    inHand = 0;
+    sizes.end(task.outbox().events() - before, waitNanos());
+  }
+
+  private void handle(LogEntry.Lines lines) {
     if (lines.then() == LogEntry.Lines.Then.MORE || lines.lines().length() > 0) {
       shipper.sayAwake();
     }
@@ -402,6 +411,7 @@ final class SourceRunner extends TaskRunner {
     if (wait == 0 && read(allowed, now)) {
       return 0;
     }
+    sizes.rest();
     caughtUpAt = now;
     if (allowed > 0) {
       ranOutAt = now;
@@ -462,7 +472,9 @@ final class SourceRunner extends TaskRunner {
 
   private boolean read(int partition, int limit, long now) throws IOException {
     long before = task.outbox().events();
-    SourceIntake.Read read = intake.read(partition, limit, now, task::passedOverAll);
+    int cautious = owner.assignment.caution().mostRecords(openEpoch - owner.assignment.firstEpoch());
+    int most = Math.min(limit, Math.min(sizes.limit(taskEffects.firstRecords()), cautious));
+    SourceIntake.Read read = intake.read(partition, most, now, task::passedOverAll);
     long count = task.outbox().events() - before;
     intake.counted(partition, count);
     if (read.ended()) {

@@ -23,12 +23,15 @@ final class TaskEffects {
   /** A task that has made no lookup in its first so many records, or timers, tries out no more. */
   private static final int TRIAL_EVENTS = 10_000;
 
+  /** As many as overlap by default. */
+  private static final int FIRST_CALLS = 64;
+
   final LiveOutside outside;
   Origin origin = Origin.fresh();
 
   private final TaskRunner runner;
   private final IdentityHashMap<byte[], LookupScout.Survey> ahead = new IdentityHashMap<>();
-  private @Nullable LookupScout scout;
+  private volatile @Nullable LookupScout scout;
   private long recordsTried;
   private long timersTried;
 
@@ -49,6 +52,23 @@ final class TaskEffects {
           new LookupScout(
               outside, start, state, draft -> tasks.apply(runner.define(), draft), runner::wake);
     }
+  }
+
+  /** How many records to begin with. Until some calls have ended, nothing shows a better number. */
+  int firstRecords() {
+    return scout == null ? 1 : FIRST_CALLS;
+  }
+
+  /** How long one event's lookups have lately taken. Any thread may ask. */
+  long waitNanos() {
+    LookupScout known = scout;
+    return known == null ? 0 : known.longestWaitMillis() * 1_000_000;
+  }
+
+  /** How many answers have come for events that were tried out. Any thread may ask. */
+  long answers() {
+    LookupScout known = scout;
+    return known == null ? 0 : known.waitsEnded();
   }
 
   private void await(CompletableFuture<?> call) {

@@ -73,6 +73,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private final LongAdder carriedNanos = new LongAdder();
   private long events;
 
+  /** How many records the read or batch has that it is handling, or else 0. */
+  volatile int inHand;
+
+  /** Only the watchdog uses it. */
+  private final Swamping swamping = new Swamping();
+
   /** When the task last ran out of work and then found more, or {@link #IDLE}. */
   private volatile long busySince = IDLE;
 
@@ -149,6 +155,30 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** Whether the barrier of the task's epoch is on its way. */
   final boolean barrierIsComing() {
     return owner.isEnding(epoch);
+  }
+
+  /** How long its records wait for other systems, beside each other. Any thread may ask. */
+  long waitNanos() {
+    return taskEffects.waitNanos();
+  }
+
+  /** How many records wait behind those in hand. Any thread may ask. */
+  long queuedRecords() {
+    return 0;
+  }
+
+  /**
+   * Whether it holds a barrier up by {@link Swamping}. The watchdog asks, since one batch may take
+   * minutes. It may see a count of events that is a little stale.
+   */
+  final boolean isSwamped(long waitNanos, long now) {
+    int records = inHand;
+    if (records == 0) {
+      return false;
+    }
+    long done = task.outbox().events() + taskEffects.answers();
+    return swamping.look(epoch, done, records + queuedRecords(), waitNanos, now)
+        && barrierIsComing();
   }
 
   /** While it is idle, the time after which it may still emit though no input comes. */

@@ -84,6 +84,7 @@ final class Watchdog {
     }
     doomed.clear();
     for (RunningTasks tasks : running) {
+      tasks.checkForSwamping(System.nanoTime());
       int ticks = tasks.closed() ? ++tasks.ticksSinceClosed : 0;
       if (ticks > GRACE_TICKS && ticks <= STOPPING_TICKS) {
         stop(tasks);

@@ -3,6 +3,7 @@ package dev.reprise.cluster.leader;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static java.util.stream.Collectors.toCollection;
 
+import dev.reprise.runtime.exchange.Caution;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.source.RenamedFiles;
@@ -124,6 +125,9 @@ final class Attempt {
   /** Rises with the time while it is pressed, and falls while it is not. */
   private long pressedMillis;
 
+  /** How many more epochs are to be short, for the tasks' {@link Caution}. */
+  private int cautiousEpochs;
+
   private boolean overloaded;
   private long stopBy = Long.MAX_VALUE;
 
@@ -163,7 +167,9 @@ final class Attempt {
       PendingCaptures captures,
       Shedding shedding,
       OutputAge age,
+      boolean cautious,
       Runnable wake) {
+    cautiousEpochs = cautious ? Caution.EPOCHS : 0;
     this.age = age;
     length = new EpochLength(history, age);
     this.captures = captures;
@@ -216,7 +222,7 @@ final class Attempt {
               history.committedAttempt(),
               carriesOn,
               history.pedigree(),
-              level);
+              level, cautious);
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }
@@ -240,6 +246,11 @@ final class Attempt {
 
   List<OperatorGauge> gauges() {
     return OperatorGauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
+  }
+
+  /** Whether the next attempt may yet meet the slow records that swamped this or an earlier one. */
+  boolean callsForCaution() {
+    return cautiousEpochs > 0;
   }
 
   /** Whether live input has long kept it so busy that any stall takes long to work off. */
@@ -511,6 +522,7 @@ final class Attempt {
             Standing.of(history.snapshots()),
             InputProgress.of(version.submission().inputs(), history.snapshots()));
     age.barrierSent(openEpoch++);
+    cautiousEpochs = Math.max(0, cautiousEpochs - 1);
     closedStartWall = openedAtWall;
     openedAtWall = context.env.wallMillis();
     nodes.values().forEach(node -> node.checkpoint = null);
@@ -520,6 +532,9 @@ final class Attempt {
 
   private boolean isBarrierDue(History history) {
     long now = context.env.monotonicMillis();
+    if (cautiousEpochs > 0) {
+      endEpochWithin(Caution.EPOCH_MILLIS);
+    }
     boolean byWork = version.submission().epochMillis() == Submission.BY_WORK;
     barrierPlanned =
         Math.min(barrierDue, byWork ? length.endAt(history, openedAt, now) : Long.MAX_VALUE);
@@ -609,7 +624,10 @@ final class Attempt {
         }
       }
       case Report.Drained _ -> node.drained = true;
-      case Report.Failed failed -> close(outcome(failed));
+      case Report.Failed failed -> {
+        cautiousEpochs = failed.swamped() ? Caution.EPOCHS : cautiousEpochs;
+        close(outcome(failed));
+      }
     }
   }
 

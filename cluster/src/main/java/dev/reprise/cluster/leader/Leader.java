@@ -467,9 +467,10 @@ public final class Leader {
                 appended.history().attempt(),
                 pipeline,
                 toDeploy.nodes());
+            boolean cautious = attempt != null && attempt.callsForCaution();
             attempt =
                 new Attempt(
-                    context, appended.history(), toDeploy, captures, shedding, age, this::step);
+                    context, appended.history(), toDeploy, captures, shedding, age, cautious, this::step);
           }
         });
   }

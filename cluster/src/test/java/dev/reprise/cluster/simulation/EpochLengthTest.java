@@ -3,6 +3,7 @@ package dev.reprise.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.reprise.runtime.exchange.Caution;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
@@ -56,6 +57,15 @@ class EpochLengthTest {
     long last = ledger.history().lastEpoch();
     rig.time.run(20_000);
     assertThat(ledger.history().lastEpoch()).isEqualTo(last);
+  }
+
+  @Test
+  void aSwampedEpochRunsAgainCautiouslyAndEpochsAreShortForAWhile() {
+    rig.world.recordsTurnSlow = true;
+    Ledger ledger = start(30_000, 1, Retention.DEFAULT);
+    rig.time.run(85_000);
+    assertThat(ledger.history().attempt()).isEqualTo(2);
+    assertThat(ledger.history().lastEpoch()).isEqualTo(Caution.EPOCHS);
   }
 
   @Test

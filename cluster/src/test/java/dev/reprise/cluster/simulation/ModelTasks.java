@@ -325,6 +325,11 @@ final class ModelTasks implements Deployment {
   }
 
   private void endEpoch(Barrier barrier) {
+    if (node.world.recordsTurnSlow && !assignment.cautious()) {
+      failed = true;
+      reports.accept(new Report.Failed(epoch, "count", 0, "slow", null, null, true));
+      return;
+    }
     var checkpoint = new Checkpoint();
     owedResults = !node.world.inputPaused;
     List<TaskSnapshot> snapshots = tasks.stream().map(task -> snapshot(task, checkpoint)).toList();

@@ -103,6 +103,9 @@ final class World {
   /** Whether sources ask for each next barrier, as when one input waits for the end of another. */
   boolean inputWaits;
 
+  /** Whether a barrier finds the tasks swamped by slow records, unless they are cautious. */
+  boolean recordsTurnSlow;
+
   LongSupplier watermark = () -> 0;
 
   long captureDelayMillis = 30;

@@ -76,6 +76,11 @@ public sealed class Rows permits RowWriter {
     return batch.length() + (RowUnpacker.isPacked(batch) ? 32 * RowUnpacker.count(batch) : 0);
   }
 
+  /** How many records a packed batch has. One that is not packed counts as one. */
+  public static int packedCount(Bytes batch) {
+    return RowUnpacker.isPacked(batch) ? RowUnpacker.count(batch) : Math.min(1, batch.length());
+  }
+
   /** Takes the records of a batch, which is packed or canonical. */
   public final void load(Bytes batch) {
     pieces.release();

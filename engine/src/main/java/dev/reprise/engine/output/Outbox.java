@@ -1,5 +1,6 @@
 package dev.reprise.engine.output;
 
+import java.util.function.IntUnaryOperator;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
@@ -51,6 +52,11 @@ public final class Outbox {
   private LongSupplier stamp = () -> Stamps.UNSTAMPED;
   private int fullBytes = Integer.MAX_VALUE;
   private int fullLineBytes = Integer.MAX_VALUE;
+  private IntUnaryOperator batchBytes = route -> Integer.MAX_VALUE;
+
+  /** By route in use, the size at which its batch is full. */
+  private final int[] fullAt;
+
   private IntConsumer onFull = route -> {};
 
   private final @Nullable Runnable[] onLine;
@@ -72,6 +78,7 @@ public final class Outbox {
     this.onLine = new Runnable[routes.size()];
     this.limits = new LimitCheck[routes.size()];
     this.outputs = new long[routes.size()];
+    this.fullAt = new int[routes.size()];
     this.buffers = new ByteWriter[routes.size()];
   }
 
@@ -168,8 +175,15 @@ public final class Outbox {
             ? new Waiting(edge, new RowWriter(edge.codec), new Stamps.Writer())
             : edge.spare.pop();
     waiting[route] = lent;
-    inUse.set(route);
+    use(route);
     return lent;
+  }
+
+  private void use(int route) {
+    if (!inUse.get(route)) {
+      inUse.set(route);
+      fullAt[route] = Math.min(fullBytes, batchBytes.applyAsInt(route));
+    }
   }
 
   public TraceWriter trace() {
@@ -181,6 +195,12 @@ public final class Outbox {
     fullBytes = edgeBytes;
     fullLineBytes = sinkBytes;
     onFull = empty;
+    Arrays.fill(fullAt, edgeBytes);
+  }
+
+  /** Lets a route to an operator be full sooner. This is asked as each of its batches begins. */
+  public void limitBatches(IntUnaryOperator bytesOfRoute) {
+    batchBytes = bytesOfRoute;
   }
 
   /** Has an action follow each line on a sink's route, before the route can be emptied. */
@@ -317,13 +337,13 @@ public final class Outbox {
     if (trace.on()) {
       trace.output(route);
     }
-    inUse.set(route);
-    count(route, bufferedBytes(route) >= fullBytes);
+    use(route);
+    count(route, bufferedBytes(route) >= fullAt[route]);
   }
 
   /** Adds the row that an edge has filled in. Rows take about twice their canonical bytes. */
   public void endRow(int route, RowWriter rows) {
-    boolean full = rows.end(2L * fullBytes);
+    boolean full = rows.end(2L * fullAt[route]);
     Stamps.Writer kept = Objects.requireNonNull(waiting[route]).stamps;
     if (keepsStamps && !kept.isIncomplete()) {
       kept.add(time, stamp.getAsLong());

@@ -31,6 +31,10 @@ final class CreditAccount {
   private final int consumer;
   private final int window;
   private final EarnedCredit earned;
+
+  /** Null for a table's rows, or if the consumer's node may be below {@link Credit#PACED_LEVEL}. */
+  private final @Nullable QueueLimit limit;
+
   private final PollingLock lock = new PollingLock();
 
   /** The first is the slowest producer's, and counts all earlier ones too. */
@@ -38,7 +42,8 @@ final class CreditAccount {
 
   private long granted;
 
-  CreditAccount(Peer node, int consumer, int window, EarnedCredit earned) {
+  CreditAccount(Peer node, int consumer, int window, EarnedCredit earned, @Nullable QueueLimit limit) {
+    this.limit = limit;
     this.node = node;
     this.consumer = consumer;
     this.window = window;
@@ -77,7 +82,7 @@ final class CreditAccount {
 
   /** Takes the first batch that has credit, and spends that. */
   private @Nullable Unsent admit() {
-    long left = window + (long) earned.bytes();
+    long left = Math.min(window + (long) earned.bytes(), queueBytes());
     for (EpochSpending epoch : epochs) {
       if (epoch.inFlight < left && !epoch.waiting.isEmpty()) {
         epoch.inFlight += epoch.waiting.element().cost;
@@ -86,6 +91,28 @@ final class CreditAccount {
       left -= epoch.inFlight;
     }
     return null;
+  }
+
+  private long queueBytes() {
+    return limit == null ? Integer.MAX_VALUE : limit.bytes(epochs.getFirst().epoch);
+  }
+
+  /**
+   * How large a batch each of so many producers may gather. A barrier sends all those on, and rows
+   * may take twice this, so together they come to half of the queue.
+   */
+  int batchBytes(int producers) {
+    try (var _ = lock.hold()) {
+      return (int) (queueBytes() / 4 / producers);
+    }
+  }
+
+  void overlap(long waitNanos) {
+    try (var _ = lock.hold()) {
+      if (limit != null) {
+        limit.overlap(waitNanos);
+      }
+    }
   }
 
   private void sendWaiting(@Nullable Unsent first) {
@@ -103,6 +130,9 @@ final class CreditAccount {
     Unsent first;
     try (var _ = lock.hold()) {
       granted += bytes;
+      if (limit != null && bytes > 0) {
+        limit.taken(bytes);
+      }
       epochs.getFirst().inFlight -= bytes;
       first = admit();
     }

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 /**
  * What a node may send beyond its window, so that a quick one is not held to it. It may have in
  * flight what its consumer has lately handled in one period, so a barrier queues for about that
- * long, and a slow consumer's senders keep to their windows.
+ * long.
  */
 public final class EarnedCredit {
   private final int mostInFlight;

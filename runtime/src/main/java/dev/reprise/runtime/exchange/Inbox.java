@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.reprise.capture.log.ChannelWatermarks;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
@@ -54,6 +55,7 @@ public final class Inbox {
   public static final long WOKE = Long.MIN_VALUE;
 
   private final Queue<Arrival> arrived = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedRecords = new AtomicLong();
   private final List<Plan.Channel> channels;
   private final @Nullable Senders senders;
   final DriverClock clock;
@@ -174,7 +176,20 @@ public final class Inbox {
 
   /** Adds a batch that arrived at some earlier time. */
   public void add(Arrival arrival) {
+    queuedRecords.addAndGet(Rows.packedCount(arrival.batch.records()));
     arrived.add(arrival);
+  }
+
+  /** About how many records have yet to be polled. Any thread may ask. */
+  public long queuedRecords() {
+    return queuedRecords.get();
+  }
+
+  /** Has the senders allow for waits, as {@link RecentWork#overlap} does. */
+  public void overlap(long waitNanos) {
+    if (senders != null) {
+      senders.overlap(waitNanos);
+    }
   }
 
   /** Tells the senders whether the sources before this task must stop reading, if that is news. */
@@ -345,6 +360,7 @@ public final class Inbox {
 
   private void take(Arrival next) {
     Batch batch = next.batch;
+    queuedRecords.addAndGet(-Rows.packedCount(batch.records()));
     if (!batch.stamps().isEmpty() && watermarks.hasSiblings(next.channel)) {
       rows.load(batch.records());
       rows.moveTo(rows.count() - 1);
@@ -352,7 +368,7 @@ public final class Inbox {
     }
     hear(next.channel, batch.watermark(), next.nanos);
     if (next.carriage == Carriage.DIRECT && senders != null) {
-      senders.took(next.channel, batch, next.nanos, clock, watermarks.merged());
+      senders.took(next.channel, batch, watermarks.merged());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import java.util.function.Predicate;
 import dev.reprise.host.Threads;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class NodeShuffles implements Peer {
 
   private final Plan plan;
   private final DriverClock clock;
+  private final Predicate<Peer> paced;
   private final List<SendingEnd> sending = new ArrayList<>();
   private final List<ReceivingEnd> receiving = new ArrayList<>();
   private final Map<String, List<Plan.Channel>> channels = new HashMap<>();
@@ -36,19 +38,24 @@ public final class NodeShuffles implements Peer {
   /** By task id, the ends that feed it. */
   private final ReceivingEnd[] @Nullable [] feeding;
 
-  /** {@code remote} is asked only about the tasks that are not {@code here}. */
-  public NodeShuffles(Plan plan, IntPredicate here, IntFunction<Peer> remote) {
-    this(plan, here, remote, DriverClock.SYSTEM, NodeShuffles::schedule);
+  /**
+   * {@code remote} is asked only about the tasks that are not {@code here}.
+   *
+   * @param level the attempt's feature level
+   */
+  public NodeShuffles(Plan plan, IntPredicate here, IntFunction<Peer> remote, int level, Caution caution) {
+    this(plan, here, remote, level, caution, DriverClock.SYSTEM, NodeShuffles::schedule);
   }
 
   NodeShuffles(
-      Plan plan, IntPredicate here, IntFunction<Peer> remote, DriverClock clock, Delays delays) {
+      Plan plan, IntPredicate here, IntFunction<Peer> remote, int level, Caution caution, DriverClock clock, Delays delays) {
+    this.paced = node -> level >= Credit.PACED_LEVEL || node.equals(this);
     this.plan = plan;
     this.clock = clock;
     this.feeding = new ReceivingEnd[plan.tasks().size()][];
     IntFunction<Peer> nodeOf = task -> here.test(task) ? this : remote.apply(task);
     for (Shuffle shuffle : Shuffle.of(plan)) {
-      sending.add(new SendingEnd(shuffle, this, nodeOf, clock));
+      sending.add(new SendingEnd(shuffle, this, nodeOf, paced, caution, clock));
       receiving.add(new ReceivingEnd(shuffle, nodeOf, clock, delays));
     }
   }
@@ -69,7 +76,7 @@ public final class NodeShuffles implements Peer {
     var inbox =
         new Inbox(
             channels.computeIfAbsent(operator, _ -> plan.channels(task)),
-            new Senders(task.index(), ends),
+            new Senders(task.index(), ends, paced),
             watermark,
             clock);
     ends.forEach(it -> it.add(task.index(), inbox, wake));

@@ -43,6 +43,11 @@ public final class Outlet {
     return end.shuffle.firstRoute();
   }
 
+  /** The size at which a batch that begins now should go, so that no barrier waits long for it. */
+  public int batchBytes(int consumer) {
+    return end.batchBytes(consumer);
+  }
+
   /** Sends a batch once it has credit. Nothing else may be sent while this {@link #isBlocked}. */
   public void send(int consumer, Batch batch) {
     noteSent(consumer, batch);

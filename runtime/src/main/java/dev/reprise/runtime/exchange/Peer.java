@@ -15,6 +15,11 @@ public interface Peer {
   /** Likewise: they have caught up. */
   long RESUME = Long.MIN_VALUE + 2;
 
+  /**
+   * Likewise: the grant's bytes are no credit, but the milliseconds for {@link RecentWork#overlap}.
+   */
+  long OVERLAP = Long.MIN_VALUE + 3;
+
   /** Queues a batch for a channel of a task. Credit bounds what is queued. */
   void deliver(int task, int channel, Batch batch);
 

@@ -62,11 +62,10 @@ final class ReceivingEnd {
 
   final Shuffle shuffle;
 
-  /** The nodes that have producers, the place among them of each producer's, and their windows. */
+  /** The nodes that have producers, and the place among them of each producer's. */
   final List<Peer> nodes;
 
   final int[] placeOfProducer;
-  final int[] windows;
 
   private final DriverClock clock;
   private final NodeShuffles.Delays delays;
@@ -109,10 +108,7 @@ final class ReceivingEnd {
       placeOfProducer[producer.index()] =
           places.computeIfAbsent(nodeOf.apply(producer.id()), _ -> places.size());
     }
-    int[] counts = new int[places.size()];
-    Arrays.stream(placeOfProducer).forEach(place -> counts[place]++);
     this.nodes = List.copyOf(places.keySet());
-    this.windows = Arrays.stream(counts).map(it -> Credit.window(it, shuffle.channels())).toArray();
   }
 
   void add(int index, Inbox inbox, Runnable wake) {

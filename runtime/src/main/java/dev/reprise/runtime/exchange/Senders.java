@@ -1,50 +1,68 @@
 package dev.reprise.runtime.exchange;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What one consumer tells the nodes that send to it: its credit, its watermark, and to pause. */
 final class Senders {
-  private record Way(ReceivingEnd end, Grants grants) {}
+  /** A wait that has changed by less than this, or by less than a quarter, is no news. */
+  private static final int NOTABLE_MILLIS = 20;
 
   private final int consumer;
-  private final List<Way> ways;
+  private final List<ReceivingEnd> ends;
+  private final Predicate<Peer> paced;
+  private int toldWaitMillis;
 
-  Senders(int consumer, List<ReceivingEnd> ends) {
+  Senders(int consumer, List<ReceivingEnd> ends, Predicate<Peer> paced) {
     this.consumer = consumer;
-    this.ways = ends.stream().map(it -> new Way(it, new Grants(it.windows))).toList();
+    this.ends = ends;
+    this.paced = paced;
   }
 
   int shuffles() {
-    return ways.size();
+    return ends.size();
   }
 
-  private Way wayOf(int channel) {
-    for (Way way : ways) {
-      if (way.end.shuffle.hasChannel(channel)) {
-        return way;
+  private ReceivingEnd endOf(int channel) {
+    for (ReceivingEnd end : ends) {
+      if (end.shuffle.hasChannel(channel)) {
+        return end;
       }
     }
     throw new IllegalArgumentException("there is no channel " + channel);
   }
 
-  /** A batch with no records is answered at once, since it may be asking for the watermark. */
-  void took(int channel, Batch batch, long arrivedAt, DriverClock clock, long watermark) {
-    Way way = wayOf(channel);
-    int node = way.end.placeOfProducer[channel - way.end.shuffle.firstChannel()];
-    if (way.grants.taken(node, Credit.cost(batch)) || batch.length() == 0) {
-      int bytes = way.grants.settle(node, clock.nanos() - arrivedAt);
-      way.end.nodes.get(node).grant(way.end.shuffle.number(), consumer, bytes, watermark);
-    }
+  /** Returns a batch's credit at once, since its node may have had room for no other. */
+  void took(int channel, Batch batch, long watermark) {
+    ReceivingEnd end = endOf(channel);
+    Peer node = end.nodes.get(end.placeOfProducer[channel - end.shuffle.firstChannel()]);
+    node.grant(end.shuffle.number(), consumer, Credit.cost(batch), watermark);
   }
 
   void tookFloorOf(int channel) {
-    wayOf(channel).end.tookFloor(consumer);
+    endOf(channel).tookFloor(consumer);
   }
 
   /** Tells every node a watermark, {@link Peer#PAUSE} or {@link Peer#RESUME}. */
   void tell(long watermark) {
-    for (Way way : ways) {
-      way.end.nodes.forEach(it -> it.grant(way.end.shuffle.number(), consumer, 0, watermark));
+    tell(_ -> true, 0, watermark);
+  }
+
+  void overlap(long waitNanos) {
+    int millis = Math.clamp(waitNanos / 1_000_000, 0, Integer.MAX_VALUE);
+    if (Math.abs(millis - toldWaitMillis) > Math.max(NOTABLE_MILLIS, toldWaitMillis / 4)) {
+      toldWaitMillis = millis;
+      tell(paced, millis, Peer.OVERLAP);
+    }
+  }
+
+  private void tell(Predicate<Peer> nodes, int bytes, long watermark) {
+    for (ReceivingEnd end : ends) {
+      for (Peer node : end.nodes) {
+        if (nodes.test(node)) {
+          node.grant(end.shuffle.number(), consumer, bytes, watermark);
+        }
+      }
     }
   }
 }

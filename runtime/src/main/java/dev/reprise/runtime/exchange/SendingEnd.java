@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import java.util.function.Predicate;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ final class SendingEnd {
   private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
   private final Set<Integer> pausing = ConcurrentHashMap.newKeySet();
 
-  SendingEnd(Shuffle shuffle, Peer here, IntFunction<Peer> nodeOf, DriverClock clock) {
+  SendingEnd(Shuffle shuffle, Peer here, IntFunction<Peer> nodeOf, Predicate<Peer> paced, Caution caution, DriverClock clock) {
     this.shuffle = shuffle;
     this.nodes = shuffle.consumers().stream().map(it -> nodeOf.apply(it.id())).distinct().toList();
     this.producers =
@@ -44,8 +45,14 @@ final class SendingEnd {
       Peer node = nodeOf.apply(consumer.id());
       long most = producers * (node.equals(here) ? 128L << 10 : 1L << 20);
       var earned = new EarnedCredit((int) Math.min(most, MOST_EARNED_BYTES), period, clock::nanos);
-      accounts.add(new CreditAccount(node, consumer.id(), window, earned));
+      QueueLimit limit =
+          paced.test(node) && !shuffle.carriesATable() ? new QueueLimit(producers, shuffle.channels(), caution, clock::nanos) : null;
+      accounts.add(new CreditAccount(node, consumer.id(), window, earned, limit));
     }
+  }
+
+  int batchBytes(int consumer) {
+    return accounts.get(consumer).batchBytes(producers);
   }
 
   Outlet open(int producer, Runnable wake) {
@@ -71,6 +78,9 @@ final class SendingEnd {
   void grant(int consumer, int bytes, long watermark) {
     if (watermark == Peer.PAUSE || watermark == Peer.RESUME) {
       pause(consumer, watermark == Peer.PAUSE);
+      return;
+    } else if (watermark == Peer.OVERLAP) {
+      accounts.get(consumer).overlap(bytes * 1_000_000L);
       return;
     }
     boolean rose = consumersWatermark.getAndAccumulate(watermark, Math::max) < watermark;

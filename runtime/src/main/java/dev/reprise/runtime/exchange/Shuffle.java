@@ -47,6 +47,12 @@ record Shuffle(
     return consumers.getFirst().operator().name();
   }
 
+  /** Whether its records are rows of a broadcast table, which their consumers only store. */
+  boolean carriesATable() {
+    return producers.getFirst().operator().kind() == Plan.Kind.BROADCAST
+        || consumers.getFirst().operator().kind() == Plan.Kind.BROADCAST;
+  }
+
   boolean hasChannel(int channel) {
     return channel >= firstChannel && channel < firstChannel + producers.size();
   }

@@ -82,6 +82,8 @@ class ShuffleSimulationTest {
                 plan,
                 task -> place[task] == node,
                 task -> wires[place[task]],
+                Credit.PACED_LEVEL,
+                Caution.NONE,
                 () -> 0,
                 (_, action) -> timers.add(action));
       }

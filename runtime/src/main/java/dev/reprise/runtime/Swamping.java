@@ -1,0 +1,46 @@
+package dev.reprise.runtime;
+
+import dev.reprise.runtime.exchange.Caution;
+
+/**
+ * Tells when a task's records have turned slow after it was given many at their old speed. A
+ * barrier can't pass those, so running the epoch again with {@link Caution} is quicker.
+ *
+ * <p>A task that does not move at all is stuck, and shorter queues would not help it.
+ */
+final class Swamping {
+  private static final long LONGEST_QUEUE_NANOS = 8_000_000_000L;
+  private static final long PATIENCE_NANOS = 3_000_000_000L;
+  private static final int LEAST_LOOKS = 3;
+  private static final int LEAST_RECORDS = 2 * Caution.FIRST_RECORDS;
+
+  private long epoch = -1;
+  private long done;
+  private long movedAt;
+  private long slowSince;
+  private int slowLooks;
+
+  /**
+   * Looks at a task that is handling records, and returns whether it is swamped.
+   *
+   * @param nowDone a count that rises with its work in the epoch
+   * @param records how many it has been given, and has yet to finish
+   * @param waitNanos how long records wait for other systems, which their queues allow for
+   */
+  boolean look(long nowEpoch, long nowDone, long records, long waitNanos, long now) {
+    if (nowEpoch == epoch && nowDone == done) {
+      return false;
+    }
+    boolean slow =
+        nowEpoch == epoch
+            && records > LEAST_RECORDS
+            && (double) records * (now - movedAt) / (nowDone - done)
+                > LONGEST_QUEUE_NANOS + 10.0 * waitNanos;
+    slowLooks = slow ? slowLooks + 1 : 0;
+    slowSince = slowLooks > 1 ? slowSince : now;
+    epoch = nowEpoch;
+    done = nowDone;
+    movedAt = now;
+    return slowLooks >= LEAST_LOOKS && now - slowSince >= PATIENCE_NANOS;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.reprise.runtime.exchange;
+
+import java.util.function.LongSupplier;
+
+/** Holds what one node has in flight to a consumer to the {@link RecentWork} that it did for it. */
+final class QueueLimit {
+  /** About the {@link Credit#cost} of a small record. */
+  private static final int RECORD_BYTES = 40;
+
+  /** A few records may always wait, so that a task which is busy with timers blocks no trickle. */
+  private static final int LEAST_BYTES = 512;
+
+  private final RecentWork taken;
+  private final Caution caution;
+  private final double share;
+  private final LongSupplier clock;
+  private long takenAt;
+
+  /** For a node that has so many of the consumer's channels. */
+  QueueLimit(int producers, int channels, Caution caution, LongSupplier nanos) {
+    // Credit comes back late from a task that takes turns with hundreds.
+    this.taken =
+        new RecentWork(
+            Math.clamp(channels * 15_000_000L, RecentWork.USUAL_HORIZON_NANOS, 1_000_000_000));
+    this.caution = caution;
+    this.share = (double) producers / channels;
+    this.clock = nanos;
+    this.takenAt = nanos.getAsLong();
+  }
+
+  void taken(int cost) {
+    long now = clock.getAsLong();
+    taken.add(cost, now - takenAt);
+    takenAt = now;
+  }
+
+  void overlap(long waitNanos) {
+    taken.overlap(waitNanos);
+  }
+
+  /** The cost that may be in flight after so many epochs, which is at least 1. */
+  long bytes(long epochs) {
+    long most = 1 + (long) (share * RECORD_BYTES * caution.mostRecords(epochs));
+    long earned = taken.limitAfter(clock.getAsLong() - takenAt);
+    return Math.clamp(earned, (long) (share * LEAST_BYTES), most);
+  }
+}

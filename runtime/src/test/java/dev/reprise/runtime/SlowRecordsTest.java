@@ -1,0 +1,64 @@
+package dev.reprise.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a task takes on between two chances to pass a barrier, by a clock that its work moves. */
+class SlowRecordsTest {
+  private static final long MILLI = 1_000_000;
+
+  private long nanos;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 5 * MILLI, 100 * MILLI})
+  void aReadTakesAQuarterOfASecondHoweverSlowItsConnectorIs(long nanosARecord) {
+    var sizes = new ReadSizes(() -> nanos);
+    for (int read = 0; read < 40; read++) {
+      int records = sizes.limit(1);
+      assertThat(records * nanosARecord).isBetween(read < 30 ? 0 : 200 * MILLI, 400 * MILLI);
+      nanos += 1_000 * MILLI;
+      assertThat(sizes.begin(10 * records)).isEqualTo(records);
+      nanos += records * nanosARecord;
+      sizes.end(records, 0);
+    }
+    sizes.rest();
+    nanos += 5_000 * MILLI;
+    assertThat(sizes.limit(64)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 5 * MILLI, 100 * MILLI})
+  void soDoesASliceOfTimers(long nanosATimer) {
+    var slices = new TimerSlices(() -> nanos);
+    for (int slice = 0; slice < 40; slice++) {
+      int timers = slices.begin();
+      assertThat(timers * nanosATimer).isBetween(slice < 30 ? 0 : 200 * MILLI, 400 * MILLI);
+      nanos += timers * nanosATimer;
+      slices.end(timers, 0);
+    }
+  }
+
+  /** Looks four times a second for a minute. */
+  private static boolean isEverSwamped(long records, long waitNanos, LongUnaryOperator doneAtLook) {
+    var swamping = new Swamping();
+    return LongStream.range(0, 240)
+        .anyMatch(it -> swamping.look(1, doneAtLook.applyAsLong(it), records, waitNanos, it * 250 * MILLI));
+  }
+
+  @Test
+  void onlyATaskThatKeepsCrawlingThroughALongQueueIsSwamped() {
+    assertThat(isEverSwamped(30_000, 0, look -> 50 * look)).isTrue();
+    assertThat(isEverSwamped(30_000, 0, look -> look / 8)).isTrue();
+
+    assertThat(isEverSwamped(30_000, 0, look -> 5_000 * look)).as("quick").isFalse();
+    assertThat(isEverSwamped(20, 0, look -> look / 8)).as("a short queue").isFalse();
+    assertThat(isEverSwamped(30_000, 0, _ -> 7)).as("stuck").isFalse();
+    assertThat(isEverSwamped(30_000, 0, look -> 5_000 * Math.max(0, look - 100))).as("paused").isFalse();
+    assertThat(isEverSwamped(300, 5_000 * MILLI, look -> 5 * look)).as("long calls").isFalse();
+  }
+}
