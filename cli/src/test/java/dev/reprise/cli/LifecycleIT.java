@@ -72,36 +72,20 @@ class LifecycleIT {
     eventually("a crash", () -> !history().crashes().isEmpty());
     eventually(
         "the leader to know of it", () -> shell.ok("status", "tills").out().contains("crash     "));
-    assertThat(whileStuck("status", "tills").exitedWith(0).out())
+    assertThat(shell.ok("status", "tills").out())
         .contains("a.jsonl line 901", "field id")
         .doesNotContain("crash     over");
     assertThat(Outputs.lines(dir.resolve("out"))).hasSize(900);
 
-    assertThat(whileStuck("dead-letter", "tills").exitedWith(Exit.USAGE).err())
+    assertThat(shell.run("dead-letter", "tills").exitedWith(Exit.USAGE).err())
         .contains("dead-letters");
-    whileStuck("dead-letter", "tills", "--out", "dead-letters=dead").exitedWith(0);
+    shell.ok("dead-letter", "tills", "--out", "dead-letters=dead");
     expectAllReceipts();
     assertThat(Outputs.await(dir.resolve("dead"), 1))
         .singleElement()
         .asString()
         .contains(
             "\"partition\":\"a.jsonl\",\"position\":901", "\"text\":\"{\\\"id\\\":\\\"x\\\"}\"");
-  }
-
-  /**
-   * An attempt that starts slowly may commit an empty epoch, and the crash is then over until it
-   * recurs. A command may say so only if that has happened while it ran.
-   */
-  private Shell.Result whileStuck(Object... command) throws Exception {
-    while (true) {
-      History before = history();
-      Shell.Result result = shell.run(command);
-      boolean over =
-          result.out().contains("crash     over") || result.err().contains("is not stuck");
-      if (!over || history().lastEpoch() < before.crashes().getLast().epoch()) {
-        return result;
-      }
-    }
   }
 
   private void refusesAnIncompatibleState() throws Exception {

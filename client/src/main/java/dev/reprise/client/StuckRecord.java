@@ -20,7 +20,7 @@ record StuckRecord(Crash crash, String mark) {
     Crash crash = history.crashes().isEmpty() ? null : history.crashes().getLast();
     if (crash == null
         || crash.evidence() == null
-        || crash.epoch() <= history.lastEpoch()
+        || crash.isOver(history.lastEpoch())
         || crash.attempt() <= history.replacedAttempt()) {
       throw new IllegalArgumentException(name + " is not stuck at a record; see `reprise status`");
     }
@@ -31,16 +31,7 @@ record StuckRecord(Crash crash, String mark) {
           "%s fails in %s, past its source, so no record of input can be set aside. Fix the code, and `reprise upgrade`"
               .formatted(name, crash.operator()));
     }
-    String partition =
-        !line.name().isEmpty()
-            ? line.name()
-            : history
-                .version(crash.attempt())
-                .plan()
-                .operator(crash.operator())
-                .partitions()
-                .get(line.partition())
-                .name();
+    String partition = line.nameIn(history.version(crash.attempt()).plan().operator(crash.operator()));
     var found = SetAside.Found.read(line.firstLine(), new ByteReader(line.lines().toArray()));
     return new StuckRecord(crash, found.mark(partition));
   }

@@ -50,7 +50,7 @@ class OldPipelineTest {
             Map.of("words", in.toString()),
             Map.of("counts", dir + "/out"),
             1,
-            Duration.ofHours(1), // After an empty commit, it would not be stuck for a moment.
+            Duration.ofMillis(200),
             null);
     try (Store store = Stores.open(dir + "/store");
         var _ = Node.start(Node.Options.local(store.url(), dir.resolve("node")));

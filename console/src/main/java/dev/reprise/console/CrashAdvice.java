@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A pipeline's last crash, and what can be done about it.
  *
- * @param over whether its epoch has since committed
+ * @param over whether a commit has since passed its event
  */
 public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
   /** A command, and what it is for. */
@@ -22,7 +22,7 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
     if (crash == null) {
       return null;
     }
-    boolean over = crash.epoch() <= status.epoch();
+    boolean over = crash.isOver(status.epoch());
     String name = status.name();
     List<Step> steps = new ArrayList<>();
     if (crash.evidence() != null) {
@@ -42,7 +42,7 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
   /** Whether it is yet to get past its last crash, though an attempt may be running towards it. */
   static boolean recurs(PipelineStatus status) {
     return status.crash() != null
-        && status.crash().epoch() > status.epoch()
+        && !status.crash().isOver(status.epoch())
         && (status.state() == PipelineStatus.State.RESTARTING
             || (status.state() == PipelineStatus.State.RUNNING && status.problem() != null));
   }

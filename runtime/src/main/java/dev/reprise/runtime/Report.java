@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.EventAhead;
 import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
@@ -40,6 +41,7 @@ public sealed interface Report {
    * @param event the record or timer being handled, as text, if the pipeline's code or input is at
    *     fault
    * @param crash the durable evidence that replays to the exception, if there is any
+   * @param ahead where the event lies. Release 0.5.0 does not say
    * @param swamped whether the task only had more slow records than a barrier can wait for
    */
   record Failed(
@@ -49,10 +51,16 @@ public sealed interface Report {
       String exception,
       @Nullable String event,
       @Nullable StoredObject crash,
+      @Nullable EventAhead ahead,
       boolean swamped)
       implements Report {
     public Failed(long epoch, String operator, int task, String exception, @Nullable String event, @Nullable StoredObject crash) {
-      this(epoch, operator, task, exception, event, crash, false);
+      this(epoch, operator, task, exception, event, crash, null, false);
+    }
+
+    public static Failed swamped(long epoch, String operator, int task) {
+      String why = "its records have turned slow, so the epoch runs again with shorter queues";
+      return new Failed(epoch, operator, task, why, null, null, null, true);
     }
   }
 }

@@ -27,6 +27,7 @@ import dev.reprise.state.KeyedState;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.CoordinatorState;
+import dev.reprise.store.manifest.EventAhead;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.LedgerSnapshot;
@@ -511,7 +512,15 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     } catch (Throwable e) {
       saved = CompletableFuture.failedFuture(e);
     }
-    var _ = saved.whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored));
+    EventAhead ahead = placeOf(failure);
+    var _ = saved.whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored, ahead));
+  }
+
+  private EventAhead placeOf(EventFailed failure) {
+    if (!(failure.alone() instanceof LogEntry.Lines line)) {
+      return new EventAhead(null, task.outbox().events() + 1);
+    }
+    return new EventAhead(line.nameIn(self.operator()), line.firstLine());
   }
 
   private CompletableFuture<StoredObject> saveEvidence(EventFailed failure) {
@@ -545,7 +554,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       try {
         failures().log("{} failed", thread.getName(), Thrown.printable(thrown));
       } finally {
-        report(inEpoch, thrown, null, null);
+        report(inEpoch, thrown, null, null, null);
       }
     }
     return null;
@@ -557,10 +566,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   private void report(
-      long inEpoch, Throwable thrown, @Nullable String event, @Nullable StoredObject crash) {
+      long inEpoch, Throwable thrown, @Nullable String event, @Nullable StoredObject crash, @Nullable EventAhead ahead) {
     owner.report(
         new Report.Failed(
-            inEpoch, self.operator().name(), self.index(), Thrown.explain(thrown), event, crash));
+            inEpoch, self.operator().name(), self.index(), Thrown.explain(thrown), event, crash, ahead));
   }
 
   /** Whether it has been a while since the task ran out of work. */

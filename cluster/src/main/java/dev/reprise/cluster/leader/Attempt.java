@@ -648,7 +648,8 @@ final class Attempt {
             failed.task(),
             exception,
             failed.event(),
-            failed.crash());
+            failed.crash(),
+            context.level.get() >= Crash.LEVEL_WITH_AHEAD ? failed.ahead() : null);
     return new Outcome(why, true, crash);
   }
 

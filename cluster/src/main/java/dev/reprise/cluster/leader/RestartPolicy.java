@@ -28,7 +28,7 @@ final class RestartPolicy {
   private final String pipeline;
   private final Runnable wake;
 
-  /** How the last attempt ended, until another commits an epoch. */
+  /** How the last attempt ended, until another commits an epoch, and gets past any crash. */
   private @Nullable Outcome outcome;
 
   private @Nullable Crash unrecorded;
@@ -51,8 +51,10 @@ final class RestartPolicy {
   /** Forgets the failures that a newer history has left behind. */
   void adopt(History before, History after, @Nullable Attempt attempt) {
     if (after.lastEpoch() > before.lastEpoch() && (attempt == null || attempt.outcome() == null)) {
-      outcome = null;
-      failuresInARow = 0;
+      // An attempt may well commit on its way to the event that the last one failed on.
+      boolean stuck = !after.crashes().isEmpty() && after.crashes().getLast().ahead() != null;
+      outcome = stuck && outcome != null && outcome.crash() != null ? outcome : null;
+      failuresInARow = stuck ? failuresInARow : 0;
     }
     boolean switched = after.switches() > before.switches();
     if (before.state() == History.State.ACTIVE
@@ -139,7 +141,7 @@ final class RestartPolicy {
         + (lost.isEmpty() ? "" : ", after the loss of " + String.join(", ", lost));
   }
 
-  /** Why the last attempt failed, if it did and none has committed since. */
+  /** Why the last attempt failed, if it did and none has got further since. */
   @Nullable String failure() {
     return outcome != null && outcome.failed() ? outcome.why() : null;
   }

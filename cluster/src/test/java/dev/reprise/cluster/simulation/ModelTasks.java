@@ -23,6 +23,7 @@ import dev.reprise.store.Extent;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.CoordinatorState;
+import dev.reprise.store.manifest.EventAhead;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Layout.Kind;
 import dev.reprise.store.manifest.Plan;
@@ -504,7 +505,7 @@ final class ModelTasks implements Deployment {
     var group = new Group();
     StoredObject evidence = upload(name(Kind.CRASH), RUN, group);
     var report =
-        new Report.Failed(epoch, "count", 0, "java.lang.ArithmeticException", "{}", evidence);
+        new Report.Failed(epoch, "count", 0, "java.lang.ArithmeticException", "{}", evidence, new EventAhead(null, 1));
     group.whenDone(() -> reports.accept(report));
   }
 

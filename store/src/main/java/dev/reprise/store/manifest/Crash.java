@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param event the record or timer being handled, if the pipeline's code or input is at fault
  * @param evidence replays to the exception
+ * @param ahead where the event lies, until a commit passes it; always null below feature level 6
  */
 public record Crash(
     long attempt,
@@ -18,7 +20,25 @@ public record Crash(
     int task,
     String exception,
     @Nullable String event,
-    @Nullable StoredObject evidence) {
+    @Nullable StoredObject evidence,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventAhead ahead) {
+  /** The feature level from which {@link #ahead} is stored. */
+  public static final int LEVEL_WITH_AHEAD = 6;
+
+  /** One whose event has no known place. */
+  public Crash(long attempt, long epoch, long timeMillis, String operator, int task, String exception, @Nullable String event, @Nullable StoredObject evidence) {
+    this(attempt, epoch, timeMillis, operator, task, exception, event, evidence, null);
+  }
+
+  /** Whether the pipeline has got past it. Later attempts may commit epochs short of its event. */
+  public boolean isOver(long lastEpoch) {
+    return epoch <= lastEpoch && ahead == null;
+  }
+
+  Crash with(@Nullable EventAhead nowAhead) {
+    return new Crash(attempt, epoch, timeMillis, operator, task, exception, event, evidence, nowAhead);
+  }
+
   boolean repeats(Crash other) {
     return epoch == other.epoch
         && operator.equals(other.operator)

@@ -263,7 +263,7 @@ public record History(
   public boolean retains(Crash crash, long nowMillis) {
     long time = crash.timeMillis();
     return nowMillis - time < version().submission().retention().millis()
-        || (state == State.ACTIVE && crash.epoch() > lastEpoch)
+        || (state == State.ACTIVE && !crash.isOver(lastEpoch))
         || holds.stream().anyMatch(hold -> hold.covers(crash, nowMillis));
   }
 

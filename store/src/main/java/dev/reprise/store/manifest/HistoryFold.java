@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds changes to a history, and refuses any that the commit protocol does not allow. */
 final class HistoryFold {
+  /** A crash's event may have left the input, so an attempt that lasts this long is past it. */
+  private static final long SURVIVED_MILLIS = 60_000;
+
   private static final int CRASHES_KEPT = 8;
 
   /** With more than this, a crash loop under a hold loses its later repeats. */
@@ -276,6 +279,7 @@ final class HistoryFold {
     lastEpoch = committed.epoch();
     departedRecords += History.linesOf(snapshots) + recordsRead(closing) - History.linesOf(closing);
     snapshots = closing;
+    crashes.replaceAll(crash -> approach(crash, now));
     lateRecords += closing.stream().mapToLong(TaskSnapshot::late).sum();
     epochs =
         epochs.plus(
@@ -293,6 +297,26 @@ final class HistoryFold {
                 0,
                 pedigree.token(),
                 (int) earlier));
+  }
+
+  /** The crash as of the commit that has just been made. */
+  private Crash approach(Crash crash, long now) {
+    EventAhead ahead = crash.ahead();
+    if (ahead == null || crash.attempt() == attempt) {
+      return crash;
+    }
+    boolean young =
+        setbacks.restarts().stream()
+            .anyMatch(it -> it.attempt() == attempt && now - it.timeMillis() < SURVIVED_MILLIS);
+    if (!young || crash.attempt() <= replacedAttempt) {
+      return crash.with(null);
+    }
+    return crash.with(
+        history().version(attempt).plan().operators().stream()
+            .filter(it -> it.name().equals(crash.operator()))
+            .findAny()
+            .map(it -> ahead.after(snapshots, it, crash.task()))
+            .orElse(null));
   }
 
   private long recordsRead(List<TaskSnapshot> closing) {

@@ -18,7 +18,6 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.faults.rig.Machine;
 import dev.reprise.kafka.KafkaConnector;
-import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -143,7 +142,12 @@ class KafkaIT {
     rig.producer.send(new ProducerRecord<>("bad-in", "{\"n\":")).get();
     rig.send("bad", 0, 2, 3);
     rig.submit("bad", "avro", "?follow=false", "");
-    eventually(KafkaIT::badMessageIsSetAside);
+    eventually(() -> rig.client.status("bad").crash() != null);
+
+    rig.client.setAside(
+        "bad",
+        Map.of("dead-letters", rig.broker.url("bad-dead")),
+        crash -> assertThat(crash.event()).contains("offset 1"));
     rig.client.await("bad");
 
     assertThat(rig.kafka.records("bad-out"))
@@ -151,26 +155,6 @@ class KafkaIT {
         .containsExactly(new byte[] {2}, new byte[] {4});
     assertThat(rig.values("bad-dead")).singleElement().asString().contains("\"position\":1,");
     rig.cluster.cli().run("audit", "bad").orThrow();
-  }
-
-  /** An attempt may commit an empty epoch before it crashes again. Only that excuses a refusal. */
-  private static boolean badMessageIsSetAside() throws IOException {
-    var last = rig.client.status("bad").crash();
-    if (last == null) {
-      return false;
-    }
-    try {
-      rig.client.setAside(
-          "bad",
-          Map.of("dead-letters", rig.broker.url("bad-dead")),
-          crash -> assertThat(crash.event()).contains("offset 1"));
-      return true;
-    } catch (IllegalArgumentException refusal) {
-      assertThat(refusal).hasMessageContaining("is not stuck");
-      assertThat(new Manifest(rig.cluster.store(), "bad").read().lastEpoch())
-          .isGreaterThanOrEqualTo(last.epoch());
-      return false;
-    }
   }
 
   @Test
