@@ -31,7 +31,8 @@ record StuckRecord(Crash crash, String mark) {
           "%s fails in %s, past its source, so no record of input can be set aside. Fix the code, and `reprise upgrade`"
               .formatted(name, crash.operator()));
     }
-    String partition = line.nameIn(history.version(crash.attempt()).plan().operator(crash.operator()));
+    String partition =
+        line.nameIn(history.version(crash.attempt()).plan().operator(crash.operator()));
     var found = SetAside.Found.read(line.firstLine(), new ByteReader(line.lines().toArray()));
     return new StuckRecord(crash, found.mark(partition));
   }

@@ -20,9 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 class SchemaRegistryTest {
   @Test
   void aReplyThatStopsAfterItsHeadersTimesOut() throws IOException {

@@ -80,6 +80,7 @@ class QuietSpellTest {
   static void record() throws Exception {
     run =
         new Recording(dir, 1)
+            .holdingTheClock()
             .use(Counts.class, Map.of("in", dir.resolve("in") + "?follow=true&idle=4s"));
     Files.delete(dir.resolve("in/2.jsonl"));
     pay(0, 0, 5);
@@ -158,7 +159,8 @@ class QuietSpellTest {
   void recordsThatWakeAnIdleInputOnlyInTheFixArePaced(@TempDir Path own) throws Exception {
     Path file = Files.createDirectory(own.resolve("file")).resolve("a.jsonl");
     Files.write(file, payments(0, 0, 0));
-    try (var other = new Recording(own, 1).set(Map.of("a", "quiet 500", "least", "2"))) {
+    try (var other =
+        new Recording(own, 1).holdingTheClock().set(Map.of("a", "quiet 500", "least", "2"))) {
       other.use(Stages.class, Map.of("file", file.getParent() + "?follow=true&idle=50ms"));
       other.start(3, Set.of("in", "file", "a")).awaitEvents(1).awaitIdle("a").commit();
       Files.write(file, payments(0, 1, 20), APPEND);
@@ -180,7 +182,7 @@ class QuietSpellTest {
   @Test
   void aPartitionThatWakesBehindItsBarrierStillHoldsTheWatermark(@TempDir Path own)
       throws Exception {
-    try (var other = new Recording(own, 1).set(Map.of("fix", "timed step"))) {
+    try (var other = new Recording(own, 1).holdingTheClock().set(Map.of("fix", "timed step"))) {
       other.use(Counts.class, Map.of("in", own.resolve("in") + "?follow=true&idle=2s"));
       Files.delete(own.resolve("in/2.jsonl"));
       Files.write(own.resolve("in/0.jsonl"), payments(0, 0, 0));

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.fixtures.Await;
 import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.incident.search.Finder;
 import dev.reprise.replay.Answers;
@@ -20,6 +21,7 @@ import dev.reprise.replay.sample.Mailed;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.HeldClock;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Quiescence;
 import dev.reprise.runtime.Report;
@@ -47,6 +49,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +59,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
@@ -86,6 +90,7 @@ public final class Recording implements AutoCloseable {
   private Deployment deployment;
   private Set<String> capture;
   private Map<String, String> parameters = Map.of();
+  private HeldClock clock;
   private long payments;
   private long read;
 
@@ -310,20 +315,41 @@ public final class Recording implements AutoCloseable {
 
   /** Waits until the source has handled this many lines. */
   public Recording awaitLines(long count) throws InterruptedException {
-    while (deployment.gauges().stream()
-        .noneMatch(it -> it.operator().equals("in") && it.events() >= count)) {
-      Thread.sleep(2);
-    }
+    await().until(count + " lines", () -> any("in", it -> it.events() >= count));
+    return this;
+  }
+
+  /** Lets time pass for idleness and grace only in {@link #awaitIdle}. Call it before starting. */
+  public Recording holdingTheClock() {
+    clock = HeldClock.of(worker);
     return this;
   }
 
   /** Waits until all of an operator's tasks are idle. */
   public Recording awaitIdle(String operator) throws InterruptedException {
-    while (deployment.gauges().stream()
-        .noneMatch(it -> it.operator().equals(operator) && it.idle())) {
-      Thread.sleep(2);
-    }
+    await()
+        .until(
+            operator + " to be idle",
+            () -> {
+              if (clock != null) {
+                pause();
+                clock.advance(Duration.ofMillis(250));
+                pause();
+              }
+              return any(operator, OperatorGauge::idle);
+            });
     return this;
+  }
+
+  private boolean any(String operator, Predicate<OperatorGauge> test) {
+    return deployment.gauges().stream().filter(it -> it.operator().equals(operator)).anyMatch(test);
+  }
+
+  /** A wait that fails as soon as a task does. */
+  public Await await() {
+    return new Await(
+        () -> reports.stream().filter(Report.Failed.class::isInstance).findFirst(),
+        deployment::gauges);
   }
 
   private Recording cut() throws Exception {

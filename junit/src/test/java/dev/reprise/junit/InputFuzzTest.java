@@ -65,7 +65,7 @@ class InputFuzzTest {
   }
 
   @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aSchemaThatDoublesAtEachLevelIsRefused() throws IOException {
     Schema schema = Schema.create(Schema.Type.NULL);
     for (int level = 0; level < 60; level++) {

@@ -26,6 +26,7 @@ public final class Context {
   public final Environment env;
   public final Placement placement;
   public final FeatureLevel level;
+  public final Patience patience;
 
   /** Tells the controller at once that a leader here has given its pipeline up. */
   public final Runnable resigned;
@@ -48,6 +49,7 @@ public final class Context {
     this.resigned = resigned;
     this.self = self;
     this.env = env;
+    patience = env.patience();
     placement = new Placement(self);
     level = new FeatureLevel(env.levels());
     tickedAtMonotonic = env.monotonicMillis();
@@ -59,6 +61,11 @@ public final class Context {
    */
   public long now() {
     return tickedAt + Math.min(env.monotonicMillis() - tickedAtMonotonic, 2 * TICK_MILLIS);
+  }
+
+  /** Whether another node, last heard at that time, has been silent for longer than a limit. */
+  public boolean silentSince(long heardAt, long limitMillis) {
+    return now() - heardAt > patience.millis(limitMillis);
   }
 
   public void tick() {
@@ -147,7 +154,8 @@ public final class Context {
 
   /** Whether another node's long wait for the store is that node's fault, and not the store's. */
   public boolean cutOffFromStore(long itsSilentMillis) {
-    return itsSilentMillis > STORE_SILENCE_MILLIS && storeSteadyMillis() > STORE_SILENCE_MILLIS;
+    return itsSilentMillis > patience.millis(STORE_SILENCE_MILLIS)
+        && storeSteadyMillis() > STORE_SILENCE_MILLIS;
   }
 
   /** How long to wait before looking again at something that has been quiet for so long. */

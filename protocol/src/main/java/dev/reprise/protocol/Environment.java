@@ -136,6 +136,10 @@ public interface Environment {
   /** Takes a second or two. */
   void examine(Consumer<Checkup> done, Runnable failed);
 
+  default Patience patience() {
+    return Patience.USUAL;
+  }
+
   default Sampling sampling() {
     return Sampling.NONE;
   }

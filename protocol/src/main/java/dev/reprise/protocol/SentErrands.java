@@ -138,7 +138,7 @@ public final class SentErrands {
     long now = context.now();
     shunnedUntil.values().removeIf(until -> now >= until);
     for (Sent sent : List.copyOf(open.values())) {
-      boolean silent = now - sent.heardAt > Context.SILENCE_MILLIS;
+      boolean silent = context.silentSince(sent.heardAt, Context.SILENCE_MILLIS);
       boolean stuck = now - sent.movedAt > STUCK_MILLIS && !sent.node.equals(context.self);
       if (silent || stuck) {
         shunnedUntil.put(sent.node, now + SHUNNED_MILLIS);

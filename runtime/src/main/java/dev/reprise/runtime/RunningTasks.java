@@ -82,7 +82,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     this.worker = worker;
     this.assignment = assignment;
     this.code = code;
-    this.shuffles = new NodeShuffles(assignment.plan(), assignment.tasks()::contains, remote, assignment.level(), assignment.caution());
+    this.shuffles = new NodeShuffles(assignment.plan(), assignment.tasks()::contains, remote, assignment.level(), assignment.caution(), worker.clock);
     this.reports = reports;
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
@@ -256,9 +256,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     for (TaskRunner runner : runners) {
       if (runner.isSwamped(waitNanos, now)) {
         swamped = true;
-        String why = "its records have turned slow, so the epoch runs again with shorter queues";
         Plan.Task task = runner.self;
-        report(new Report.Failed(injected, task.operator().name(), task.index(), why, null, null, true));
+        report(Report.Failed.swamped(injected, task.operator().name(), task.index()));
         return;
       }
     }

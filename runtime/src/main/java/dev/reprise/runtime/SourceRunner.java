@@ -474,7 +474,7 @@ final class SourceRunner extends TaskRunner {
     long before = task.outbox().events();
     int cautious = owner.assignment.caution().mostRecords(openEpoch - owner.assignment.firstEpoch());
     int most = Math.min(limit, Math.min(sizes.limit(taskEffects.firstRecords()), cautious));
-    SourceIntake.Read read = intake.read(partition, most, now, task::passedOverAll);
+    SourceIntake.Read read = intake.read(partition, most, owner.worker.clock.nanos(), task::passedOverAll);
     long count = task.outbox().events() - before;
     intake.counted(partition, count);
     if (read.ended()) {

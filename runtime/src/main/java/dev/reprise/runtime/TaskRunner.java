@@ -513,7 +513,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       saved = CompletableFuture.failedFuture(e);
     }
     EventAhead ahead = placeOf(failure);
-    var _ = saved.whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored, ahead));
+    var _ =
+        saved.whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored, ahead));
   }
 
   private EventAhead placeOf(EventFailed failure) {
@@ -566,10 +567,19 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   private void report(
-      long inEpoch, Throwable thrown, @Nullable String event, @Nullable StoredObject crash, @Nullable EventAhead ahead) {
+      long inEpoch,
+      Throwable thrown,
+      @Nullable String event,
+      @Nullable StoredObject crash,
+      @Nullable EventAhead ahead) {
     owner.report(
         new Report.Failed(
-            inEpoch, self.operator().name(), self.index(), Thrown.explain(thrown), event, crash, ahead));
+            inEpoch,
+            self.operator().name(),
+            self.index(),
+            Thrown.explain(thrown),
+            event,
+            crash, ahead, false));
   }
 
   /** Whether it has been a while since the task ran out of work. */

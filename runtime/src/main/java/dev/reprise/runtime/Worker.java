@@ -7,6 +7,7 @@ import dev.reprise.capture.recorder.Recorder;
 import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.connect.sink.OutputMemory;
 import dev.reprise.host.Threads;
+import dev.reprise.runtime.exchange.DriverClock;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.state.StateEngine;
 import dev.reprise.store.Store;
@@ -43,6 +44,9 @@ public final class Worker implements AutoCloseable {
 
   /** Where tasks are interrupted. A test may delay that. */
   volatile Executor interrupters = INTERRUPTERS;
+
+  /** Times how long inputs are quiet, and their grace to wake. A test may bring its own. */
+  volatile DriverClock clock = DriverClock.SYSTEM;
 
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 

@@ -33,9 +33,7 @@ class BacklogGaugeTest {
   void aFollowedInputHasOneForAsLongAsItsRateKeepsRecordsWaiting() throws Exception {
     Files.writeString(in.resolve("a"), "{\"n\":1}\n".repeat(300));
     try (var run = new LocalPipeline(COPY, in + "?follow=true&rate=100").start(1)) {
-      while (run.gauge().events() < 150) {
-        Thread.sleep(5);
-      }
+      run.until("events", () -> run.gauge().events() >= 150);
       assertThat(run.gauge().hasBacklog() || run.gauge().events() == 300).isTrue();
       while (run.gauge().hasBacklog()) {
         Thread.sleep(5);

@@ -219,9 +219,7 @@ class ChangedInputTest {
     try (var run = new LocalPipeline(COPY, in + "?follow=true&rate=20").start(1)) {
       run.commit();
       Path file = Files.write(in.resolve("drop"), lines(1_000, 1_000));
-      while (run.gauge().events() == 0) {
-        Thread.sleep(5);
-      }
+      run.until("events", () -> run.gauge().events() > 0);
       Files.delete(file);
 
       assertThat(run.await(Report.Failed.class).exception()).contains("was deleted");
@@ -331,9 +329,7 @@ class ChangedInputTest {
 
   /** Waits until the attempt has read so many lines, and has noted a place past the commit. */
   private void readUncommitted(int lines, long committedBytes, LocalPipeline run) throws Exception {
-    while (run.gauge().events() < lines) {
-      Thread.sleep(5);
-    }
+    run.until("events", () -> run.gauge().events() >= lines);
     while (SeenFiles.since(run.store, "test", 0, 0, "in", in.toString()).stream()
         .noneMatch(it -> it.offset() > committedBytes)) {
       Thread.sleep(5);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.fixtures.Await;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.Planner;
@@ -158,6 +159,15 @@ final class LocalPipeline implements AutoCloseable {
   Report.Recorded recorded() throws InterruptedException {
     announceCommit();
     return recordings.isEmpty() ? await(Report.Recorded.class) : recordings.getLast();
+  }
+
+  /** Waits for the condition, and fails as soon as a task does. */
+  <E extends Exception> void until(String what, Await.Condition<E> condition)
+      throws E, InterruptedException {
+    new Await(
+            () -> reports.stream().filter(Report.Failed.class::isInstance).findFirst(),
+            this::gauges)
+        .until(what, condition);
   }
 
   <R extends Report> R await(Class<R> kind) throws InterruptedException {

@@ -30,9 +30,7 @@ class OverlappingEpochsTest {
       assertThat(run.gauge().events()).isZero();
 
       run.announceCommit();
-      while (run.gauges().getLast().events() == 0) {
-        Thread.sleep(5);
-      }
+      run.until("events", () -> run.gauges().getLast().events() > 0);
       run.commit();
       run.commit(); // Its barrier is the only news of the commit before it.
       assertThat(run.committed.get("out")).containsExactly("1");
@@ -61,9 +59,8 @@ class OverlappingEpochsTest {
       run.start(1, "in");
       for (int lines = 1; lines <= 4; lines++) {
         Files.write(file, List.of("1"), APPEND);
-        while (run.gauge().events() < lines) {
-          Thread.sleep(5);
-        }
+        int written = lines;
+        run.until("events", () -> run.gauge().events() >= written);
         run.commit();
       }
 

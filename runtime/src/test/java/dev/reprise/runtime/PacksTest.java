@@ -53,9 +53,8 @@ class PacksTest {
         run.start(attempt == 1 ? 24 : 17, "in", "count");
         for (int round = 1; round <= 9; round++) {
           Files.write(file, LINES, APPEND);
-          while (run.gauge().events() < (long) round * KEYS) {
-            Thread.sleep(5);
-          }
+          long written = (long) round * KEYS;
+          run.until("events", () -> run.gauge().events() >= written);
           run.committed.clear();
           run.commit();
           epoch++;

@@ -130,7 +130,7 @@ final class Controller {
     electedAt = context.now();
     joinedAt = electedAt;
     rosters = new Rosters(term, context.roster());
-    health = new NodeHealth(term, context.roster().sick());
+    health = new NodeHealth(term, context.roster().sick(), context.patience);
     awaited = new LinkedHashSet<>(context.roster().members());
     inherited = !awaited.isEmpty();
     awaited.add(context.self);
@@ -240,7 +240,7 @@ final class Controller {
 
   void tick() {
     nodes.values().stream()
-        .filter(node -> context.now() - node.heardAt > SILENCE_MILLIS)
+        .filter(node -> context.silentSince(node.heardAt, SILENCE_MILLIS))
         .toList()
         .forEach(node -> remove(node.member, "has gone silent"));
     if (discoveredAt < 0 || context.now() - discoveredAt > DISCOVER_MILLIS) {
@@ -296,7 +296,7 @@ final class Controller {
     long now = context.now();
     Node node = nodes.get(leader);
     if (node != null
-        && now - node.heardAt > Context.SHORT_SILENCE_MILLIS
+        && context.silentSince(node.heardAt, Context.SHORT_SILENCE_MILLIS)
         && !leader.equals(givenUpEarly.get(leader.address()))
         && nodes.values().stream().filter(it -> now - it.heardAt > Context.LATE_MILLIS).count()
             == 1) {

@@ -201,7 +201,7 @@ final class Election {
     long limit = context.now() < pressedUntil ? Context.SHORT_SILENCE_MILLIS : SILENCE_MILLIS;
     return term != null
         && !term.controller().equals(context.self)
-        && (closed || silentMillis() > limit);
+        && (closed || context.silentSince(heardAt, limit));
   }
 
   /** None unless this node has had a roster from the present controller. */
@@ -306,9 +306,10 @@ final class Election {
             && context.roster().members().isEmpty()
             && current.pulseMillis() > 0
             && context.env.wallMillis() - current.pulseMillis() > 3 * PULSE_MILLIS;
+    long limit = context.patience.millis(lost() ? SILENCE_MILLIS : STORELESS_MILLIS);
     return longDead
         || controller.address().equals(context.self.address())
-        || still > (closed ? 3 * PULSE_MILLIS : lost() ? SILENCE_MILLIS : STORELESS_MILLIS);
+        || still > (closed ? 3 * PULSE_MILLIS : limit);
   }
 
   private void claim() {

@@ -64,7 +64,7 @@ final class ErrandRunner {
   }
 
   void tick() {
-    runs.values().removeIf(run -> run.end != null && context.now() - run.endedAt > KEPT_MILLIS);
+    runs.values().removeIf(run -> run.end != null && context.silentSince(run.endedAt, KEPT_MILLIS));
     Runnable sweep = context.env.outputs().sweep();
     if (sweep != null) {
       context.env.io(Executors.callable(sweep, true)::call, _ -> {}, _ -> {});

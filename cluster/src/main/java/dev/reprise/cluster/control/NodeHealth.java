@@ -4,6 +4,7 @@ import dev.reprise.protocol.Checkup;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Condition;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Patience;
 import dev.reprise.protocol.Roster.Sickness;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,10 +58,12 @@ final class NodeHealth {
   /** Who is in the present round, and what each has reported. */
   private final Map<Member, @Nullable Checkup> examined = new LinkedHashMap<>();
 
+  private final long millisToJudge;
   private long round;
   private long roundAt;
 
-  NodeHealth(long term, Map<String, Sickness> sick) {
+  NodeHealth(long term, Map<String, Sickness> sick, Patience patience) {
+    millisToJudge = patience.millis(MILLIS_TO_JUDGE);
     round = term << 32;
     inherited = new TreeMap<>(sick);
   }
@@ -158,7 +161,7 @@ final class NodeHealth {
     boolean bad = ailment != null || ((alone || peers.isEmpty()) && Ailment.anySign(checkup));
     chart.streakSince = chart.streak == 0 ? roundAt : chart.streakSince;
     chart.streak = bad == (chart.sickness == null) ? chart.streak + 1 : 0;
-    if (chart.streak < ROUNDS_TO_JUDGE || now - chart.streakSince < MILLIS_TO_JUDGE) {
+    if (chart.streak < ROUNDS_TO_JUDGE || now - chart.streakSince < millisToJudge) {
       return;
     }
     chart.streak = 0;

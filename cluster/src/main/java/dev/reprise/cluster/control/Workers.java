@@ -151,14 +151,15 @@ final class Workers {
     beatAt = now;
     Map<Member, Long> watched = new LinkedHashMap<>();
     for (Share share : List.copyOf(shares.values())) {
-      if (now - share.steeredAt > LEADER_SILENCE_MILLIS) {
+      if (context.silentSince(share.steeredAt, LEADER_SILENCE_MILLIS)) {
         LOG.warn("Stopping {}: its leader, {}, has gone silent", share.pipeline, share.leader);
         close(share);
       } else if (share.startedAt >= 0) {
         share.peers.forEach(peer -> watched.put(peer, pingedAt.getOrDefault(peer, now)));
         share.peers.stream()
             .filter(peer -> now - share.startedAt > LINK_SILENCE_MILLIS)
-            .filter(peer -> now - pingedAt.getOrDefault(peer, now) > LINK_SILENCE_MILLIS)
+            .filter(
+                peer -> context.silentSince(pingedAt.getOrDefault(peer, now), LINK_SILENCE_MILLIS))
             .findFirst()
             .ifPresent(peer -> abandon(share, "can't hear " + peer, peer));
       }

@@ -99,7 +99,7 @@ final class Liveness {
 
   private List<Member> silentFor(long millis) {
     return nodes.entrySet().stream()
-        .filter(node -> context.now() - node.getValue().heardAt > millis)
+        .filter(node -> context.silentSince(node.getValue().heardAt, millis))
         .map(Map.Entry::getKey)
         .toList();
   }

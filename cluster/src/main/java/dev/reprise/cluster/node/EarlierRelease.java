@@ -84,7 +84,7 @@ public final class EarlierRelease {
   }
 
   /** The kernel takes the connections of a paused process. A forwarder to none hangs up. */
-  private static boolean listens(Member node) {
+  static boolean listens(Member node) {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
       socket.setSoTimeout(CONNECT_MILLIS);

@@ -12,6 +12,7 @@ import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Farewell;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Patience;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Sampling;
 import dev.reprise.protocol.Term;
@@ -73,6 +74,7 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   private final int firstLevel;
   private final CheckedClock clock;
   private final Sampling sampling;
+  private final Patience patience;
   private final Worker worker;
   private final Deployer deployer;
   private final JarCache jars;
@@ -104,12 +106,14 @@ final class LiveEnvironment implements Environment, Transport.Listener {
       KeptFootprints footprints,
       Node.Service service,
       Sampling sampling,
+      Patience patience,
       Consumer<Throwable> onCrash)
       throws IOException {
     this.store = store;
     this.firstLevel = Term.levelOf(store);
     this.clock = new CheckedClock(store, System::currentTimeMillis, this::monotonicMillis, threads);
     this.sampling = sampling;
+    this.patience = patience;
     this.worker = worker;
     this.jars = jars;
     this.processors = ProcessorShare.allowedCores();
@@ -120,7 +124,7 @@ final class LiveEnvironment implements Environment, Transport.Listener {
     this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
-    this.transport = new Transport(keyring, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
+    this.transport = new Transport(keyring, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this, patience);
     this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
     this.deployer = new Deployer(store, folder, worker, jars, footprints, transport, threads);
   }
@@ -145,6 +149,11 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   @Override
   public long wallMillis() {
     return clock.millis();
+  }
+
+  @Override
+  public Patience patience() {
+    return patience;
   }
 
   @Override

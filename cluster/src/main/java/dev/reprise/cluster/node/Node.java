@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.protocol.Patience;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -58,7 +59,16 @@ public final class Node implements AutoCloseable {
       @Nullable String advertisedHost,
       long memoryBytes,
       long diskBytes,
-      long logDiskBytes) {
+      long logDiskBytes,
+      Patience patience) {
+
+    public Options(String store, Path dir, InetSocketAddress listen, @Nullable String advertisedHost, long memoryBytes, long diskBytes, long logDiskBytes) {
+      this(store, dir, listen, advertisedHost, memoryBytes, diskBytes, logDiskBytes, Patience.USUAL);
+    }
+
+    public Options with(Patience other) {
+      return new Options(store, dir, listen, advertisedHost, memoryBytes, diskBytes, logDiskBytes, other);
+    }
 
     /** Any free loopback port, and default limits. */
     public static Options local(String store, Path dir) {
@@ -145,7 +155,7 @@ public final class Node implements AutoCloseable {
     StoreCopy.checkSealed(opened);
     refuseIfTooOld(opened);
     EarlierRelease.awaitEnd(opened);
-    OriginalStore.refuseIfRunning(opened);
+    OriginalStore.refuseIfRunning(opened, options.patience());
     Store store = Padding.spendOn(opened, () -> probe(opened));
     Secret secret = Secret.readOrCreate(store);
     keyring = new Keyring(store);
@@ -169,8 +179,7 @@ public final class Node implements AutoCloseable {
             jars,
             footprints,
             service,
-            sampling,
-            this::crash);
+            sampling, options.patience(), this::crash);
     parts.push(() -> live.close(stopLimits));
     environment = live;
     Member self = live.join(options.listen(), host);

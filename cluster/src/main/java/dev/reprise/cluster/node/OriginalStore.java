@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.protocol.Patience;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.StoreProof;
 import dev.reprise.protocol.Term;
@@ -28,7 +29,7 @@ final class OriginalStore {
 
   private OriginalStore() {}
 
-  static void refuseIfRunning(Store store) throws IOException {
+  static void refuseIfRunning(Store store, Patience patience) throws IOException {
     String url = Term.urlOf(store);
     if (url.equals(store.url())) {
       return;
@@ -36,7 +37,7 @@ final class OriginalStore {
     var looking = new FutureTask<>(() -> refusal(store, url));
     Thread.ofPlatform().daemon().start(looking);
     try {
-      String refusal = looking.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      String refusal = looking.get(patience.seconds(PATIENCE_SECONDS), TimeUnit.SECONDS);
       if (refusal != null) {
         throw new IOException(refusal);
       }
@@ -57,7 +58,8 @@ final class OriginalStore {
       }
       var proof = new StoreProof(store);
       Term first = Term.current(original).orElseThrow();
-      for (int look = 0; look < LOOKS; look++) {
+      // A controller that still takes connections may only have stalled.
+      for (int look = 0; look < LOOKS || EarlierRelease.listens(first.controller()); look++) {
         Thread.sleep(LOOK_MILLIS);
         Term now = Term.current(original).orElseThrow();
         // A backup has no term, where another name of the original would show this one.

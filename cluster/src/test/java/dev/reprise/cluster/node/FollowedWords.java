@@ -1,6 +1,5 @@
 package dev.reprise.cluster.node;
 
-import static dev.reprise.cluster.node.TestCluster.eventually;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,18 +59,28 @@ final class FollowedWords {
   PipelineStatus afterAnotherCommit(String name) throws Exception {
     PipelineStatus before = cluster.client.status(name);
     append();
-    eventually(() -> {
-      PipelineStatus now = cluster.client.status(name);
-      return now.epoch() > before.epoch() && now.sourceRecords() > before.sourceRecords();
-    });
+    cluster
+        .watching(name)
+        .until(
+            "a commit",
+            () -> {
+              PipelineStatus now = cluster.client.status(name);
+              return now.epoch() > before.epoch() && now.sourceRecords() > before.sourceRecords();
+            });
     return cluster.client.status(name);
   }
 
   /** Waits for all output, cancels, and checks that each record was counted once. */
   PipelineStatus endAndCheck(String name) throws Exception {
-    eventually(() -> cluster.client.status(name).sourceRecords() >= records);
-    eventually(
-        () -> Files.exists(cluster.outputFolder(name)) && cluster.output(name).size() >= records);
+    cluster
+        .watching(name)
+        .until("all input", () -> cluster.client.status(name).sourceRecords() >= records);
+    cluster
+        .watching(name)
+        .until(
+            "all output",
+            () ->
+                Files.exists(cluster.outputFolder(name)) && cluster.output(name).size() >= records);
     PipelineStatus running = cluster.client.status(name);
     cluster.client.cancel(name);
     assertThat(cluster.output(name)).isEqualTo(TestCluster.counts(records));

@@ -1,13 +1,14 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.protocol.Patience;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.fail;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.client.NoCluster;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.fixtures.Await;
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +30,9 @@ import java.util.zip.GZIPInputStream;
 /** Nodes in this JVM, with real sockets and a directory store. */
 final class TestCluster implements AutoCloseable {
   private static final int WORDS = 101;
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** No test here injects silence, so only a busy machine could. */
+  static final Patience PATIENT = new Patience(120_000);
 
   /** Tests read and change what a closed node has left, so it must have finished writing. */
   private static final StopLimits UNHURRIED =
@@ -51,17 +55,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void eventually(Callable<Boolean> condition) throws Exception {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!condition.call()) {
-      if (System.nanoTime() - deadline > 0) {
-        fail("the condition never came to hold");
-      }
-      Thread.sleep(20);
-    }
+    Await.eventually("a condition", condition::call);
+  }
+
+  /** A wait that fails as soon as a task of the pipeline has crashed, and prints its status. */
+  Await watching(String name) {
+    return new Await(
+        () -> Optional.ofNullable(client.status(name).crash()), () -> client.status(name));
   }
 
   void addNode() throws IOException {
-    nodes.add(Node.start(Node.Options.local(store.url(), dir.resolve("node-" + started++))));
+    nodes.add(Node.start(Node.Options.local(store.url(), dir.resolve("node-" + started++)).with(PATIENT)));
   }
 
   void stop(String address) {

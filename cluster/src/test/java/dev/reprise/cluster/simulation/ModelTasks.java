@@ -328,7 +328,7 @@ final class ModelTasks implements Deployment {
   private void endEpoch(Barrier barrier) {
     if (node.world.recordsTurnSlow && !assignment.cautious()) {
       failed = true;
-      reports.accept(new Report.Failed(epoch, "count", 0, "slow", null, null, true));
+      reports.accept(Report.Failed.swamped(epoch, "count", 0));
       return;
     }
     var checkpoint = new Checkpoint();
@@ -505,7 +505,14 @@ final class ModelTasks implements Deployment {
     var group = new Group();
     StoredObject evidence = upload(name(Kind.CRASH), RUN, group);
     var report =
-        new Report.Failed(epoch, "count", 0, "java.lang.ArithmeticException", "{}", evidence, new EventAhead(null, 1));
+        new Report.Failed(
+            epoch,
+            "count",
+            0,
+            "java.lang.ArithmeticException",
+            "{}",
+            evidence,
+            new EventAhead(null, 1), false);
     group.whenDone(() -> reports.accept(report));
   }
 

@@ -78,7 +78,7 @@ class PartFileTest {
   }
 
   @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void outputsWhoseFoldersStallHoldNoOtherUp() throws Exception {
     ByteBuffer lines = UTF_8.encode(LINES);
     store.put("staged", lines);

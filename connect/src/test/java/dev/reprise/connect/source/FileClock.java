@@ -21,6 +21,12 @@ final class FileClock {
     Files.delete(file);
   }
 
+  static void deleteIfExists(Path file) throws IOException {
+    if (Files.exists(file)) {
+      deleteOnceOlder(file);
+    }
+  }
+
   private static FileTime now() throws IOException {
     Path probe = Files.createTempFile("clock", null);
     try {

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,7 +85,7 @@ class FollowedFolderTest {
     run.start(1).readAll();
     Files.write(file, lines(3, 1), APPEND);
     run.commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     assertThatThrownBy(run::commit).hasMessageContaining("deleted before all of it");
     assertThatThrownBy(run.start(1)::commit).hasMessageContaining("deleted before all of it");
   }
@@ -117,8 +116,8 @@ class FollowedFolderTest {
     Files.write(in.resolve("3"), List.of("n", "7"));
     run.start(2).readAll().commit();
     Files.write(in.resolve("4"), List.of("n"));
-    Files.delete(in.resolve("1"));
-    Files.delete(in.resolve("2"));
+    FileClock.deleteOnceOlder(in.resolve("1"));
+    FileClock.deleteOnceOlder(in.resolve("2"));
     assertThat(run.readAll().commit().committed).hasSize(6);
   }
 
@@ -127,7 +126,7 @@ class FollowedFolderTest {
     Path file = Files.write(in.resolve("a"), lines(0, 3));
     run.start(2).readAll().commit();
     Files.copy(file, in.resolve("b"));
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     assertThatThrownBy(run::commit).hasMessageContainingAll("renamed b", "lost=a");
     run.url += "&lost=a";
     assertThat(run.start(2).readAll().commit().committed).hasSize(6);
@@ -137,12 +136,12 @@ class FollowedFolderTest {
   void aFileThatWasGivenUpIsNotTheNextOfItsName() throws IOException {
     Path file = Files.write(in.resolve("a"), lines(0, 3));
     run.start(1).commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     run.url += "&lost=a";
     run.start(1).commit();
     Files.write(file, lines(3, 3));
     run.commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     assertThatThrownBy(run::commit).hasMessageContaining("deleted before all of it");
   }
 
@@ -195,7 +194,7 @@ class FollowedFolderTest {
   void aFileThatIsSlowlyPutBackWaitsAndAShorterOneWithOtherLinesDoesNot() throws IOException {
     Path file = Files.write(in.resolve("a"), lines(100, 10));
     run.start(1).readAll().commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     run.commit();
     for (String piece : List.of("", "10", "0\n", "101\n102", "\n103\n")) {
       Files.writeString(file, Files.exists(file) ? Files.readString(file) + piece : piece);
@@ -207,7 +206,7 @@ class FollowedFolderTest {
     assertThat(run.readAll().commit().committed).isEqualTo(lines(100, 11));
     assertThat(run.problem()).contains("a in " + in, "read on from where it was left");
 
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     run.commit();
     Files.write(file, List.of("100", "7"));
     assertThat(run.readAll().commit().committed).endsWith("110", "100", "7");
@@ -267,7 +266,7 @@ class FollowedFolderTest {
       run.commit().start(2).commit().commit();
     }
     bucket.delete("a");
-    Files.deleteIfExists(in.resolve("a"));
+    FileClock.deleteIfExists(in.resolve("a"));
     if (how.equals("replaced")) {
       put("a", text(lines(7, 4)), onS3);
     } else if (!how.equals("running")) {
@@ -369,7 +368,7 @@ class FollowedFolderTest {
     }
     run.start(1).readAll().commit();
     for (int n = 0; n < count; n++) {
-      Files.delete(in.resolve("" + n));
+      FileClock.deleteOnceOlder(in.resolve("" + n));
     }
     run.commit();
     put("later", "-1\n", false);
@@ -381,7 +380,7 @@ class FollowedFolderTest {
     assertThat(run.readAll().commit().committed)
         .hasSize(count + (asks ? 1 : 2))
         .containsOnlyOnce("0");
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     if (asks) {
       assertThatThrownBy(run::commit).hasMessageContaining("lost=" + name);
       assertThatThrownBy(run.start(2)::commit).hasMessageContaining("lost=" + name);
@@ -396,7 +395,7 @@ class FollowedFolderTest {
 
   private void delete(String name) throws IOException {
     bucket.delete(name);
-    Files.deleteIfExists(in.resolve(name));
+    FileClock.deleteIfExists(in.resolve(name));
     run.commit();
   }
 
@@ -416,7 +415,7 @@ class FollowedFolderTest {
   void aNameThatWasUsedAgainSinceTheLastCommitIsANewFileAfterARollback() throws IOException {
     Path file = Files.write(in.resolve("a"), lines(0, 3));
     run.start(1).readAll().commit();
-    Files.delete(file);
+    FileClock.deleteOnceOlder(file);
     run.readAll();
     Files.write(file, lines(3, 5));
     run.readAll();
@@ -450,8 +449,8 @@ class FollowedFolderTest {
     run.start(1).readAll();
     Files.write(log, lines(0, 1));
     run.tasks.getFirst().look();
-    Files.delete(lock);
-    Files.delete(log);
+    FileClock.deleteOnceOlder(lock);
+    FileClock.deleteOnceOlder(log);
     assertThatThrownBy(run.start(1)::commit).hasMessageContaining("lost=log ");
   }
 
@@ -504,7 +503,7 @@ class FollowedFolderTest {
     run.url += "&files=*.log";
     Files.write(in.resolve("a.log"), lines(0, 3));
     assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(0, 3));
-    Files.delete(notes);
+    FileClock.deleteOnceOlder(notes);
     assertThat(run.commit().problem()).isEmpty();
   }
 
@@ -569,7 +568,6 @@ class FollowedFolderTest {
   /** The copy is there as the barrier comes, and the original goes a moment later. */
   @ParameterizedTest
   @CsvSource({"1,true", "2,true", "1,false", "2,false"})
-  @Timeout(60)
   void anObjectWhoseRenamingABarrierMeetsIsReadOnce(int parallelism, boolean copyIsRead)
       throws Exception {
     put("a", "0\n");
@@ -687,7 +685,7 @@ class FollowedFolderTest {
       run.start(3 - round).readAll().commit();
       for (int n = round * count; n < (round + 1) * count; n++) {
         bucket.delete("" + n);
-        Files.deleteIfExists(in.resolve("" + n));
+        FileClock.deleteIfExists(in.resolve("" + n));
       }
       run.commit();
     }

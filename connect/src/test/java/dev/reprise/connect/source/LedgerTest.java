@@ -86,7 +86,7 @@ class LedgerTest {
     comeAndGo("first", whole);
     for (int round = 0; round < 2; round++) {
       for (int n = 0; n <= RecentlyDeleted.KEPT_BY_AN_INPUT; n++) {
-        Files.deleteIfExists(in.resolve("0-" + n));
+        FileClock.deleteIfExists(in.resolve("0-" + n));
         write(round + "-" + n, "-" + round + n + "\n");
       }
       run.readAll().commit();
@@ -133,7 +133,7 @@ class LedgerTest {
     run.url += "&repeats=new";
     write("a", "1\n");
     run.start(1).readAll();
-    Files.delete(in.resolve("a"));
+    FileClock.deleteOnceOlder(in.resolve("a"));
     run.readAll();
     write("a", "1\n");
     assertThatThrownBy(run.readAll().start(2)::readAll).hasMessageContaining("lost=a ");
@@ -264,7 +264,7 @@ class LedgerTest {
   }
 
   private void delete(String name) throws IOException {
-    Files.delete(in.resolve(name));
+    FileClock.deleteOnceOlder(in.resolve(name));
     run.commit();
   }
 }

@@ -230,7 +230,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
         write(channel, new PacketWriter().finish(channel.alloc()));
       } else {
         silentSeconds = idle.isFirst() ? 1 : silentSeconds + 1;
-        if (silentSeconds >= SILENCE_SECONDS) {
+        if (silentSeconds >= transport.patience.seconds(SILENCE_SECONDS)) {
           close("nothing was heard from it for " + SILENCE_SECONDS + " s");
         }
       }

@@ -1,5 +1,6 @@
 package dev.reprise.protocol.net;
 
+import dev.reprise.protocol.Patience;
 import dev.reprise.host.Threads;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Peer;
@@ -72,6 +73,7 @@ public final class Transport implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
   final WireVersions versions;
+  final Patience patience;
   private final Credentials credentials;
   private final Duration renewalPatience;
   private final Set<SecretRenewal> renewals = ConcurrentHashMap.newKeySet();
@@ -93,10 +95,11 @@ public final class Transport implements AutoCloseable {
       new Member(HexFormat.of().formatHex(Secret.randomBytes(8)), "client", 0, 0);
 
   public Transport(Credentials credentials, int threads, Listener listener) {
-    this(
-        credentials,
-        threads,
-        listener,
+    this(credentials, threads, listener, Patience.USUAL);
+  }
+
+  public Transport(Credentials credentials, int threads, Listener listener, Patience patience) {
+    this(credentials, threads, listener, patience,
         WireVersions.OF_THIS_RELEASE,
         Duration.ofSeconds(Handshake.TIMEOUT_SECONDS));
   }
@@ -105,8 +108,8 @@ public final class Transport implements AutoCloseable {
       Credentials credentials,
       int threads,
       Listener listener,
-      WireVersions versions,
-      Duration renewalPatience) {
+      Patience patience, WireVersions versions, Duration renewalPatience) {
+    this.patience = patience;
     this.credentials = credentials;
     this.versions = versions;
     this.renewalPatience = renewalPatience;

@@ -1,5 +1,6 @@
 package dev.reprise.protocol.net;
 
+import dev.reprise.protocol.Patience;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,7 +66,7 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
       WireVersions versions,
       Duration renewalPatience)
       throws IOException {
-    transport = new Transport(credentials, 1, this, versions, renewalPatience);
+    transport = new Transport(credentials, 1, this, Patience.USUAL, versions, renewalPatience);
     member = transport.listen(new InetSocketAddress(LOOPBACK, 0), advertisedHost, MOST_STRANGERS);
   }
 

@@ -43,8 +43,8 @@ public final class NodeShuffles implements Peer {
    *
    * @param level the attempt's feature level
    */
-  public NodeShuffles(Plan plan, IntPredicate here, IntFunction<Peer> remote, int level, Caution caution) {
-    this(plan, here, remote, level, caution, DriverClock.SYSTEM, NodeShuffles::schedule);
+  public NodeShuffles(Plan plan, IntPredicate here, IntFunction<Peer> remote, int level, Caution caution, DriverClock clock) {
+    this(plan, here, remote, level, caution, clock, NodeShuffles::schedule);
   }
 
   NodeShuffles(

@@ -26,7 +26,15 @@ public record Crash(
   public static final int LEVEL_WITH_AHEAD = 6;
 
   /** One whose event has no known place. */
-  public Crash(long attempt, long epoch, long timeMillis, String operator, int task, String exception, @Nullable String event, @Nullable StoredObject evidence) {
+  public Crash(
+      long attempt,
+      long epoch,
+      long timeMillis,
+      String operator,
+      int task,
+      String exception,
+      @Nullable String event,
+      @Nullable StoredObject evidence) {
     this(attempt, epoch, timeMillis, operator, task, exception, event, evidence, null);
   }
 
@@ -36,7 +44,8 @@ public record Crash(
   }
 
   Crash with(@Nullable EventAhead nowAhead) {
-    return new Crash(attempt, epoch, timeMillis, operator, task, exception, event, evidence, nowAhead);
+    return new Crash(
+        attempt, epoch, timeMillis, operator, task, exception, event, evidence, nowAhead);
   }
 
   boolean repeats(Crash other) {

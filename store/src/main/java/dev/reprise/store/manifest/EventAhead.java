@@ -23,8 +23,8 @@ public record EventAhead(
       boolean unread =
           running.stream()
               .flatMap(it -> it.positions().stream())
-              .anyMatch(
-                  it -> it.nameIn(operator).equals(partition) && !it.ended() && it.lines() < number);
+              .anyMatch(it ->
+                  it.nameIn(operator).equals(partition) && !it.ended() && it.lines() < number);
       return unread ? this : null;
     }
     return running.stream()

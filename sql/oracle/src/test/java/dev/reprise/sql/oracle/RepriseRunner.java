@@ -1,5 +1,6 @@
 package dev.reprise.sql.oracle;
 
+import dev.reprise.protocol.Patience;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.PipelineDefinition;
@@ -47,7 +48,7 @@ final class RepriseRunner implements AutoCloseable {
 
   RepriseRunner(Path dir) throws IOException {
     store = Stores.open(dir.resolve("store").toString());
-    node = Node.start(Node.Options.local(store.url(), dir.resolve("node")));
+    node = Node.start(Node.Options.local(store.url(), dir.resolve("node")).with(new Patience(120_000)));
   }
 
   static CompiledScript compile(Question question, String columns, Path dir) throws IOException {
