@@ -147,9 +147,9 @@ final class KeyedRunner extends TaskRunner {
       return firing ? 0 : Math.min(sleep, inbox.waitNanos());
     }
     if (!driver.waitsForTimers(hurried)) {
-      inHand = Rows.packedCount(arrival.batch().records());
+      takeInHand(Rows.packedCount(arrival.batch().records()));
       handle(arrival, hurried);
-      inHand = 0;
+      takeInHand(0);
       makingWay = hurried && overtaken;
     }
     return 0;

@@ -1,13 +1,22 @@
 package dev.reprise.runtime;
 
+import java.util.function.IntSupplier;
 import dev.reprise.runtime.exchange.RecentWork;
 import java.util.function.LongSupplier;
 
 /**
  * Sizes a source's reads by the time that their records take, since a barrier passes only between
  * two. The connector's own time does not count, as smaller reads would only add to that.
+ *
+ * <p>Out of order, the watermark rises between batches. So a small input goes whole, and which of
+ * its records are late does not depend on timing. If they prove slow, that is {@link Swamping}.
  */
 final class ReadSizes {
+  /** About one read. */
+  static final int SMALL_BYTES = 64 << 10;
+
+  static final int SMALL_RECORDS = 1024;
+
   private final RecentWork handled = new RecentWork();
   private final LongSupplier clock;
   private long markedAt;
@@ -16,10 +25,21 @@ final class ReadSizes {
   private long bytesARecord = 1;
   private boolean begun;
   private int limit;
+  private long bytesRead;
+  private boolean timed;
 
   ReadSizes(LongSupplier nanos) {
     this.clock = nanos;
     this.markedAt = nanos.getAsLong();
+  }
+
+  /** Whether time limits the task's reads and batches, as it does once it has had much input. */
+  boolean areTimed() {
+    return timed;
+  }
+
+  void beginTiming() {
+    timed = true;
   }
 
   /** Says that there is nothing to read for now. What comes later may be slower. */
@@ -33,23 +53,27 @@ final class ReadSizes {
       rested = false;
       mark(0);
     }
-    limit = begun ? handled.limit() : first;
+    limit = !timed ? Integer.MAX_VALUE : begun ? handled.limit() : first;
     return limit;
   }
 
   /** Says that so many bytes are about to be handled, and guesses how many records they have. */
-  int begin(int readBytes) {
+  int begin(int readBytes, IntSupplier count) {
     markedAt = clock.getAsLong();
     bytes = readBytes;
-    return (int) Math.min(limit, Math.ceilDiv(bytes, bytesARecord));
+    return timed ? (int) Math.min(limit, Math.ceilDiv(bytes, bytesARecord)) : count.getAsInt();
   }
 
   /** {@code waitNanos} is as for {@link RecentWork#overlap}. */
   void end(long records, long waitNanos) {
     bytesARecord = records == 0 ? bytesARecord : Math.max(1, bytes / records);
-    begun |= records > 0;
     handled.overlap(waitNanos);
-    mark(records);
+    if (timed) {
+      begun |= records > 0;
+      mark(records);
+    }
+    bytesRead += bytes;
+    timed |= bytesRead > SMALL_BYTES;
   }
 
   private void mark(long records) {

@@ -59,7 +59,7 @@ public sealed interface Report {
     }
 
     public static Failed swamped(long epoch, String operator, int task) {
-      String why = "its records have turned slow, so the epoch runs again with shorter queues";
+      String why = "records proved slow, so the epoch runs again with shorter queues";
       return new Failed(epoch, operator, task, why, null, null, null, true);
     }
   }

@@ -248,7 +248,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   /** Ends the attempt if a task is {@linkplain Swamping swamped}, and the next can avoid that. */
   void checkForSwamping(long now) {
-    if (swamped || assignment.level() < Credit.PACED_LEVEL) {
+    if (swamped || samples != null || assignment.level() < Credit.PACED_LEVEL || assignment.caution().isUtmost(injected - assignment.firstEpoch())) {
       return;
     }
     // A task also waits for the lookups of those that it feeds.

@@ -159,6 +159,9 @@ final class Shipper {
   }
 
   private int batchBytes(int route) {
+    if (!runner.timesItsBatches()) {
+      return Integer.MAX_VALUE;
+    }
     Outlet outlet = ((Edge) exits.get(route)).outlet;
     return Math.max(firstBatchBytes, outlet.batchBytes(route - outlet.firstRoute()));
   }

@@ -1,5 +1,7 @@
 package dev.reprise.runtime;
 
+import dev.reprise.data.record.SourceLines;
+import dev.reprise.data.record.MessageLines;
 import dev.reprise.api.connect.Source;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
@@ -273,9 +275,9 @@ final class SourceRunner extends TaskRunner {
 
   private void take(LogEntry.Lines lines) {
     long before = task.outbox().events();
-    inHand = sizes.begin(lines.lines().length());
+    takeInHand(sizes.begin(lines.lines().length(), () -> SourceLines.split(MessageLines.of(lines.lines())).size()));
     handle(lines);
-    inHand = 0;
+    takeInHand(0);
     sizes.end(task.outbox().events() - before, waitNanos());
   }
 
@@ -472,6 +474,9 @@ final class SourceRunner extends TaskRunner {
 
   private boolean read(int partition, int limit, long now) throws IOException {
     long before = task.outbox().events();
+    if (!sizes.areTimed() && (owner.assignment.cautious() || intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES))) {
+      sizes.beginTiming();
+    }
     int cautious = owner.assignment.caution().mostRecords(openEpoch - owner.assignment.firstEpoch());
     int most = Math.min(limit, Math.min(sizes.limit(taskEffects.firstRecords()), cautious));
     SourceIntake.Read read = intake.read(partition, most, owner.worker.clock.nanos(), task::passedOverAll);
@@ -486,6 +491,11 @@ final class SourceRunner extends TaskRunner {
     lead.read(read.bytes(), task.watermark(), now, shipper.longestLingerNanos());
     pollNanos = SHORTEST_POLL_NANOS;
     return count > 0;
+  }
+
+  @Override
+  boolean timesItsBatches() {
+    return sizes.areTimed();
   }
 
   private void backOff(long now) {

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -74,8 +75,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private final LongAdder carriedNanos = new LongAdder();
   private long events;
 
-  /** How many records the read or batch has that it is handling, or else 0. */
-  volatile int inHand;
+  /** About how many events the epoch will have after the read or batch in hand, or else 0. */
+  private volatile long inHandUntil;
 
   /** Only the watchdog uses it. */
   private final Swamping swamping = new Swamping();
@@ -163,23 +164,34 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return taskEffects.waitNanos();
   }
 
+  /** Whether its batches go as soon as they hold a short time's work for their consumers. */
+  boolean timesItsBatches() {
+    return true;
+  }
+
+  /** Says that it begins a read or batch of so many records, or with 0 that it has left off. */
+  final void takeInHand(int records) {
+    inHandUntil = records == 0 ? 0 : task.outbox().events() + records;
+  }
+
   /** How many records wait behind those in hand. Any thread may ask. */
   long queuedRecords() {
     return 0;
   }
 
   /**
-   * Whether it holds a barrier up by {@link Swamping}. The watchdog asks, since one batch may take
+   * Whether it will hold a barrier up by {@link Swamping}. The watchdog asks, since one batch may take
    * minutes. It may see a count of events that is a little stale.
    */
   final boolean isSwamped(long waitNanos, long now) {
-    int records = inHand;
-    if (records == 0) {
+    long until = inHandUntil;
+    if (until == 0) {
       return false;
     }
-    long done = task.outbox().events() + taskEffects.answers();
-    return swamping.look(epoch, done, records + queuedRecords(), waitNanos, now)
-        && barrierIsComing();
+    long handled = task.outbox().events();
+    long left = Math.max(0, until - handled) + queuedRecords();
+    return swamping.look(epoch, handled + taskEffects.answers(), left, waitNanos, now)
+        && (barrierIsComing() || owner.assignment.submission().epochMillis() == Submission.BY_WORK);
   }
 
   /** While it is idle, the time after which it may still emit though no input comes. */

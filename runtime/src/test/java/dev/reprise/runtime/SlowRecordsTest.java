@@ -18,11 +18,12 @@ class SlowRecordsTest {
   @ValueSource(longs = {1_000, 5 * MILLI, 100 * MILLI})
   void aReadTakesAQuarterOfASecondHoweverSlowItsConnectorIs(long nanosARecord) {
     var sizes = new ReadSizes(() -> nanos);
+    sizes.beginTiming();
     for (int read = 0; read < 40; read++) {
       int records = sizes.limit(1);
       assertThat(records * nanosARecord).isBetween(read < 30 ? 0 : 200 * MILLI, 400 * MILLI);
       nanos += 1_000 * MILLI;
-      assertThat(sizes.begin(10 * records)).isEqualTo(records);
+      assertThat(sizes.begin(10 * records, () -> 0)).isEqualTo(records);
       nanos += records * nanosARecord;
       sizes.end(records, 0);
     }

@@ -633,6 +633,9 @@ final class Attempt {
 
   private Outcome outcome(Report.Failed failed) {
     String exception = failed.exception();
+    if (failed.swamped()) {
+      return Outcome.ended("in %s[%d], %s".formatted(failed.operator(), failed.task(), exception));
+    }
     String why =
         "%s[%d] failed: %s"
             .formatted(failed.operator(), failed.task(), exception.lines().findFirst().orElse(""));

@@ -134,7 +134,7 @@ final class EpochLength {
   long endAt(History history, long openedAt, long now) {
     boolean settling = isSettling(history);
     long inputAt = age.firstInputAt(history.lastEpoch() + 1).orElse(NEVER);
-    long since = settling ? openedAt : Math.max(openedAt, inputAt);
+    long since = settling || backlog ? openedAt : Math.max(openedAt, inputAt);
     if (since == NEVER) {
       return openedAt
           + Math.clamp(

@@ -527,6 +527,20 @@ public final class SourceIntake {
     return records;
   }
 
+  /** Whether a partition is known to have more records waiting, or is a file of more bytes. */
+  public boolean holdsOver(int partition, int records, int bytes) {
+    Lane lane = lanes.get(partition);
+    if (lane == null) {
+      return false;
+    } else if (!(source instanceof FolderSource)) {
+      return lane.reader.backlog().orElse(0) > records;
+    } else if (watch == null) {
+      return self.operator().partitions().get(partition).length() > bytes;
+    }
+    FolderListing.Entry listed = watch.listing().inputs.get(lane.name);
+    return listed != null && listed.length() > bytes;
+  }
+
   /** The task's positions, each with its reader's cursor. */
   public List<Position> withCursors(List<Position> positions) {
     List<Position> whole = new ArrayList<>();

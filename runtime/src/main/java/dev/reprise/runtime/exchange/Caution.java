@@ -22,4 +22,9 @@ public enum Caution {
         ? Integer.MAX_VALUE
         : FIRST_RECORDS << (int) (epochs / EPOCHS_TO_DOUBLE);
   }
+
+  /** Whether another attempt could have no shorter queues, so that this one must go on. */
+  public boolean isUtmost(long epochs) {
+    return this == AFTER_SWAMPING && epochs < EPOCHS_TO_DOUBLE;
+  }
 }

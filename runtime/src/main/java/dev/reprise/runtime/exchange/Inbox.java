@@ -180,9 +180,9 @@ public final class Inbox {
     arrived.add(arrival);
   }
 
-  /** About how many records have yet to be polled. Any thread may ask. */
+  /** About how many records wait beyond the two that any channel may send. Any thread may ask. */
   public long queuedRecords() {
-    return queuedRecords.get();
+    return Math.max(0, queuedRecords.get() - 2L * channels.size());
   }
 
   /** Has the senders allow for waits, as {@link RecentWork#overlap} does. */

@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.store.manifest.Plan;
@@ -27,8 +28,15 @@ class SlowConsumerTest {
     var nodes = new NodeShuffles[2];
     for (int i = 0; i < 2; i++) {
       int node = i;
+      // Each node must be given the other before that exists.
+      var other = (Peer) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Peer.class},
+          (_, method, arguments) -> switch (method.getName()) {
+            case "equals" -> arguments[0] instanceof Proxy;
+            case "hashCode" -> 0;
+            default -> method.invoke(nodes[1 - node], arguments);
+          });
       nodes[i] =
-          new NodeShuffles(plan, task -> task / producers == node, _ -> nodes[1 - node], level, caution, () -> nanos / MILLI, (_, _) -> {});
+          new NodeShuffles(plan, task -> task / producers == node, _ -> other, level, caution, () -> nanos / MILLI, (_, _) -> {});
     }
     inbox = nodes[1].inbox(plan.tasks().getLast(), 0, () -> {});
     outlets = plan.tasks("in").stream().map(it -> nodes[0].outlets(it, () -> {}).getFirst()).toList();

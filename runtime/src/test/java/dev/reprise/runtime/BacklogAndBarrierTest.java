@@ -1,0 +1,89 @@
+package dev.reprise.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.Windows;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How much real tasks take on before they know how long a record takes. */
+class BacklogAndBarrierTest {
+  @TempDir Path in;
+
+  private void write(LongStream numbers) throws Exception {
+    Files.write(in.resolve("a"), numbers.mapToObj(Long::toString).toList());
+  }
+
+  private static PipelineDefinition working(boolean keyed, Runnable work) {
+    return pipeline -> {
+      var numbers = pipeline.read("in", Long.class).untimed();
+      var done = keyed
+          ? numbers.keyBy(Long.class, n -> n).process("step", Long.class, Long.class, (n, _, out) -> {
+            work.run();
+            out.emit(n);
+          })
+          : numbers.map(Long.class, n -> {
+            work.run();
+            return n;
+          });
+      done.writeTo("out");
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBarrierWaitsForFewRecordsOfABacklog(boolean keyed) throws Exception {
+    write(LongStream.range(0, 200_000));
+    var begun = new CompletableFuture<>();
+    var injected = new CompletableFuture<>();
+    Runnable work = () -> {
+      begun.complete(true);
+      injected.join();
+    };
+    try (var run = new LocalPipeline(working(keyed, work), in.toString()).start(1)) {
+      run.until("the first record", begun::isDone);
+      run.onceInjected = () -> injected.complete(true);
+      run.commit();
+      assertThat(run.committed.get("out")).hasSizeBetween(1, 100);
+      assertThat(run.finish().committed.get("out")).hasSize(200_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSmallInputThatProvesSlowIsReported(boolean keyed) throws Exception {
+    write(LongStream.range(0, 9_000));
+    var begun = new CompletableFuture<>();
+    Runnable work = () -> {
+      begun.complete(true);
+      LockSupport.parkNanos(100_000_000);
+    };
+    try (var run = new LocalPipeline(working(keyed, work), in.toString()).start(1)) {
+      run.until("the first record", begun::isDone);
+      run.inject();
+      assertThat(run.await(Report.Failed.class).swamped()).isTrue();
+    }
+  }
+
+  @Test
+  void aSmallFileGoesWholeSoTimingMakesNoneOfItsRecordsLate() throws Exception {
+    write(LongStream.range(0, 500).map(n -> 500 - n));
+    PipelineDefinition counts = pipeline ->
+        pipeline.read("in", Long.class).eventTime(n -> n, Duration.ZERO).keyBy(_ -> "all")
+            .window(Windows.tumbling(Duration.ofMillis(10)))
+            .aggregate("count", Long.class, Aggregate.count(), (_, _, n) -> n).writeTo("out");
+    try (var run = new LocalPipeline(counts, in.toString()).start(1)) {
+      assertThat(run.finish().late).isZero();
+    }
+  }
+}
