@@ -28,6 +28,19 @@ The others, in `FollowedFolderTest` and `LedgerTest`, handle 400,000 lines or hu
 - A test's time limit only catches a hang, so nearly all have the default of ten minutes.
 - Nodes in tests still give each other up after 4.5 s. A switch for that would have touched about ten places in the control plane. Nodes in one JVM pause together, which they allow for, and only two tests count attempts.
 
+## The second attempt
+
+Longer limits did not cure it: three of the next four runs of CI failed, each on another test. A review, by a model, found that the product's clock still raced each test's next line, and that three tests had been changed in a way that hid [a real bug](bugs/dead-letter-says-not-stuck.md).
+
+| Change | What it removes |
+|---|---|
+| A worker's clock of idleness and grace can be held. | `QuietSpellTest` no longer has to act within a real 5 s. |
+| A node has a `Patience`, which `Context` adds to each limit of silence. `TestCluster` and SQL's oracle give two minutes. | A stalled thread no longer costs an attempt, and `CopiedStoreTest` needs no pulse within 3 s. |
+| `Await` fails at once on a dead task. | A real bug no longer looks like a time-out. |
+| The tests of followed folders let the file system's clock move before they delete a file. | Two files can't share an id. |
+
+The patience was first read from an environment variable, so that the command's own processes inherited it. That was dropped, since production would have obeyed the variable too.
+
 ## Left to try
 
-`QuietSpellTest` must act within a real grace of 5 s, and `CopiedStoreTest` needs a pulse within 3 s. Both would need a clock that the test moves.
+Nodes that the integration tests start as processes keep production's limits. `TestCluster.job` still pairs a rate with epochs of 200 ms, and many tests still have polling loops of their own.

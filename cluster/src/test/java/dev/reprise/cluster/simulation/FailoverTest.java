@@ -269,6 +269,27 @@ class FailoverTest {
   }
 
   @Test
+  void aCrashIsNotOverWhileCommitsFallShortOfItsRecord() {
+    var rig = new Rig(1, 3);
+    rig.world.crashChance = 1;
+    rig.world.crashWithinMillis = 10 * Rig.EPOCH_MILLIS;
+    rig.world.crashesAtABadLine = true;
+    Ledger ledger = rig.start("p", 1);
+    rig.time.run(60_000);
+    for (int second = 0; second < 540; second++) {
+      rig.time.run(1_000);
+      assertThat(ledger.history().crashes().getLast().isOver(ledger.history().lastEpoch())).isFalse();
+    }
+    assertThat(ledger.history().attempt()).isLessThan(30).isLessThan(ledger.history().lastEpoch());
+
+    rig.world.crashChance = 0;
+    rig.time.run(120_000);
+    PipelineStatus status = rig.status("p");
+    assertThat(status.crash().isOver(status.epoch())).isTrue();
+    assertThat(status.problem()).isNull();
+  }
+
+  @Test
   void aDamagedManifestStopsOnlyItsPipelineAndSaysSo() throws StoreFull {
     var rig = new Rig(1, 3);
     rig.start("p", 3);

@@ -507,12 +507,10 @@ final class ModelTasks implements Deployment {
     var report =
         new Report.Failed(
             epoch,
-            "count",
-            0,
-            "java.lang.ArithmeticException",
+            node.world.crashesAtABadLine ? assignment.plan().operators().getFirst().name() : "count", 0, "java.lang.ArithmeticException",
             "{}",
             evidence,
-            new EventAhead(null, 1), false);
+            node.world.crashesAtABadLine ? new EventAhead("p0", Long.MAX_VALUE) : new EventAhead(null, 1), false);
     group.whenDone(() -> reports.accept(report));
   }
 

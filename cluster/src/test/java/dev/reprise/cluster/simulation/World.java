@@ -91,6 +91,9 @@ final class World {
 
   long crashWithinMillis = 3_000;
 
+  /** Whether it is a source that throws, at a line that no commit reaches. */
+  boolean crashesAtABadLine;
+
   /** The cores that each source task of a pipeline keeps busy. Other pipelines have no gauges. */
   final Map<String, Double> loads = new TreeMap<>();
 

@@ -8,7 +8,7 @@ final class QueueLimit {
   private static final int RECORD_BYTES = 40;
 
   /** A few records may always wait, so that a task which is busy with timers blocks no trickle. */
-  private static final int LEAST_BYTES = 512;
+  private static final int LEAST_BYTES = 192;
 
   private final RecentWork taken;
   private final Caution caution;
