@@ -24,6 +24,9 @@ final class EpochLength {
   /** A pipeline with a backlog has no freshness to lose, and gets out of it sooner with these. */
   static final long BACKLOG_WORK_MILLIS = 15_000;
 
+  /** Leaves a second for the barrier and the commit, so that live output pauses no longer. */
+  private static final long LIVE_BACKLOG_MILLIS = BACKLOG_WORK_MILLIS - 1_000;
+
   /** A live input's backlog may be brief, so its first epochs are shorter, and grow with it. */
   private static final long FIRST_BACKLOG_WORK_MILLIS = 5_000;
 
@@ -156,7 +159,7 @@ final class EpochLength {
       return Math.min(usual, RESTART_EPOCH_MILLIS);
     }
     return backlog
-        ? Math.max(usual, Math.min(openedAt - backlogSince, BACKLOG_WORK_MILLIS))
+        ? Math.max(usual, Math.min(openedAt - backlogSince, LIVE_BACKLOG_MILLIS))
         : usual;
   }
 
