@@ -62,7 +62,8 @@ public record Assignment(
         restoredAttempt,
         false,
         Pedigree.NONE,
-        FeatureLevel.Supported.BY_THIS_RELEASE.newest(), false);
+        FeatureLevel.Supported.BY_THIS_RELEASE.newest(),
+        false);
   }
 
   /** One that starts from snapshots that the attempt before took with the same plan, or none. */
@@ -111,6 +112,7 @@ public record Assignment(
         restoredAttempt,
         carriesOn,
         pedigree,
-        level, cautious);
+        level,
+        cautious);
   }
 }

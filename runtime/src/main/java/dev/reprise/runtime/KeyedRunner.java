@@ -1,8 +1,8 @@
 package dev.reprise.runtime;
 
-import dev.reprise.data.batch.Rows;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.KeyedTask;
@@ -32,7 +32,9 @@ final class KeyedRunner extends TaskRunner {
   /** How long timers may hold up the records that a barrier is behind. */
   private static final long PATIENCE_NANOS = 100_000_000;
 
-  /** What a read of cold keys is taken to last, if the store is slow enough to read them together. */
+  /**
+   * What a read of cold keys is taken to last, if the store is slow enough to read them together.
+   */
   private static final long COLD_READ_NANOS = 250_000_000;
 
   private final Inbox inbox;

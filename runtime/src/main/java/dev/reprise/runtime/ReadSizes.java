@@ -1,7 +1,7 @@
 package dev.reprise.runtime;
 
-import java.util.function.IntSupplier;
 import dev.reprise.runtime.exchange.RecentWork;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**

@@ -54,7 +54,13 @@ public sealed interface Report {
       @Nullable EventAhead ahead,
       boolean swamped)
       implements Report {
-    public Failed(long epoch, String operator, int task, String exception, @Nullable String event, @Nullable StoredObject crash) {
+    public Failed(
+        long epoch,
+        String operator,
+        int task,
+        String exception,
+        @Nullable String event,
+        @Nullable StoredObject crash) {
       this(epoch, operator, task, exception, event, crash, null, false);
     }
 

@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Source;
 import dev.reprise.capture.recorder.CompressionTrials;
@@ -9,6 +8,7 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.sink.Staging;
 import dev.reprise.connect.source.SharedListing;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.runtime.exchange.NodeShuffles;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.manifest.Encoding;
@@ -82,7 +82,14 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     this.worker = worker;
     this.assignment = assignment;
     this.code = code;
-    this.shuffles = new NodeShuffles(assignment.plan(), assignment.tasks()::contains, remote, assignment.level(), assignment.caution(), worker.clock);
+    this.shuffles =
+        new NodeShuffles(
+            assignment.plan(),
+            assignment.tasks()::contains,
+            remote,
+            assignment.level(),
+            assignment.caution(),
+            worker.clock);
     this.reports = reports;
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
@@ -248,7 +255,10 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   /** Ends the attempt if a task is {@linkplain Swamping swamped}, and the next can avoid that. */
   void checkForSwamping(long now) {
-    if (swamped || samples != null || assignment.level() < Credit.PACED_LEVEL || assignment.caution().isUtmost(injected - assignment.firstEpoch())) {
+    if (swamped
+        || samples != null
+        || assignment.level() < Credit.PACED_LEVEL
+        || assignment.caution().isUtmost(injected - assignment.firstEpoch())) {
       return;
     }
     // A task also waits for the lookups of those that it feeds.

@@ -102,7 +102,8 @@ final class Shipper {
     outbox.enforceLimits(operator.ports(), plan);
     outbox.keepStamps();
     outbox.whenFull(edgeBytes, BATCH_BYTES, this::empty);
-    firstBatchBytes = runner.taskEffects.firstRecords() * FIRST_BYTES_A_RECORD / operator.parallelism();
+    firstBatchBytes =
+        runner.taskEffects.firstRecords() * FIRST_BYTES_A_RECORD / operator.parallelism();
     outbox.limitBatches(this::batchBytes);
     if (task instanceof SourceTask source) {
       source.compareNewPartitionsWith(() -> Math.max(runner.lastWatermark(), highestOfConsumers()));

@@ -1,7 +1,5 @@
 package dev.reprise.runtime;
 
-import dev.reprise.data.record.SourceLines;
-import dev.reprise.data.record.MessageLines;
 import dev.reprise.api.connect.Source;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
@@ -17,6 +15,8 @@ import dev.reprise.connect.source.SeenFiles;
 import dev.reprise.connect.source.SharedListing;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.connect.source.SourceLeadLimit;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
@@ -275,7 +275,10 @@ final class SourceRunner extends TaskRunner {
 
   private void take(LogEntry.Lines lines) {
     long before = task.outbox().events();
-    takeInHand(sizes.begin(lines.lines().length(), () -> SourceLines.split(MessageLines.of(lines.lines())).size()));
+    takeInHand(
+        sizes.begin(
+            lines.lines().length(),
+            () -> SourceLines.split(MessageLines.of(lines.lines())).size()));
     handle(lines);
     takeInHand(0);
     sizes.end(task.outbox().events() - before, waitNanos());
@@ -474,12 +477,16 @@ final class SourceRunner extends TaskRunner {
 
   private boolean read(int partition, int limit, long now) throws IOException {
     long before = task.outbox().events();
-    if (!sizes.areTimed() && (owner.assignment.cautious() || intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES))) {
+    if (!sizes.areTimed()
+        && (owner.assignment.cautious()
+            || intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES))) {
       sizes.beginTiming();
     }
-    int cautious = owner.assignment.caution().mostRecords(openEpoch - owner.assignment.firstEpoch());
+    int cautious =
+        owner.assignment.caution().mostRecords(openEpoch - owner.assignment.firstEpoch());
     int most = Math.min(limit, Math.min(sizes.limit(taskEffects.firstRecords()), cautious));
-    SourceIntake.Read read = intake.read(partition, most, owner.worker.clock.nanos(), task::passedOverAll);
+    SourceIntake.Read read =
+        intake.read(partition, most, owner.worker.clock.nanos(), task::passedOverAll);
     long count = task.outbox().events() - before;
     intake.counted(partition, count);
     if (read.ended()) {

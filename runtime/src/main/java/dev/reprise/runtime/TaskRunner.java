@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -35,6 +34,7 @@ import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
 import java.io.IOException;
@@ -180,8 +180,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   /**
-   * Whether it will hold a barrier up by {@link Swamping}. The watchdog asks, since one batch may take
-   * minutes. It may see a count of events that is a little stale.
+   * Whether it will hold a barrier up by {@link Swamping}. The watchdog asks, since one batch may
+   * take minutes. It may see a count of events that is a little stale.
    */
   final boolean isSwamped(long waitNanos, long now) {
     long until = inHandUntil;
@@ -591,7 +591,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             self.index(),
             Thrown.explain(thrown),
             event,
-            crash, ahead, false));
+            crash,
+            ahead,
+            false));
   }
 
   /** Whether it has been a while since the task ran out of work. */

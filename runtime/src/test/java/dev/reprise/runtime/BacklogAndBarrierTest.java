@@ -27,15 +27,24 @@ class BacklogAndBarrierTest {
   private static PipelineDefinition working(boolean keyed, Runnable work) {
     return pipeline -> {
       var numbers = pipeline.read("in", Long.class).untimed();
-      var done = keyed
-          ? numbers.keyBy(Long.class, n -> n).process("step", Long.class, Long.class, (n, _, out) -> {
-            work.run();
-            out.emit(n);
-          })
-          : numbers.map(Long.class, n -> {
-            work.run();
-            return n;
-          });
+      var done =
+          keyed
+              ? numbers
+                  .keyBy(Long.class, n -> n)
+                  .process(
+                      "step",
+                      Long.class,
+                      Long.class,
+                      (n, _, out) -> {
+                        work.run();
+                        out.emit(n);
+                      })
+              : numbers.map(
+                  Long.class,
+                  n -> {
+                    work.run();
+                    return n;
+                  });
       done.writeTo("out");
     };
   }
@@ -46,10 +55,11 @@ class BacklogAndBarrierTest {
     write(LongStream.range(0, 200_000));
     var begun = new CompletableFuture<>();
     var injected = new CompletableFuture<>();
-    Runnable work = () -> {
-      begun.complete(true);
-      injected.join();
-    };
+    Runnable work =
+        () -> {
+          begun.complete(true);
+          injected.join();
+        };
     try (var run = new LocalPipeline(working(keyed, work), in.toString()).start(1)) {
       run.until("the first record", begun::isDone);
       run.onceInjected = () -> injected.complete(true);
@@ -64,10 +74,11 @@ class BacklogAndBarrierTest {
   void aSmallInputThatProvesSlowIsReported(boolean keyed) throws Exception {
     write(LongStream.range(0, 9_000));
     var begun = new CompletableFuture<>();
-    Runnable work = () -> {
-      begun.complete(true);
-      LockSupport.parkNanos(100_000_000);
-    };
+    Runnable work =
+        () -> {
+          begun.complete(true);
+          LockSupport.parkNanos(100_000_000);
+        };
     try (var run = new LocalPipeline(working(keyed, work), in.toString()).start(1)) {
       run.until("the first record", begun::isDone);
       run.inject();
@@ -78,10 +89,15 @@ class BacklogAndBarrierTest {
   @Test
   void aSmallFileGoesWholeSoTimingMakesNoneOfItsRecordsLate() throws Exception {
     write(LongStream.range(0, 500).map(n -> 500 - n));
-    PipelineDefinition counts = pipeline ->
-        pipeline.read("in", Long.class).eventTime(n -> n, Duration.ZERO).keyBy(_ -> "all")
-            .window(Windows.tumbling(Duration.ofMillis(10)))
-            .aggregate("count", Long.class, Aggregate.count(), (_, _, n) -> n).writeTo("out");
+    PipelineDefinition counts =
+        pipeline ->
+            pipeline
+                .read("in", Long.class)
+                .eventTime(n -> n, Duration.ZERO)
+                .keyBy(_ -> "all")
+                .window(Windows.tumbling(Duration.ofMillis(10)))
+                .aggregate("count", Long.class, Aggregate.count(), (_, _, n) -> n)
+                .writeTo("out");
     try (var run = new LocalPipeline(counts, in.toString()).start(1)) {
       assertThat(run.finish().late).isZero();
     }

@@ -48,7 +48,8 @@ class SlowRecordsTest {
   private static boolean isEverSwamped(long records, long waitNanos, LongUnaryOperator doneAtLook) {
     var swamping = new Swamping();
     return LongStream.range(0, 240)
-        .anyMatch(it -> swamping.look(1, doneAtLook.applyAsLong(it), records, waitNanos, it * 250 * MILLI));
+        .anyMatch(it ->
+            swamping.look(1, doneAtLook.applyAsLong(it), records, waitNanos, it * 250 * MILLI));
   }
 
   @Test
@@ -59,7 +60,9 @@ class SlowRecordsTest {
     assertThat(isEverSwamped(30_000, 0, look -> 5_000 * look)).as("quick").isFalse();
     assertThat(isEverSwamped(20, 0, look -> look / 8)).as("a short queue").isFalse();
     assertThat(isEverSwamped(30_000, 0, _ -> 7)).as("stuck").isFalse();
-    assertThat(isEverSwamped(30_000, 0, look -> 5_000 * Math.max(0, look - 100))).as("paused").isFalse();
+    assertThat(isEverSwamped(30_000, 0, look -> 5_000 * Math.max(0, look - 100)))
+        .as("paused")
+        .isFalse();
     assertThat(isEverSwamped(300, 5_000 * MILLI, look -> 5 * look)).as("long calls").isFalse();
   }
 }

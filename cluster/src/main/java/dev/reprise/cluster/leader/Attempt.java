@@ -3,7 +3,6 @@ package dev.reprise.cluster.leader;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static java.util.stream.Collectors.toCollection;
 
-import dev.reprise.runtime.exchange.Caution;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.source.RenamedFiles;
@@ -17,6 +16,7 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Caution;
 import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.Crash;
@@ -222,7 +222,8 @@ final class Attempt {
               history.committedAttempt(),
               carriesOn,
               history.pedigree(),
-              level, cautious);
+              level,
+              cautious);
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }

@@ -470,7 +470,14 @@ public final class Leader {
             boolean cautious = attempt != null && attempt.callsForCaution();
             attempt =
                 new Attempt(
-                    context, appended.history(), toDeploy, captures, shedding, age, cautious, this::step);
+                    context,
+                    appended.history(),
+                    toDeploy,
+                    captures,
+                    shedding,
+                    age,
+                    cautious,
+                    this::step);
           }
         });
   }

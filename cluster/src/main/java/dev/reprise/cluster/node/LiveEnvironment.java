@@ -124,7 +124,8 @@ final class LiveEnvironment implements Environment, Transport.Listener {
     this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
-    this.transport = new Transport(keyring, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this, patience);
+    this.transport =
+        new Transport(keyring, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this, patience);
     this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
     this.deployer = new Deployer(store, folder, worker, jars, footprints, transport, threads);
   }

@@ -1,12 +1,12 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.protocol.Patience;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Padding;
+import dev.reprise.protocol.Patience;
 import dev.reprise.protocol.Sampling;
 import dev.reprise.protocol.Term;
 import dev.reprise.protocol.access.Caller;
@@ -62,12 +62,21 @@ public final class Node implements AutoCloseable {
       long logDiskBytes,
       Patience patience) {
 
-    public Options(String store, Path dir, InetSocketAddress listen, @Nullable String advertisedHost, long memoryBytes, long diskBytes, long logDiskBytes) {
-      this(store, dir, listen, advertisedHost, memoryBytes, diskBytes, logDiskBytes, Patience.USUAL);
+    public Options(
+        String store,
+        Path dir,
+        InetSocketAddress listen,
+        @Nullable String advertisedHost,
+        long memoryBytes,
+        long diskBytes,
+        long logDiskBytes) {
+      this(
+          store, dir, listen, advertisedHost, memoryBytes, diskBytes, logDiskBytes, Patience.USUAL);
     }
 
     public Options with(Patience other) {
-      return new Options(store, dir, listen, advertisedHost, memoryBytes, diskBytes, logDiskBytes, other);
+      return new Options(
+          store, dir, listen, advertisedHost, memoryBytes, diskBytes, logDiskBytes, other);
     }
 
     /** Any free loopback port, and default limits. */
@@ -179,7 +188,9 @@ public final class Node implements AutoCloseable {
             jars,
             footprints,
             service,
-            sampling, options.patience(), this::crash);
+            sampling,
+            options.patience(),
+            this::crash);
     parts.push(() -> live.close(stopLimits));
     environment = live;
     Member self = live.join(options.listen(), host);

@@ -144,7 +144,8 @@ class CopiedStoreTest {
   }
 
   private Node start(Store store) throws IOException {
-    return Node.start(Node.Options.local(store.url(), dir.resolve("trial")).with(TestCluster.PATIENT));
+    return Node.start(
+        Node.Options.local(store.url(), dir.resolve("trial")).with(TestCluster.PATIENT));
   }
 
   private Store copyOf(Store store) throws IOException {

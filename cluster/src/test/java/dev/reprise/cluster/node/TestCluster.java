@@ -1,6 +1,5 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.protocol.Patience;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.PipelineDefinition;
@@ -10,6 +9,7 @@ import dev.reprise.client.NoCluster;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.fixtures.Await;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.protocol.Patience;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -65,7 +65,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   void addNode() throws IOException {
-    nodes.add(Node.start(Node.Options.local(store.url(), dir.resolve("node-" + started++)).with(PATIENT)));
+    nodes.add(
+        Node.start(
+            Node.Options.local(store.url(), dir.resolve("node-" + started++)).with(PATIENT)));
   }
 
   void stop(String address) {

@@ -278,7 +278,8 @@ class FailoverTest {
     rig.time.run(60_000);
     for (int second = 0; second < 540; second++) {
       rig.time.run(1_000);
-      assertThat(ledger.history().crashes().getLast().isOver(ledger.history().lastEpoch())).isFalse();
+      assertThat(ledger.history().crashes().getLast().isOver(ledger.history().lastEpoch()))
+          .isFalse();
     }
     assertThat(ledger.history().attempt()).isLessThan(30).isLessThan(ledger.history().lastEpoch());
 

@@ -507,10 +507,17 @@ final class ModelTasks implements Deployment {
     var report =
         new Report.Failed(
             epoch,
-            node.world.crashesAtABadLine ? assignment.plan().operators().getFirst().name() : "count", 0, "java.lang.ArithmeticException",
+            node.world.crashesAtABadLine
+                ? assignment.plan().operators().getFirst().name()
+                : "count",
+            0,
+            "java.lang.ArithmeticException",
             "{}",
             evidence,
-            node.world.crashesAtABadLine ? new EventAhead("p0", Long.MAX_VALUE) : new EventAhead(null, 1), false);
+            node.world.crashesAtABadLine
+                ? new EventAhead("p0", Long.MAX_VALUE)
+                : new EventAhead(null, 1),
+            false);
     group.whenDone(() -> reports.accept(report));
   }
 

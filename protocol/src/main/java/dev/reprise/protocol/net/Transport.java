@@ -1,8 +1,8 @@
 package dev.reprise.protocol.net;
 
-import dev.reprise.protocol.Patience;
 import dev.reprise.host.Threads;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Patience;
 import dev.reprise.runtime.exchange.Peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -99,7 +99,11 @@ public final class Transport implements AutoCloseable {
   }
 
   public Transport(Credentials credentials, int threads, Listener listener, Patience patience) {
-    this(credentials, threads, listener, patience,
+    this(
+        credentials,
+        threads,
+        listener,
+        patience,
         WireVersions.OF_THIS_RELEASE,
         Duration.ofSeconds(Handshake.TIMEOUT_SECONDS));
   }
@@ -108,7 +112,9 @@ public final class Transport implements AutoCloseable {
       Credentials credentials,
       int threads,
       Listener listener,
-      Patience patience, WireVersions versions, Duration renewalPatience) {
+      Patience patience,
+      WireVersions versions,
+      Duration renewalPatience) {
     this.patience = patience;
     this.credentials = credentials;
     this.versions = versions;

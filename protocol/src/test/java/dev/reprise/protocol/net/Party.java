@@ -1,10 +1,10 @@
 package dev.reprise.protocol.net;
 
-import dev.reprise.protocol.Patience;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Patience;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;

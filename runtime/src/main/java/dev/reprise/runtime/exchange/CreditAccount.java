@@ -42,7 +42,8 @@ final class CreditAccount {
 
   private long granted;
 
-  CreditAccount(Peer node, int consumer, int window, EarnedCredit earned, @Nullable QueueLimit limit) {
+  CreditAccount(
+      Peer node, int consumer, int window, EarnedCredit earned, @Nullable QueueLimit limit) {
     this.limit = limit;
     this.node = node;
     this.consumer = consumer;

@@ -1,6 +1,5 @@
 package dev.reprise.runtime.exchange;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.reprise.capture.log.ChannelWatermarks;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.reprise.runtime.exchange;
 
-import java.util.function.Predicate;
 import dev.reprise.host.Threads;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +43,24 @@ public final class NodeShuffles implements Peer {
    *
    * @param level the attempt's feature level
    */
-  public NodeShuffles(Plan plan, IntPredicate here, IntFunction<Peer> remote, int level, Caution caution, DriverClock clock) {
+  public NodeShuffles(
+      Plan plan,
+      IntPredicate here,
+      IntFunction<Peer> remote,
+      int level,
+      Caution caution,
+      DriverClock clock) {
     this(plan, here, remote, level, caution, clock, NodeShuffles::schedule);
   }
 
   NodeShuffles(
-      Plan plan, IntPredicate here, IntFunction<Peer> remote, int level, Caution caution, DriverClock clock, Delays delays) {
+      Plan plan,
+      IntPredicate here,
+      IntFunction<Peer> remote,
+      int level,
+      Caution caution,
+      DriverClock clock,
+      Delays delays) {
     this.paced = node -> level >= Credit.PACED_LEVEL || node.equals(this);
     this.plan = plan;
     this.clock = clock;

@@ -1,6 +1,5 @@
 package dev.reprise.runtime.exchange;
 
-import java.util.function.Predicate;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one node's producers of a shuffle share: their credit, and their news of its consumers. */
@@ -31,7 +31,13 @@ final class SendingEnd {
   private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
   private final Set<Integer> pausing = ConcurrentHashMap.newKeySet();
 
-  SendingEnd(Shuffle shuffle, Peer here, IntFunction<Peer> nodeOf, Predicate<Peer> paced, Caution caution, DriverClock clock) {
+  SendingEnd(
+      Shuffle shuffle,
+      Peer here,
+      IntFunction<Peer> nodeOf,
+      Predicate<Peer> paced,
+      Caution caution,
+      DriverClock clock) {
     this.shuffle = shuffle;
     this.nodes = shuffle.consumers().stream().map(it -> nodeOf.apply(it.id())).distinct().toList();
     this.producers =
@@ -46,7 +52,9 @@ final class SendingEnd {
       long most = producers * (node.equals(here) ? 128L << 10 : 1L << 20);
       var earned = new EarnedCredit((int) Math.min(most, MOST_EARNED_BYTES), period, clock::nanos);
       QueueLimit limit =
-          paced.test(node) && !shuffle.carriesATable() ? new QueueLimit(producers, shuffle.channels(), caution, clock::nanos) : null;
+          paced.test(node) && !shuffle.carriesATable()
+              ? new QueueLimit(producers, shuffle.channels(), caution, clock::nanos)
+              : null;
       accounts.add(new CreditAccount(node, consumer.id(), window, earned, limit));
     }
   }

@@ -27,7 +27,14 @@ class InboxTest {
 
   private long nanos;
   private final NodeShuffles node =
-      new NodeShuffles(PLAN, _ -> true, null, Credit.PACED_LEVEL, Caution.NONE, () -> nanos / 1_000_000, (_, _) -> {});
+      new NodeShuffles(
+          PLAN,
+          _ -> true,
+          null,
+          Credit.PACED_LEVEL,
+          Caution.NONE,
+          () -> nanos / 1_000_000,
+          (_, _) -> {});
   private final Inbox inbox = node.inbox(PLAN.tasks().getLast(), 10, () -> {});
 
   private void add(int channel, int record, long watermark, boolean barrier) {

@@ -1,15 +1,17 @@
 package dev.reprise.runtime.exchange;
 
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.store.manifest.Plan;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Producers with an endless backlog feed a consumer on another node, whose work moves the clock. */
+/**
+ * Producers with an endless backlog feed a consumer on another node, whose work moves the clock.
+ */
 class SlowConsumerTest {
   private static final long MILLI = 1_000_000;
   private static final int RECORD_BYTES = 40;
@@ -22,24 +24,41 @@ class SlowConsumerTest {
   private void connect(int producers, int level, Caution caution) {
     var ports = List.of(new Plan.Port(false, "step"));
     var plan =
-        new Plan(1024, List.of(
-            new Plan.Operator("in", Plan.Kind.SOURCE, producers, "", null, null, ports, List.of()),
-            new Plan.Operator("step", Plan.Kind.PROCESS, 1, "", null, null, List.of(), List.of())));
+        new Plan(
+            1024,
+            List.of(
+                new Plan.Operator(
+                    "in", Plan.Kind.SOURCE, producers, "", null, null, ports, List.of()),
+                new Plan.Operator(
+                    "step", Plan.Kind.PROCESS, 1, "", null, null, List.of(), List.of())));
     var nodes = new NodeShuffles[2];
     for (int i = 0; i < 2; i++) {
       int node = i;
       // Each node must be given the other before that exists.
-      var other = (Peer) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Peer.class},
-          (_, method, arguments) -> switch (method.getName()) {
-            case "equals" -> arguments[0] instanceof Proxy;
-            case "hashCode" -> 0;
-            default -> method.invoke(nodes[1 - node], arguments);
-          });
+      var other =
+          (Peer)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {Peer.class},
+                  (_, method, arguments) ->
+                      switch (method.getName()) {
+                        case "equals" -> arguments[0] instanceof Proxy;
+                        case "hashCode" -> 0;
+                        default -> method.invoke(nodes[1 - node], arguments);
+                      });
       nodes[i] =
-          new NodeShuffles(plan, task -> task / producers == node, _ -> other, level, caution, () -> nanos / MILLI, (_, _) -> {});
+          new NodeShuffles(
+              plan,
+              task -> task / producers == node,
+              _ -> other,
+              level,
+              caution,
+              () -> nanos / MILLI,
+              (_, _) -> {});
     }
     inbox = nodes[1].inbox(plan.tasks().getLast(), 0, () -> {});
-    outlets = plan.tasks("in").stream().map(it -> nodes[0].outlets(it, () -> {}).getFirst()).toList();
+    outlets =
+        plan.tasks("in").stream().map(it -> nodes[0].outlets(it, () -> {}).getFirst()).toList();
   }
 
   /** Returns the most records that a barrier would have waited behind. */

@@ -1,6 +1,5 @@
 package dev.reprise.sql.oracle;
 
-import dev.reprise.protocol.Patience;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.PipelineDefinition;
@@ -9,6 +8,7 @@ import dev.reprise.client.Job;
 import dev.reprise.cluster.node.Node;
 import dev.reprise.incident.audit.Auditor;
 import dev.reprise.junit.TestPipeline;
+import dev.reprise.protocol.Patience;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.PipelineStatus.State;
 import dev.reprise.sql.compile.CompiledScript;
@@ -48,7 +48,9 @@ final class RepriseRunner implements AutoCloseable {
 
   RepriseRunner(Path dir) throws IOException {
     store = Stores.open(dir.resolve("store").toString());
-    node = Node.start(Node.Options.local(store.url(), dir.resolve("node")).with(new Patience(120_000)));
+    node =
+        Node.start(
+            Node.Options.local(store.url(), dir.resolve("node")).with(new Patience(120_000)));
   }
 
   static CompiledScript compile(Question question, String columns, Path dir) throws IOException {
