@@ -96,16 +96,16 @@ class SqlIT {
                     "--final",
                     "-e",
                     """
-                    CREATE TABLE o (a BIGINT, d INT, l TIMESTAMP(6), r ROW<a BIGINT, bad STRING>, bad STRING)
+                    CREATE TABLE o (a BIGINT NOT NULL, d INT, l TIMESTAMP(6) NOT NULL, r ROW<a BIGINT NOT NULL, bad STRING> NOT NULL, bad STRING)
                       WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'avro', 'avro.timestamp_mapping.legacy' = 'false');
-                    INSERT INTO o VALUES (1001, 2, TIMESTAMP '2027-01-31 03:00:00.000004', ROW(5, 'x'), 'x');
-                    CREATE TABLE t (bad INT, a TIMESTAMP(3), d DATE, l TIMESTAMP(6), r ROW<bad INT, a TIMESTAMP(3)>)
+                    INSERT INTO o VALUES (1001, 2, TIMESTAMP '2027-01-31 03:00:00.000456', ROW(5, 'x'), 'x');
+                    CREATE TABLE t (bad INT, a TIMESTAMP(3), d DATE, l TIMESTAMP(4), r ROW<bad INT, a TIMESTAMP(3)>)
                       WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'avro');
-                    SELECT a, d, l, t.r.a FROM t
+                    SELECT a, d, CAST(l AS TIMESTAMP(6)), t.r.a FROM t
                     """)
                 .out())
         .isEqualTo(
-            "[1970-01-01 00:00:01.001, 1970-01-03, 2027-01-31 03:00:00.000004, 1970-01-01"
+            "[1970-01-01 00:00:01.001, 1970-01-03, 2027-01-31 03:00:00.000400, 1970-01-01"
                 + " 00:00:00.005]\n");
   }
 

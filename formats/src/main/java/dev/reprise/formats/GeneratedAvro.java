@@ -59,6 +59,13 @@ final class GeneratedAvro {
           step(nullable ? own.element() : own, schema.getTypes().get(held)).asBranch(held);
       return nullable ? AvroCopier.union(AvroCopier.NOTHING.asBranch(1 - held), value) : value;
     }
+    if (own.kind() == Kind.NULLABLE) {
+      AvroCopier refusal =
+          (_, _, _) -> {
+            throw new IllegalArgumentException("a value is null, but its Avro schema is " + schema);
+          };
+      return AvroCopier.union(refusal, step(own.element(), schema));
+    }
     if (schema.getType() == Schema.Type.STRING && own.kind() != Kind.STRING) {
       return (in, out, _) -> Scalars.writeString(Scalars.read(own.kind(), in).toString(), out);
     }

@@ -2,6 +2,7 @@ package dev.reprise.sql.compile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.junit.TestPipeline;
@@ -83,6 +84,21 @@ class MessagesTest {
         copy("v STRING", KAFKA + "'format' = 'raw', 'properties.auto.offset.reset' = 'earliest'");
     assertThat(SqlCompiler.compile(script, dir.resolve("a.jar")).inputs().get("t"))
         .contains("auto.offset.reset=earliest");
+  }
+
+  @Test
+  void avroHasNoUnionForWhatIsNotNull() {
+    String script =
+        """
+        CREATE TABLE t (k INT, v INT) WITH (%s 'format' = 'csv');
+        CREATE TABLE o (k INT PRIMARY KEY NOT ENFORCED, v INT, a ARRAY<INT NOT NULL> NOT NULL) WITH (%s);
+        INSERT INTO o SELECT k, v, ARRAY[v] FROM t
+        """
+            .formatted(KAFKA, UPSERTS.replace("csv", "avro"));
+    try (var test = TestPipeline.of(SqlScript.of(script))) {
+      assertThat(test.sendLines("t", "7,50").messages("o").getFirst().key()).containsExactly(14);
+    }
+    assertThatThrownBy(() -> run(script, "-=7,")).hasStackTraceContaining("a has a NULL in a part");
   }
 
   private static String copy(String columns, String options) {

@@ -142,7 +142,7 @@ public final class CastCode {
   }
 
   /** Rounds, cuts or pads a value to its type. */
-  private static JavaValue limit(JavaValue value, RelDataType to) {
+  public static JavaValue limit(JavaValue value, RelDataType to) {
     int precision = to.getPrecision();
     if (SqlTypeUtil.isDecimal(to)) {
       return fitted(value, to);

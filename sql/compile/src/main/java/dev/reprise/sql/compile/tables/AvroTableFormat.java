@@ -1,8 +1,10 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Field;
@@ -86,12 +88,38 @@ final class AvroTableFormat implements TableFormat {
 
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
-    return new RowTableFormat(source).decode(wire, scalar);
+    JavaValue value = new RowTableFormat(source).decode(wire, scalar);
+    // The writer's unit may be finer than the column's.
+    return SqlTypes.isTimestamp(scalar)
+        ? source.strict(value, it -> CastCode.limit(it, scalar))
+        : value;
   }
 
   @Override
   public JavaValue encode(JavaValue scalar) {
     return JavaTimes.convert(source, scalar, wireType(scalar.type()));
+  }
+
+  /** Avro is finished after the commit, which is too late to fail a row. */
+  @Override
+  public JavaValue writable(JavaValue value, Field column) {
+    String complaint = column.name() + " has a NULL in a part that is declared NOT NULL";
+    return !hasRequiredPart(column.type())
+        ? value
+        : NestedCode.convert(
+            source,
+            value,
+            column.type(),
+            (part, type) ->
+                writable(
+                    type.isNullable()
+                        ? part
+                        : new JavaValue(TableReader.notNull(part, complaint), part.type()),
+                    new Field(column.name(), type)));
+  }
+
+  private static boolean hasRequiredPart(RelDataType type) {
+    return SqlTypes.parts(type).stream().anyMatch(it -> !it.isNullable() || hasRequiredPart(it));
   }
 
   @Override

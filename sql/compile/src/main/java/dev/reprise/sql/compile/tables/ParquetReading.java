@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -35,7 +36,8 @@ record ParquetReading(RowTableFormat rows, Translation translation) implements T
         wire,
         text -> {
           var local = JavaValue.notNull("WireTimes.withoutZ(" + text + ")", TextValues.STRING);
-          return JavaValue.notNull(texts.read(local, TIMESTAMP).code(), scalar);
+          return CastCode.limit(
+              JavaValue.notNull(texts.read(local, TIMESTAMP).code(), scalar), scalar);
         });
   }
 

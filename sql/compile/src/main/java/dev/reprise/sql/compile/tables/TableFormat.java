@@ -44,6 +44,11 @@ interface TableFormat {
   /** Refuses columns that the format can't hold. */
   default void check(List<Field> columns) {}
 
+  /** The same value, but failing its row if the format can't write it in this column. */
+  default JavaValue writable(JavaValue value, Field column) {
+    return value;
+  }
+
   /** The annotations of the wire record for these columns. */
   default String annotations(List<Field> columns) {
     return "";

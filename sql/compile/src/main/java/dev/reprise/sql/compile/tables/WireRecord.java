@@ -22,10 +22,12 @@ final class WireRecord {
   final RelDataType declared;
 
   private final JavaSource source;
+  private final List<Field> columns;
 
   WireRecord(JavaSource source, TableFormat format, List<Field> columns, NeededFields needed) {
     this.source = source;
     this.format = format;
+    this.columns = columns;
     format.check(columns);
     declared = rowOf(columns);
     List<Field> kept = only(columns, format.skipsFields() ? needed : NeededFields.ALL);
@@ -132,7 +134,8 @@ final class WireRecord {
   String write(List<JavaValue> values) {
     return row.create(
         IntStream.range(0, values.size())
-            .mapToObj(i -> encode(values.get(i), row.fields().get(i).type()))
+            .mapToObj(i ->
+                encode(format.writable(values.get(i), columns.get(i)), row.fields().get(i).type()))
             .toList());
   }
 

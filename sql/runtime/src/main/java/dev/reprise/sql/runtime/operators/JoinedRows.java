@@ -4,6 +4,7 @@ import dev.reprise.api.KeyState;
 import dev.reprise.api.ListState;
 import dev.reprise.api.MapState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.values.LongValues;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -32,7 +33,7 @@ sealed interface JoinedRows<R> {
         : new Listed<>(
             StateField.list(name, type),
             StateField.list(name + "_deadlines", Long.class),
-            StateField.list(name + "_order", Order.class),
+            StateField.list(Scripted.OPTIONAL_FIELD + name + "_order", Order.class),
             ttl);
   }
 
