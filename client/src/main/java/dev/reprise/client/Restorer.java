@@ -6,8 +6,10 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -87,9 +89,21 @@ public final class Restorer {
 
   private PipelineStatus release(String name, RestoreChoice choice, Collection<String> redirected)
       throws IOException {
-    return ClusterClient.untilCurrent(() ->
-        client.ask(
-            new RestoreCheck(client, store, client.history(name)).request(choice, redirected)));
+    return ClusterClient.untilCurrent(() -> {
+      History history = client.history(name);
+      var request = new RestoreCheck(client, store, history).request(choice, redirected);
+      holdForAFork(name, history);
+      return client.ask(request);
+    });
+  }
+
+  /** The last state of a pipeline that ended long ago would go as soon as it no longer waits. */
+  private void holdForAFork(String name, History history) throws IOException {
+    long now = System.currentTimeMillis();
+    if (history.ended()
+        && now - history.endMillis() >= history.version().submission().retention().millis()) {
+      client.keep(name, new Hold(0, history.endMillis(), now + Duration.ofHours(1).toMillis()));
+    }
   }
 
   /**

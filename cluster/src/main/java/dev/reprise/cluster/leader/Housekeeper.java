@@ -33,6 +33,7 @@ final class Housekeeper {
   private final String reserve;
   private final String intentReserve;
   private final PendingCaptures captures;
+  private final RestoreGuard guard;
   private final Sweeper sweeper;
   private final BlockingJob reserver;
   private final EvictionBrake brake = new EvictionBrake();
@@ -53,13 +54,15 @@ final class Housekeeper {
       String pipeline,
       Manifest manifest,
       PendingCaptures captures,
+      RestoreGuard guard,
       Runnable wake) {
+    this.guard = guard;
     this.captures = captures;
     this.context = context;
     store = context.env.store();
     reserve = Layout.reserve(pipeline);
     intentReserve = Layout.intentReserve(pipeline);
-    sweeper = new Sweeper(context, manifest, wake);
+    sweeper = new Sweeper(context, manifest, guard, wake);
     reserver = new BlockingJob(context, "set space aside", wake);
   }
 
@@ -74,7 +77,7 @@ final class Housekeeper {
 
   /** When an ended pipeline next needs it, or null if it is not done for now. */
   @Nullable Long nextDue(History history) {
-    return sweeper.done(history) && !reserver.running() && !full()
+    return sweeper.done(history) && !reserver.running() && !full() && !guard.keepsFromAging(history)
         ? RestPolicy.nextDue(history, context.env.wallMillis())
         : null;
   }
@@ -98,7 +101,9 @@ final class Housekeeper {
       return;
     }
     consideredAt = context.now();
-    Expiry.byAge(base, now).forEach(draft::add);
+    if (!guard.keepsFromAging(base)) {
+      Expiry.byAge(base, now).forEach(draft::add);
+    }
     long bytes = Expiry.captureBytes(draft.history());
     if (makeRoom || bytes > retention.budgetBytes()) {
       long round = context.recordsWait() ? Expiry.afterEviction(bytes) : brake.afterRound(bytes);

@@ -105,7 +105,7 @@ public final class Leader {
     publisher = new Publisher(context, manifest, guard, this::step);
     cursors = new LastCursors(context, manifest, fence, this::step);
     captures = new PendingCaptures(context, pipeline);
-    housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
+    housekeeper = new Housekeeper(context, pipeline, manifest, captures, guard, this::step);
     movePolicy = new MovePolicy(context, pipeline);
     clients =
         new WaitingRequests(

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreGuard {
   private static final int TOKEN_DIGITS = 12;
+  private static final long LONGEST_RESPITE_MILLIS = 7 * 86_400_000L;
 
   /** What the store says of itself, outside the manifest. */
   record Evidence(String home, List<Footprint> reported) {}
@@ -45,6 +46,7 @@ final class RestoreGuard {
   private final BlockingJob job;
   private final Set<Footprint> reported = new CopyOnWriteArraySet<>();
   private final Set<Checked> checked = ConcurrentHashMap.newKeySet();
+  private final long beganAt;
   private String home = "";
 
   /** Nodes report before they join, and commands before they upgrade. */
@@ -56,6 +58,7 @@ final class RestoreGuard {
   RestoreGuard(Context context, String pipeline, Runnable wake) {
     this.context = context;
     this.pipeline = pipeline;
+    beganAt = context.now();
     job = new BlockingJob(context, "look for signs of a restore", wake);
     heardMembers = Set.copyOf(context.roster().members());
   }
@@ -99,6 +102,18 @@ final class RestoreGuard {
   /** Why the pipeline waits for a restore, or null if it does not. */
   @Nullable String problem(History history) {
     return AwaitedRestore.reason(history, home, reported);
+  }
+
+  /**
+   * A backup may be older than its retention. But a pipeline that has ended may never be restored.
+   */
+  boolean keepsFromAging(History history) {
+    return context.now() - beganAt < LONGEST_RESPITE_MILLIS && problem(history) != null;
+  }
+
+  /** The time of day by which stored data comes of age. At 0, none does. */
+  long agingMillis(History history) {
+    return keepsFromAging(history) ? 0 : context.env.wallMillis();
   }
 
   /** Ties a pipeline that is new, or that an earlier release made, to the store that it is in. */

@@ -34,6 +34,7 @@ final class Sweeper {
 
   private final Context context;
   private final Manifest manifest;
+  private final RestoreGuard guard;
   private final BlockingJob sweeps;
   private final BlockingJob summaries;
 
@@ -58,7 +59,8 @@ final class Sweeper {
   private long trimmed;
   private boolean sweptSpent;
 
-  Sweeper(Context context, Manifest manifest, Runnable wake) {
+  Sweeper(Context context, Manifest manifest, RestoreGuard guard, Runnable wake) {
+    this.guard = guard;
     this.context = context;
     this.manifest = manifest;
     sweeps = new BlockingJob(context, "collect its garbage", wake);
@@ -147,7 +149,7 @@ final class Sweeper {
     return since >= Math.min(LONGEST_GAP_MILLIS, gap)
         && (history.change() != sweptChange
             || trimDue()
-            || Collector.released(history, context.env.wallMillis()).size()
+            || Collector.released(history, guard.agingMillis(history)).size()
                 > unrecorded(history).size());
   }
 
@@ -159,7 +161,7 @@ final class Sweeper {
 
   /** About what a sweep would free of runs. */
   private long supersededBytes(History history) {
-    return Collector.released(history, context.env.wallMillis()).stream()
+    return Collector.released(history, guard.agingMillis(history)).stream()
         .filter(epoch -> !collected.contains(epoch.number()))
         .flatMap(epoch -> history.epoch(epoch.number() + 1).stream())
         .mapToLong(next -> next.sizes().supersededBytes())
@@ -175,14 +177,14 @@ final class Sweeper {
     return history.ended()
         && history.epochs().isEmpty()
         && history.crashes().isEmpty()
-        && context.env.wallMillis() - history.endMillis()
+        && guard.agingMillis(history) - history.endMillis()
             >= history.version().submission().retention().millis();
   }
 
   private void sweep(History history, Set<Long> forfeited) {
     Store store = context.env.store();
     var collector =
-        new Collector(store, manifest, context.env.threads(), history, context.env.wallMillis());
+        new Collector(store, manifest, context.env.threads(), history, guard.agingMillis(history));
     long boundary = trimDue() ? trimTo : history.ended() ? trimmed : 0;
     boolean spent = isSpent(history);
     Set<String> unusedJars = new TreeSet<>(jars);

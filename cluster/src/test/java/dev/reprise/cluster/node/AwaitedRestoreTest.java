@@ -17,6 +17,7 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -327,6 +328,31 @@ class AwaitedRestoreTest {
           .restore("p", new RestoreChoice(place, Map.of(), false, true, false));
       assertThat(new Manifest(cluster.store, "p").read().pedigree().republisher("unsigned"))
           .isNotNull();
+    }
+  }
+
+  @Test
+  void theLastStateOfAPipelineThatEndedLongAgoLastsUntilItCanBeForked() throws Exception {
+    Restores.putBack(backup, dir, false);
+    var manifest = new Manifest(new DirectoryStore(dir.resolve("store")), "p");
+    var stopped = manifest.read();
+    var ended =
+        manifest
+            .append(
+                stopped,
+                stopped.fence(),
+                1,
+                List.of(new Entry.Cancelled(), new Entry.Expired(1, stopped.lastEpoch(), 0)))
+            .history();
+    assertThat(ended.endMillis()).isEqualTo(1);
+    try (var cluster = new TestCluster(dir, 1)) {
+      // A purge returns only after a sweep, and the next change says what that has collected.
+      cluster.client.purge("p", Instant.EPOCH, Instant.EPOCH);
+      cluster.client.restorer().restore("p", WHOLE);
+      assertThat(manifest.read().epoch(ended.lastEpoch()))
+          .hasValueSatisfying(it -> assertThat(it.commitChange()).isPositive());
+      assertThat(cluster.client.status("p").holds()).hasSize(1);
+      fork(cluster.client, "next");
     }
   }
 }
