@@ -101,7 +101,9 @@ class BackupIT {
     assertThat(before.nextClearBit(0)).isPositive();
     assertThat(shell.run("restore").err()).contains("--republish");
     if (how.equals("stopped")) {
-      shell.ok("upgrade", "p", "--out", "out=again", "--redirect", "out");
+      assertThat(shell.ok("upgrade", "p", "--out", "out=again", "--redirect", "out").err())
+          .contains("--inputs-whole");
+      shell.ok("restore", "p", "--inputs-whole");
     } else {
       shell.ok("restore", "p", "--out", "out=again", "--inputs-whole");
     }
