@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -11,18 +12,34 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /** Digests of a pipeline's code. */
 public final class CodeFiles {
   private CodeFiles() {}
 
-  public static CodeFile ofScript(Path script) throws IOException {
-    return new CodeFile(script.getFileName().toString(), sha256(Files.readAllBytes(script)));
+  /** It covers the jars of the script's functions too. */
+  public static CodeFile ofScript(Path script, List<Path> jars) throws IOException {
+    String digest = sha256(Files.readAllBytes(script));
+    for (Path jar : jars) {
+      digest = sha256(Json.bytes(List.of(digest, ofJar(jar).digest())));
+    }
+    return CodeFile.ofScript(script.getFileName().toString(), digest);
+  }
+
+  /** What to tell the user if a pipeline's script is due to be compiled anew, or else null. */
+  public static @Nullable String adviceOn(Submission running) {
+    CodeFile file = running.file();
+    return file == null || !file.dueToBeCompiled()
+        ? null
+        : "the script is due to be recompiled, since it lacks this release's fixes to SQL; run `reprise upgrade %s %s`"
+            .formatted(running.name(), file.name());
   }
 
   /** It leaves out the times and order of the entries, and Maven's notes of the build. */

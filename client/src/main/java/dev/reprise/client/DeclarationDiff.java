@@ -67,9 +67,9 @@ public final class DeclarationDiff {
             running.file(), new CodeFile("a jar", Layout.hashOfCode(running.code().name())));
     String digest =
         running.file() != null
-            ? file.digest()
+            ? file.sourceDigest()
             : CodeFiles.sha256(Files.readAllBytes(wanted.code()));
-    if (!is.digest().equals(digest)) {
+    if (!is.sourceDigest().equals(digest)) {
       found.add(new Difference("code", describe(is), describe(file), Remedy.NEW_CODE));
     }
   }

@@ -2,6 +2,7 @@ package dev.reprise.api.internal;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A definition that was compiled from a script, and so can say what its state means. */
 public interface Scripted {
@@ -22,7 +23,33 @@ public interface Scripted {
       String description,
       String meaning,
       List<String> updatedBy,
-      String updates) {}
+      String updates,
+      @Nullable Basis basis) {
+    /** Release 0.5.0 compiled calls of this. */
+    public Part(
+        String name,
+        boolean output,
+        String description,
+        String meaning,
+        List<String> updatedBy,
+        String updates) {
+      this(name, output, description, meaning, updatedBy, updates, null);
+    }
+  }
+
+  /**
+   * Just what a part depends on. Its digests leave out filters on rows that are never retracted.
+   *
+   * @param functions the classes of the user's functions that its meaning depends on
+   * @param updateFunctions those that the retractions which it gets depend on
+   * @param byKey whether it is an output in which a row replaces any that has its key
+   */
+  record Basis(
+      String meaning,
+      String updates,
+      List<String> functions,
+      List<String> updateFunctions,
+      boolean byKey) {}
 
   List<Part> parts();
 

@@ -80,6 +80,9 @@ final class Applier {
                   Stream.of(name + ": " + verdict), differences.stream().map(Object::toString))
               .map(Harmless::entry)
               .collect(Collectors.joining("\n  "))
+          + (problem != null && (action == Action.UNCHANGED || action == Action.CHANGE)
+              ? "\n  " + Harmless.entry(problem)
+              : "")
           + (trial == null ? "" : "\n" + trial.toString().indent(2).stripTrailing());
     }
   }
@@ -170,7 +173,13 @@ final class Applier {
             wanted, history, differences.stream().map(DeclarationDiff.Difference::remedy).toList());
       }
       return new Applied(
-          name, differences.isEmpty() ? Action.UNCHANGED : Action.CHANGE, acts, differences, null);
+          name,
+          differences.isEmpty() ? Action.UNCHANGED : Action.CHANGE,
+          acts,
+          differences,
+          history.ended() || differences.stream().anyMatch(it -> it.remedy() == Remedy.NEW_CODE)
+              ? null
+              : CodeFiles.adviceOn(history.version().submission()));
     } catch (IllegalArgumentException e) {
       return new Applied(name, Action.REFUSED, false, differences, e.getMessage());
     } catch (IOException | UncheckedIOException e) {
@@ -181,7 +190,7 @@ final class Applier {
 
   private static CodeFile digest(Path code) {
     try {
-      return PipelineFile.isScript(code) ? CodeFiles.ofScript(code) : CodeFiles.ofJar(code);
+      return PipelineFile.digestOf(code);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

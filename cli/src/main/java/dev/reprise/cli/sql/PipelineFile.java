@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import dev.reprise.client.CodeFiles;
 import dev.reprise.store.manifest.CodeFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,11 @@ public record PipelineFile(
     return isScript(file)
         ? ScriptJars.compile(file)
         : new PipelineFile(file, Map.of(), Map.of(), 0, null, null);
+  }
+
+  /** Describes a jar or a script without compiling it. */
+  public static CodeFile digestOf(Path file) throws IOException {
+    return isScript(file) ? ScriptJars.digest(file) : CodeFiles.ofJar(file);
   }
 
   /** The jar for an option that may have been left out. */

@@ -7,6 +7,7 @@ import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.store.manifest.CodeFile;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -33,7 +34,16 @@ final class ScriptJars {
           compiled.outputs(),
           compiled.settings().parallelism(),
           epoch.isZero() ? null : epoch,
-          CodeFiles.ofScript(script));
+          digest(script));
+    } catch (SqlRefused e) {
+      throw quoting(script + ": ", text, e);
+    }
+  }
+
+  static CodeFile digest(Path script) throws IOException {
+    String text = read(script);
+    try {
+      return CodeFiles.ofScript(script, SqlCompiler.jarsOf(text));
     } catch (SqlRefused e) {
       throw quoting(script + ": ", text, e);
     }

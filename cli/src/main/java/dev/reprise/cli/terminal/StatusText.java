@@ -1,5 +1,6 @@
 package dev.reprise.cli.terminal;
 
+import dev.reprise.client.CodeFiles;
 import dev.reprise.console.CrashAdvice;
 import dev.reprise.console.QuantityText;
 import dev.reprise.protocol.Capacity;
@@ -170,6 +171,10 @@ final class StatusText {
     String file = submission.file() == null ? "" : submission.file().name() + ", ";
     lines.add(
         "code      %sstored as %.12s".formatted(file, Layout.hashOfCode(submission.code().name())));
+    String advice = CodeFiles.adviceOn(submission);
+    if (advice != null) {
+      lines.add("          " + advice);
+    }
     new TreeMap<>(submission.inputs())
         .forEach((name, url) -> lines.add("in        " + name + "=" + url));
     new TreeMap<>(submission.outputs())

@@ -1,10 +1,15 @@
 package dev.reprise.runtime.planning;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -16,10 +21,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param atRisk the operators that have state or a position, and whose user has not vouched for it
  * @param kept the operators that their user has vouched for
+ * @param ended the inputs that have been read to their end
  */
-record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String> kept) {
+record ScriptMeanings(
+    Scripted was, Scripted is, Set<String> atRisk, Set<String> kept, Set<String> ended) {
   /** Why the new version can't carry on from the old one, or null if it can. */
   @Nullable String refusal(Plan before, Plan after) {
+    Map<String, Set<String>> meanings =
+        Stream.concat(was.parts().stream(), is.parts().stream())
+            .filter(it -> !it.output())
+            .collect(groupingBy(Scripted.Part::name, mapping(Scripted.Part::meaning, toSet())));
+    String refusal = misfit(before, after);
+    return refusal != null || atRisk.isEmpty()
+        ? refusal
+        : new ScriptWiring(ScriptOutline.of(was), ScriptOutline.of(is), meanings, kept, ended)
+            .refusal();
+  }
+
+  private @Nullable String misfit(Plan before, Plan after) {
     for (Scripted.Part part : is.parts()) {
       Scripted.Part old =
           was.parts().stream()
@@ -27,10 +46,11 @@ record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String>
               .findAny()
               .orElse(null);
       String updater = part.updatedBy().stream().filter(atRisk::contains).findFirst().orElse(null);
+      boolean hasState = !part.output() && atRisk.contains(part.name());
+      boolean byKey = part.basis() == null ? part.output() : part.basis().byKey();
       if (old != null
-          && !part.output()
-          && atRisk.contains(part.name())
-          && !(old.meaning().equals(part.meaning())
+          && hasState
+          && !(basis(old, part).meaning().equals(basis(part, old).meaning())
               && storedFields(before, part).equals(storedFields(after, part)))) {
         return ("%1$s can't carry on from its snapshot, since it or its input has another"
                 + " meaning.\n"
@@ -48,7 +68,9 @@ record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String>
             .formatted(part.name(), part.description(), updater);
       } else if (updater != null
           && !kept.contains(part.name())
-          && (old == null ? !part.output() : !old.updates().equals(part.updates()))) {
+          && (old == null
+              ? !byKey
+              : !basis(old, part).updates().equals(basis(part, old).updates()))) {
         return ("%1$s (%2$s) %3$s, so %4$s would retract rows that %1$s never had. To start %4$s"
                 + " afresh too, rename it and add --drop %4$s. To go on all the same, add"
                 + " --keep-state %4$s")
@@ -58,8 +80,43 @@ record ScriptMeanings(Scripted was, Scripted is, Set<String> atRisk, Set<String>
                 old == null ? "is new" : "now gets other rows",
                 updater);
       }
+      if (old != null && (hasState || (updater != null && !kept.contains(part.name())))) {
+        String function = changedFunction(old, part, hasState);
+        if (function != null) {
+          return ("%1$s (%2$s) can't carry on, since the code of %3$s has changed. To start it"
+                      + " afresh, rename it with SELECT /*+ NAME('other') */ and add --drop %4$s."
+                      + " If the function gives what it gave, and any accumulator has the fields"
+                      + " that it had, add --keep-state %4$s")
+              .formatted(
+                  part.name(), part.description(), function, hasState ? part.name() : updater);
+        }
+      }
     }
     return null;
+  }
+
+  /** What a part has that can be compared with another version of it. */
+  private static Scripted.Basis basis(Scripted.Part part, Scripted.Part other) {
+    return part.basis() != null && other.basis() != null
+        ? part.basis()
+        : new Scripted.Basis(part.meaning(), part.updates(), List.of(), List.of(), false);
+  }
+
+  private @Nullable String changedFunction(Scripted.Part old, Scripted.Part part, boolean ofState) {
+    Scripted.Basis before = old.basis();
+    Scripted.Basis now = part.basis();
+    if (now == null) {
+      return null;
+    }
+    return (ofState ? now.functions() : now.updateFunctions())
+        .stream()
+            .filter(it ->
+                (before != null && before.functions().indexOf(it) != now.functions().indexOf(it))
+                    || !new ScriptCode(was)
+                        .ofFunction(it)
+                        .equals(new ScriptCode(is).ofFunction(it)))
+            .findFirst()
+            .orElse(null);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.upgrade.StateUpgrade;
@@ -115,9 +116,13 @@ public final class StateMeaningCheck {
         .map(TaskSnapshot::operator)
         .filter(it -> was.plan.isSource(it) && !kept.contains(it))
         .forEach(carriedOn::add);
+    Set<String> ended = new HashSet<>(carriedOn);
+    snapshots.stream()
+        .filter(it -> !EndOfInput.is(it.watermark()))
+        .forEach(it -> ended.remove(it.operator()));
     this.scripts =
         is.definition.get() instanceof Scripted now && was.definition.get() instanceof Scripted old
-            ? new ScriptMeanings(old, now, carriedOn, Set.copyOf(kept))
+            ? new ScriptMeanings(old, now, carriedOn, Set.copyOf(kept), ended)
             : null;
   }
 

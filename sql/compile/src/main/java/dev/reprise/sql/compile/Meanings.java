@@ -8,9 +8,17 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -18,11 +26,40 @@ import java.util.stream.IntStream;
  * calls them. Upgrades compare these with what earlier releases gave, so their form is fixed.
  */
 final class Meanings {
+  private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{32}");
+
   private final IdentityHashMap<PlanStep, List<String>> columns = new IdentityHashMap<>();
-  private final IdentityHashMap<PlanStep, String> rows = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanStep, Meaning> rows = new IdentityHashMap<>();
+  private final Map<String, String> digested = new HashMap<>();
+  private final Predicate<PlanStep> onlyAppends;
+
+  Meanings(Predicate<PlanStep> onlyAppends) {
+    this.onlyAppends = onlyAppends;
+  }
 
   static String digest(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32);
+  }
+
+  private String abridged(String text) {
+    String digest = digest(text);
+    digested.put(digest, text);
+    return digest;
+  }
+
+  /** Whether a meaning, or any that it is made of, calls the function of this name. */
+  boolean calls(String meaning, String function) {
+    return mentions(
+        meaning, Pattern.compile("(?<!\\w)" + Pattern.quote(function + "(")), new HashSet<>());
+  }
+
+  private boolean mentions(String text, Pattern wanted, Set<String> seen) {
+    return wanted.matcher(text).find()
+        || DIGEST
+            .matcher(text)
+            .results()
+            .map(MatchResult::group)
+            .anyMatch(it -> seen.add(it) && mentions(digested.getOrDefault(it, ""), wanted, seen));
   }
 
   /** What a step does to its input's columns. It is the same whichever rows reach the step. */
@@ -85,23 +122,29 @@ final class Meanings {
                   + " of "
                   + work(step);
         };
-    return digest(meaning + " as " + SqlTypes.text(field.type()));
+    return abridged(meaning + " as " + SqlTypes.text(field.type()));
   }
 
   /** Which rows a step has: every filter, join and grouping on their way. */
-  String rows(PlanStep step) {
-    String known = rows.get(step);
+  Meaning rows(PlanStep step) {
+    Meaning known = rows.get(step);
     if (known == null) {
       known =
           switch (step) {
-            case PlanStep.Scan it -> it.table().name();
+            case PlanStep.Scan it -> Meaning.of(it.table().name());
             case PlanStep.Normalize it when it.onlyCorrects() -> rows(it.input());
             case PlanStep.Shared it -> rows(it.input());
             case PlanStep.Calc it when it.condition().isAlwaysTrue() -> rows(it.input());
-            default -> digest(work(step) + step.inputs().stream().map(this::rows).toList());
+            case PlanStep.Calc it when onlyAppends.test(it) ->
+                new Meaning(rows(it, Meaning::whole), rows(it.input()).needed());
+            default -> new Meaning(rows(step, Meaning::whole), rows(step, Meaning::needed));
           };
       rows.put(step, known);
     }
     return known;
+  }
+
+  private String rows(PlanStep step, Function<Meaning, String> form) {
+    return abridged(work(step) + step.inputs().stream().map(this::rows).map(form).toList());
   }
 }

@@ -11,9 +11,15 @@ final class OperatorNames {
 
   private final Set<String> taken = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  /** {@code owner} is any name from the script. */
+  /**
+   * {@code owner} is any name from the script. One such as {@code totals-group-2} is taken as it
+   * is.
+   */
   String take(String owner, String suffix) {
     String plain = owner.replaceAll("[^\\w-]", "_").replaceFirst("^(?![A-Za-z])", "t");
+    if (!suffix.isEmpty() && plain.matches(".{1," + LONGEST_STEM + "}" + suffix + "-\\d+")) {
+      return unique(plain);
+    }
     String wanted =
         plain.substring(
                 0, Math.min(plain.length(), suffix.isEmpty() ? LONGEST_STEM + 16 : LONGEST_STEM))

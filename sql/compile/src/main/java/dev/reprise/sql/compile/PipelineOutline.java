@@ -1,15 +1,24 @@
 package dev.reprise.sql.compile;
 
+import static dev.reprise.sql.compile.code.JavaSource.quote;
+
 import dev.reprise.api.internal.Scripted;
+import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Notes the inputs, operators and outputs that a script becomes, for EXPLAIN and for upgrades. */
+/**
+ * Notes the inputs, operators and outputs that a script becomes, for EXPLAIN and for upgrades.
+ * Those compare the text with what earlier releases gave, so its form is fixed.
+ */
 final class PipelineOutline {
   /**
    * How a flow's rows come about.
@@ -22,7 +31,15 @@ final class PipelineOutline {
   final Map<String, String> inputs = new TreeMap<>();
   final Map<String, String> outputs = new TreeMap<>();
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
+  private final Map<String, String> written = new TreeMap<>();
   private final StringBuilder text = new StringBuilder();
+
+  private final Function<String, List<String>> functions;
+
+  /** {@code functions} gives the classes of the user's functions that a meaning depends on. */
+  PipelineOutline(Function<String, List<String>> functions) {
+    this.functions = functions;
+  }
 
   void addInput(String name, Place place, String url, String description) {
     inputs.put(name, url);
@@ -36,16 +53,17 @@ final class PipelineOutline {
       String state,
       List<Feed> feeds,
       String meaning,
-      String updates) {
+      Meaning updates) {
     parts.put(
         name,
         new Scripted.Part(
             name,
             false,
             work + ", at " + place,
-            Meanings.digest(meaning + updates),
+            Meanings.digest(meaning + updates.whole()),
             updaters(feeds),
-            Meanings.digest(updates)));
+            Meanings.digest(updates.whole()),
+            basis(meaning, updates.needed(), false)));
     describe(
         "operator " + name,
         place,
@@ -62,15 +80,24 @@ final class PipelineOutline {
       @Nullable String url,
       String changes,
       Feed feed,
-      @Nullable String meaning) {
+      @Nullable Meaning meaning,
+      boolean byKey) {
     if (url != null) {
       outputs.put(name, url);
     }
     if (meaning != null) {
+      Scripted.Basis basis =
+          basis("", written.merge(name, meaning.needed() + " ", String::concat), byKey);
       parts.merge(
           "output " + name,
           new Scripted.Part(
-              name, true, "the INSERT at " + place, "", feed.updatedBy(), Meanings.digest(meaning)),
+              name,
+              true,
+              "the INSERT at " + place,
+              "",
+              feed.updatedBy(),
+              Meanings.digest(meaning.whole()),
+              basis),
           (a, b) ->
               new Scripted.Part(
                   name,
@@ -78,7 +105,8 @@ final class PipelineOutline {
                   a.description(),
                   "",
                   PlanStep.concat(a.updatedBy(), b.updatedBy()),
-                  Meanings.digest(a.updates() + b.updates())));
+                  Meanings.digest(a.updates() + b.updates()),
+                  basis));
     }
     describe(
         "output " + name,
@@ -104,8 +132,40 @@ final class PipelineOutline {
     lines.forEach(it -> text.append("  ").append(it).append('\n'));
   }
 
-  List<Scripted.Part> parts() {
-    return List.copyOf(parts.values());
+  private Scripted.Basis basis(String meaning, String updates, boolean byKey) {
+    String both = meaning + " " + updates;
+    return new Scripted.Basis(
+        Meanings.digest(both),
+        Meanings.digest(updates),
+        functions.apply(both),
+        functions.apply(updates),
+        byKey);
+  }
+
+  /** The code of each of {@link Scripted#parts}, with commas between them. */
+  String partsCode() {
+    return parts.values().stream().map(PipelineOutline::code).collect(Collectors.joining(","));
+  }
+
+  private static String code(Scripted.Part part) {
+    Scripted.Basis basis = Objects.requireNonNull(part.basis());
+    return "\n        new Scripted.Part(%s, %s, %s, %s, %s, %s, new Scripted.Basis(%s, %s, %s, %s, %s))"
+        .formatted(
+            quote(part.name()),
+            part.output(),
+            quote(part.description()),
+            quote(part.meaning()),
+            code(part.updatedBy()),
+            quote(part.updates()),
+            quote(basis.meaning()),
+            quote(basis.updates()),
+            code(basis.functions()),
+            code(basis.updateFunctions()),
+            basis.byKey());
+  }
+
+  private static String code(List<String> texts) {
+    return "List.of(" + JavaSource.list(texts.stream().map(JavaSource::quote).toList()) + ")";
   }
 
   @Override

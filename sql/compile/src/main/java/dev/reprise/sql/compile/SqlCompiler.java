@@ -45,6 +45,20 @@ public final class SqlCompiler {
         jar, translator.outline.inputs, translator.outline.outputs, translator.settings());
   }
 
+  /** The jars that a script names. None of their code is run. */
+  public static List<Path> jarsOf(String script) throws IOException {
+    try (var functions = new FunctionCatalog()) {
+      for (Statement statement : ScriptParser.parse(script)) {
+        switch (statement) {
+          case Statement.AddJar it -> functions.addJar(it.path());
+          case Statement.CreateFunction it -> it.jars().forEach(functions::addJar);
+          default -> {}
+        }
+      }
+      return functions.jars();
+    }
+  }
+
   /** Lists the inputs, operators and outputs that the INSERTs become. */
   public static String explain(List<InsertPlan> inserts) {
     return new Translator(inserts).outline.toString();

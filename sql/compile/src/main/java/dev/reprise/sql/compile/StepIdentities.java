@@ -7,10 +7,12 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
@@ -56,6 +58,22 @@ final class StepIdentities {
       case PlanStep.Over it -> ofCalls(it.calls());
       default -> List.of();
     };
+  }
+
+  /**
+   * The classes of the user's functions that the steps so far have called, by name and then in
+   * order.
+   */
+  List<String> functionClasses(Predicate<String> named) {
+    return functions.keySet().stream()
+        .filter(it -> named.test(it.getName()))
+        .sorted(
+            Comparator.comparing(SqlOperator::getName)
+                .thenComparing(it -> functions.getOrDefault(it, 0)))
+        .map(it ->
+            (it instanceof UserFunction scalar ? scalar.type() : ((UserAggregate) it).type)
+                .getName())
+        .toList();
   }
 
   private List<String> ofCalls(List<PlanStep.Call> calls) {

@@ -24,12 +24,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,14 +39,15 @@ import org.jspecify.annotations.Nullable;
 final class Translator implements Translation {
   static final String CLASS_NAME = "script.Script";
 
-  final PipelineOutline outline = new PipelineOutline();
+  final PipelineOutline outline = new PipelineOutline(this::functionsIn);
   private final JavaSource source = new JavaSource();
   private final List<String> statements = new ArrayList<>();
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
   private final OrderNeeds orderNeeds = new OrderNeeds(identities);
-  private final Meanings meanings = new Meanings();
+  private final Set<String> appending = new HashSet<>();
+  private final Meanings meanings = new Meanings(it -> appending.contains(identities.of(it)));
   private final List<PlanStep.Scan> scans = new ArrayList<>();
   private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
@@ -107,7 +108,7 @@ final class Translator implements Translation {
           "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
               .formatted(table.name(), String.join(" and ", feed(rows).updatedBy())));
     }
-    String meaning = retractions(query, rows);
+    Meaning meaning = retractions(query, rows);
     if (upserts && rows.updates() && !rows.upserts()) {
       String operator = operatorNames.take(table.name(), "-upsert");
       askOnlyWhetherLate.add(JavaSource.quote(operator));
@@ -140,19 +141,28 @@ final class Translator implements Translation {
         !mustMatch
             ? null
             : upserts
-                ? meanings.rows(query) + key.stream().map(meanings.columns(query)::get).toList()
-                : meaning);
+                ? meanings
+                    .rows(query)
+                    .and(key.stream().map(meanings.columns(query)::get).toList().toString())
+                : meaning,
+        upserts);
     return rows;
   }
 
   /** What must stay the same if a flow's retractions are to find the rows that it sent before. */
-  private String retractions(PlanStep step, RowFlow flow) {
+  private Meaning retractions(PlanStep step, RowFlow flow) {
     return flow.updates()
-        ? meanings.rows(step)
-            + meanings.columns(step)
-            + settings.zone().normalized()
-            + feed(flow).updatedBy()
-        : "";
+        ? meanings
+            .rows(step)
+            .and(
+                meanings.columns(step).toString()
+                    + settings.zone().normalized()
+                    + feed(flow).updatedBy())
+        : Meaning.NONE;
+  }
+
+  private List<String> functionsIn(String meaning) {
+    return identities.functionClasses(name -> meanings.calls(meaning, name));
   }
 
   private PipelineOutline.Feed feed(RowFlow flow) {
@@ -183,6 +193,9 @@ final class Translator implements Translation {
       flow = step.origin().place().blame(() -> dispatch(step, upsertKey, exact));
       note(underWay.pop(), flow);
       translated.put(identity, flow);
+      if (!flow.updates()) {
+        appending.add(identities.of(step));
+      }
     }
     Frame consumer = underWay.peek();
     if (consumer != null) {
@@ -295,9 +308,10 @@ final class Translator implements Translation {
     var meaning =
         new StringBuilder(
             meanings.work(step) + meanings.inputColumns(step) + settings.zone().normalized());
-    var updates = new StringJoiner(", ");
+    Meaning updates = Meaning.NONE;
     for (int i = 0; i < frame.inputs.size(); i++) {
-      updates.add(retractions(frame.inputs.get(i), frame.flows.get(i)));
+      updates =
+          updates.and(i == 0 ? "" : ", ").and(retractions(frame.inputs.get(i), frame.flows.get(i)));
       // Stored rows are read by their fields' names. An aggregate stores none.
       if (!(step instanceof PlanStep.Aggregate || step instanceof PlanStep.WindowAggregate)) {
         meaning.append(frame.flows.get(i).row().accessors());
@@ -312,7 +326,7 @@ final class Translator implements Translation {
           operator.getValue(),
           inputs,
           meaning.toString(),
-          updates.toString());
+          updates);
       inputs =
           List.of(new PipelineOutline.Feed(name, result.updates() ? List.of(name) : List.of()));
     }
@@ -390,18 +404,6 @@ final class Translator implements Translation {
                 "sql.runtime.values")
             .map(it -> "import dev.reprise." + it + ".*;\n")
             .collect(joining());
-    String parts =
-        outline.parts().stream()
-            .map(it ->
-                "\n        new Scripted.Part(%s, %s, %s, %s, List.of(%s), %s)"
-                    .formatted(
-                        JavaSource.quote(it.name()),
-                        it.output(),
-                        JavaSource.quote(it.description()),
-                        JavaSource.quote(it.meaning()),
-                        JavaSource.list(it.updatedBy().stream().map(JavaSource::quote).toList()),
-                        JavaSource.quote(it.updates())))
-            .collect(joining(","));
     return """
     package script;
 
@@ -436,7 +438,7 @@ final class Translator implements Translation {
         .formatted(
             imports,
             String.join("", statements),
-            parts,
+            outline.partsCode(),
             JavaSource.list(correctRetractions),
             JavaSource.list(askOnlyWhetherLate),
             source.members());

@@ -111,6 +111,76 @@ class ScriptUpgradeTest {
     }
   }
 
+  @Test
+  void aFilterOnAppendedRowsMayChangeBeneathUpdatingOnes() {
+    String query =
+        "INSERT INTO changes SELECT item, COUNT(*) FROM bid WHERE price > 10 GROUP BY item";
+    try (var test = running(query)) {
+      test.upgrade(SqlScript.of(BIDS + query.replace("10", "20")));
+      assertThat(test.sendLines("bid", BID).lines("changes").getLast()).contains("\"n\":2");
+    }
+  }
+
+  @Test
+  void aNewOutputGetsNoRetractionsFromAnOldOperator() {
+    String query = "INSERT INTO changes SELECT item, COUNT(*) FROM bid GROUP BY item;";
+    try (var test = running(query)) {
+      SqlScript next =
+          SqlScript.of(
+              BIDS + query + "CREATE TABLE more LIKE changes;" + query.replace("changes", "more"));
+      assertThatThrownBy(() -> test.upgrade(next))
+          .hasMessageContaining("changes-group would retract rows that more never had");
+    }
+  }
+
+  @Test
+  void aNewLookupNeedsATableThatHasNotBeenRead() {
+    String tables =
+        "CREATE TABLE lot (id INT) WITH ('connector' = 'filesystem', 'path' = 'lot', 'format' ="
+            + " 'json');CREATE TABLE again LIKE lot; CREATE VIEW seen AS SELECT *, PROCTIME() AS pt"
+            + " FROM bid;";
+    String query = "SELECT l.id FROM seen JOIN %s FOR SYSTEM_TIME AS OF seen.pt AS l ON l.id = %s;";
+    String old = tables + query.formatted("lot", "item");
+    try (var test = running(old)) {
+      SqlScript next = SqlScript.of(BIDS + old + query.formatted("lot", "bidder"));
+      assertThatThrownBy(() -> test.upgrade(next))
+          .hasMessageContaining("rows that lot has already given");
+      test.upgrade(SqlScript.of(BIDS + old + query.formatted("again", "bidder")));
+      assertThat(
+              test.sendLines("again", "{\"id\":2}").sendLines("bid", BID).finish().lines("result"))
+          .containsExactly("+I[2]");
+    }
+  }
+
+  @Test
+  void aNewJoinNeedsConstantsThatHaveNotBeenRead() {
+    String query = "SELECT id FROM bid JOIN (VALUES %s) AS v (id) ON id = %s;";
+    String old = query.formatted("(1), (2)", "item");
+    try (var test = running(old)) {
+      SqlScript next = SqlScript.of(BIDS + old + query.formatted("(1), (2)", "bidder"));
+      assertThatThrownBy(() -> test.upgrade(next))
+          .hasMessageContaining("rows that result-values has already given");
+      test.upgrade(SqlScript.of(BIDS + old + query.formatted("(2), (1)", "bidder")));
+    }
+  }
+
+  @Test
+  void aHintKeepsAnOperatorsNumberWhenAnEarlierOneGoes() {
+    String query = "SELECT %s COUNT(*) FROM bid WHERE price = %d;";
+    try (var test = running(query.formatted("", 30) + query.formatted("", 31))) {
+      test.sendLines("bid", (BID.replace("30", "31") + "\n").repeat(5)).run();
+      SqlScript next = SqlScript.of(BIDS + query.formatted("", 31));
+      assertThatThrownBy(() -> test.upgrade(next, "result-group-2"))
+          .hasMessageContaining("NAME('result-group-2')");
+      test.upgrade(
+          SqlScript.of(BIDS + query.formatted("/*+ NAME('result-group-2') */", 31)),
+          "result-group");
+      assertThat(test.sendLines("bid", BID.replace("30", "31")).lines("result"))
+          .last()
+          .isEqualTo("+I[6]");
+    }
+  }
+
   record Sum(long sum) {}
 
   record CountedSum(long count, long sum) {}

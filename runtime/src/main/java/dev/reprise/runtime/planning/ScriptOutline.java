@@ -1,0 +1,109 @@
+package dev.reprise.runtime.planning;
+
+import dev.reprise.api.internal.Scripted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What feeds what in a compiled script. Its jar has that in the form that EXPLAIN prints. */
+record ScriptOutline(List<Block> blocks) {
+  private static final Pattern BLOCK =
+      Pattern.compile("(?m)^(input|operator|output) (\\S+) \\((.*)\\)$");
+  private static final Pattern ITEM = Pattern.compile("\n  (?=\\S)");
+  private static final Pattern BRANCH = Pattern.compile("\n +and ");
+
+  /**
+   * An input, an operator, or one INSERT into an output.
+   *
+   * @param sides how its rows come about, for each side of a join and each branch of a union
+   * @param constants the rows of a VALUES, or else nothing
+   */
+  record Block(String kind, String name, String place, List<List<Feed>> sides, String constants) {
+    Stream<Feed> feeds() {
+      return sides.stream().flatMap(List::stream);
+    }
+
+    boolean isInput() {
+      return kind.equals("input");
+    }
+
+    /** Its name, without the number that the script's order gives it. */
+    String stem() {
+      return name.replaceFirst("-\\d+$", "");
+    }
+
+    /** The word that ends an operator's stem, such as {@code join}. */
+    String work() {
+      return stem().replaceFirst(".*-", "");
+    }
+
+    @Override
+    public String toString() {
+      return name + " (" + place + ")";
+    }
+  }
+
+  /** An input or operator, and the steps with no state that its rows then pass. */
+  record Feed(String source, String steps) {}
+
+  /** Where some rows go: to the block with this stem, through these steps. */
+  record Use(String consumer, String steps) {}
+
+  static ScriptOutline of(Scripted script) {
+    String text = new ScriptCode(script).outline();
+    List<MatchResult> titles = BLOCK.matcher(text).results().toList();
+    List<Block> blocks = new ArrayList<>();
+    for (MatchResult title : titles) {
+      int next = blocks.size() + 1;
+      String body =
+          text.substring(
+              title.end(), next < titles.size() ? titles.get(next).start() : text.length());
+      blocks.add(
+          new Block(
+              title.group(1),
+              title.group(2),
+              title.group(3),
+              items(body, "takes ").map(ScriptOutline::feeds).toList(),
+              items(body, "reads  values").findAny().orElse("")));
+    }
+    return new ScriptOutline(blocks);
+  }
+
+  private static Stream<String> items(String body, String start) {
+    return ITEM.splitAsStream(body)
+        .filter(it -> it.startsWith(start))
+        .map(it -> it.substring(start.length()).strip());
+  }
+
+  private static List<Feed> feeds(String side) {
+    return BRANCH
+        .splitAsStream(side)
+        .map(it -> (it + " ").split("\\s", 2))
+        .map(it -> new Feed(it[0], it[1]))
+        .toList();
+  }
+
+  /** The inputs and operators. */
+  List<Block> stages() {
+    return blocks.stream().filter(it -> !it.kind.equals("output")).toList();
+  }
+
+  @Nullable Block stage(String name) {
+    return stages().stream().filter(it -> it.name.equals(name)).findAny().orElse(null);
+  }
+
+  Set<Use> uses(Block source) {
+    return blocks.stream()
+        .flatMap(consumer ->
+            consumer
+                .feeds()
+                .filter(it -> it.source.equals(source.name))
+                .map(it -> new Use(consumer.stem(), it.steps)))
+        .collect(Collectors.toSet());
+  }
+}
