@@ -316,8 +316,21 @@ final class Upgrader {
             : UpgradeCheck.refusal(
                 start.version(), start.snapshots(), submission, plan, dropped(start));
     if (refusal != null) {
-      throw new IllegalArgumentException(refusal);
+      throw new IllegalArgumentException(whyUnedited() + refusal);
     }
+  }
+
+  /** What a refusal must begin with if the user has changed nothing. */
+  private String whyUnedited() {
+    CodeFile was = current.submission().file();
+    CodeFile is = change.script();
+    return was != null
+            && is != null
+            && was.dueToBeCompiled()
+            && was.sourceDigest().equals(is.sourceDigest())
+        ? "this release plans the script in another way, as its changelog says. If the output needs"
+              + " the old state, submit the script as a new pipeline, with empty outputs.\n"
+        : "";
   }
 
   /** Whether an upgrade that has yet to commit was allowed to start from this same state. */

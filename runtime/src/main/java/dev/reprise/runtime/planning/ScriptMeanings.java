@@ -84,9 +84,9 @@ record ScriptMeanings(
         String function = changedFunction(old, part, hasState);
         if (function != null) {
           return ("%1$s (%2$s) can't carry on, since the code of %3$s has changed. To start it"
-                      + " afresh, rename it with SELECT /*+ NAME('other') */ and add --drop %4$s."
-                      + " If the function gives what it gave, and any accumulator has the fields"
-                      + " that it had, add --keep-state %4$s")
+                  + " afresh, rename it with SELECT /*+ NAME('other') */ and add --drop %4$s."
+                  + " If the function gives what it gave, and any accumulator has the fields"
+                  + " that it had, add --keep-state %4$s")
               .formatted(
                   part.name(), part.description(), function, hasState ? part.name() : updater);
         }

@@ -113,9 +113,9 @@ record ScriptWiring(
   private String confusion(Block old, Block other) {
     Block staying = carriesOn(old) ? old : other;
     return ("a query seems to have moved between %s and %s, and would not keep its %s. Namesakes"
-                + " are numbered in the script's order, and equal steps are run once.\n"
-                + "Put a new INSERT after the old ones, and edit one at a time. %s To go on all the"
-                + " same, add --keep-state %s")
+            + " are numbered in the script's order, and equal steps are run once.\n"
+            + "Put a new INSERT after the old ones, and edit one at a time. %s To go on all the"
+            + " same, add --keep-state %s")
         .formatted(
             old,
             other,
@@ -139,9 +139,9 @@ record ScriptWiring(
       if ((old == null || !old.sides().contains(side))
           && side.stream().allMatch(it -> isSpent(it, whole))) {
         return ("%1$s needs rows that %2$s has already given, and will not give again. Have it read"
-                    + " them anew, from a table with another name, as in CREATE TABLE again LIKE"
-                    + " the_table, or from VALUES that are written in another order. To go on"
-                    + " without them, add --keep-state %3$s")
+                + " them anew, from a table with another name, as in CREATE TABLE again LIKE"
+                + " the_table, or from VALUES that are written in another order. To go on"
+                + " without them, add --keep-state %3$s")
             .formatted(join, side.getFirst().source(), join.name());
       }
     }
