@@ -329,7 +329,7 @@ final class Upgrader {
             && was.dueToBeCompiled()
             && was.sourceDigest().equals(is.sourceDigest())
         ? "this release plans the script in another way, as its changelog says. If the output needs"
-              + " the old state, submit the script as a new pipeline, with empty outputs.\n"
+            + " the old state, submit the script as a new pipeline, with empty outputs.\n"
         : "";
   }
 

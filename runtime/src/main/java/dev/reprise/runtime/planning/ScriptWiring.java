@@ -35,6 +35,8 @@ record ScriptWiring(
           return confusion(old, other);
         }
       }
+    }
+    for (Block old : was.stages()) {
       for (Block other : Stream.concat(is.stages().stream(), was.stages().stream()).toList()) {
         if (!old.name().equals(other.name()) && mayBeMistaken(old, other)) {
           return confusion(old, other);
@@ -52,7 +54,7 @@ record ScriptWiring(
   private boolean handsOver(Block old, Block other) {
     boolean added = was.stage(other.name()) == null;
     // It is named for one query, so whoever drops it may not know of the others.
-    boolean shared = was.uses(old).stream().map(Use::consumer).distinct().count() > 1;
+    boolean shared = serveSeveral(was.uses(old)) || serveSeveral(is.uses(other));
     if (!(carriesOn(old) || carriesOn(other) || shared)
         || kept.contains(old.name())
         || kept.contains(other.name())
@@ -70,6 +72,10 @@ record ScriptWiring(
                 || (added
                     && reach(gained, lost.consumer())
                     && (areAlike(old, other) || !reach(remaining, lost.consumer()))));
+  }
+
+  private static boolean serveSeveral(Set<Use> uses) {
+    return uses.stream().map(Use::consumer).distinct().count() > 1;
   }
 
   private static boolean reach(Collection<Use> uses, String consumer) {
@@ -151,7 +157,7 @@ record ScriptWiring(
   private boolean isSpent(Feed feed, boolean onceBegun) {
     Block source = is.stage(feed.source());
     if (source != null && source.isInput()) {
-      return onceBegun || !source.constants().isEmpty()
+      return (onceBegun || !source.constants().isEmpty())
           ? was.stage(source.name()) != null
           : ended.contains(source.name());
     }

@@ -147,7 +147,10 @@ class ScriptUpgradeTest {
           .hasMessageContaining("rows that lot has already given");
       test.upgrade(SqlScript.of(BIDS + old + query.formatted("again", "bidder")));
       assertThat(
-              test.sendLines("again", "{\"id\":2}").sendLines("bid", BID).finish().lines("result"))
+              test.sendLines("again", "{\"id\":2}")
+                  .sendLines("bid", BID)
+                  .finish()
+                  .lines("result-2"))
           .containsExactly("+I[2]");
     }
   }
