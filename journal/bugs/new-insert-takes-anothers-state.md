@@ -8,6 +8,6 @@
 
 **Options.** Names made from meanings would change with each filter, and would rename all of 0.5.0's state. Names taken from the running version would make a jar depend on more than its script, so `replay`, `try` and kept tests would name operators otherwise than production. Neither was built. So these edits are refused, with a way to write them, and the state is not moved.
 
-**Test.** `RandomEditsTest`, and a case of `ScriptUpgradeTest`. They were written with the fix, and then run on 0.5.0. The seeds showed that the first fix missed a case: removing the first of two INSERTs that share an operator renames it, and the `--drop` that is then asked for emptied the other's state.
+**Test.** `RandomEditsTest`, and a case of `ScriptUpgradeTest`. They were written with the fix, and then run on 0.5.0. The seeds showed that the first fix missed a case: removing or adding the first of two INSERTs that share an operator renames it, and the `--drop` that is then asked for emptied the other's state.
 
 **Cost.** An edit to the filters of two alike namesakes at once needs `--keep-state`. The form of EXPLAIN is now fixed.

@@ -117,7 +117,8 @@ record ScriptWiring(
   }
 
   private String confusion(Block old, Block other) {
-    Block staying = carriesOn(old) ? old : other;
+    String leaving = is.stage(other.name()) == null ? other.name() : old.name();
+Block staying = carriesOn(old) ? old : other;
     return ("a query seems to have moved between %s and %s, and would not keep its %s. Namesakes"
             + " are numbered in the script's order, and equal steps are run once.\n"
             + "Put a new INSERT after the old ones, and edit one at a time. %s To go on all the"
@@ -129,7 +130,7 @@ record ScriptWiring(
             old.isInput()
                 ? "A table that is declared under another name is an input of its own."
                 : "A query keeps %s with SELECT /*+ NAME('%s') */."
-                    .formatted(old.name(), old.name().replaceFirst("-[a-z]+$", "")),
+                    .formatted(leaving, leaving.replaceFirst("-[a-z]+$", "")),
             staying.name());
   }
 
