@@ -118,7 +118,7 @@ record ScriptWiring(
 
   private String confusion(Block old, Block other) {
     String leaving = is.stage(other.name()) == null ? other.name() : old.name();
-Block staying = carriesOn(old) ? old : other;
+    Block staying = carriesOn(old) ? old : other;
     return ("a query seems to have moved between %s and %s, and would not keep its %s. Namesakes"
             + " are numbered in the script's order, and equal steps are run once.\n"
             + "Put a new INSERT after the old ones, and edit one at a time. %s To go on all the"
