@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
@@ -166,8 +167,11 @@ final class Arrivals {
   void left(String name, ReadSoFar read, long lines) throws IOException {
     waiting.remove(name);
     readOnAt.remove(name);
-    boolean gaveRecords = lines > (source.hasHeaders() ? 1 : 0);
-    ledger.left(name, read.offset() == 0 ? null : read.generation(lines, gaveRecords));
+    ledger.left(name, read.offset() == 0 ? null : read.generation(lines, gaveRecords(lines)));
+  }
+
+  private boolean gaveRecords(long lines) {
+    return lines > (source.hasHeaders() ? 1 : 0);
   }
 
   /** Says that the file which has just left may only have been touched. */
@@ -190,10 +194,12 @@ final class Arrivals {
     file.listed = entry;
     file.scan = scan;
     file.inPlace = inPlace.remove(name) || (before != null && before.inPlace);
-    FileGeneration start =
-        likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
+    FileGeneration start = readBeforeAnother(scan, entry, use);
+    if (start == null) {
+      start = likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
             ? NEW
             : startOf(scan, entry, likeness, use, file);
+    }
     if (start == null) {
       waiting.put(name, file);
       if (file.question != null && (before == null || before.question == null)) {
@@ -279,6 +285,23 @@ final class Arrivals {
     ledger.dismiss(scan.name, question.id());
     file.owesNothing = true;
     return null;
+  }
+
+  /** What was read of this very file under this name, if others have had the name since. */
+  private @Nullable FileGeneration readBeforeAnother(FileScan scan, Entry entry, Ledger.Use use)
+      throws IOException {
+    FileGeneration last = use.last();
+    if (last == null
+        || ReadSoFar.of(last).traits().id().equals(entry.id())
+        || calledNew.contains(arrival(scan.name, use))) {
+      return null;
+    }
+    FileRead own = ledger.readingOf(entry.id().key());
+    if (own == null || own.offset() == 0 || !own.name().equals(scan.name)) {
+      return null;
+    }
+    FileGeneration read = ReadSoFar.of(own).generation(own.lines(), gaveRecords(own.lines()));
+    return isSameFile(read, scan, entry) ? read : null;
   }
 
   /** Whether it is the very file that was read, which was only away, and may have grown. */

@@ -247,6 +247,9 @@ final class FolderLister {
         if (sought.contains(entry.id().number()) && isFaithful(name)) {
           listing.others.put(name, entry);
         }
+        if (isFaithful(name) && !isInHiddenFolder(name)) {
+          listing.passedOver.put(name, entry);
+        }
       } else if (!isFaithful(name)) {
         refuse(listing, printable(name), "has a name that is not UTF-8: rename it");
       } else if (linked && (isInputItself(child) || !linkedTo.add(child))) {

@@ -39,6 +39,9 @@ final class FolderListing {
   /** Of the files that are hidden, or that the pattern leaves out, those that were sought. */
   final Map<String, Entry> others = new HashMap<>();
 
+  /** All such files, but for those in hidden folders. */
+  final Map<String, Entry> passedOver = new HashMap<>();
+
   /** Names that lead through a link to a file that is among the inputs under another name. */
   final Set<String> aliases = new TreeSet<>();
 

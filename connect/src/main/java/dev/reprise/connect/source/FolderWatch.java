@@ -61,6 +61,7 @@ final class FolderWatch {
   private final Predicate<String> owns;
   private final FolderSource.Following means;
   private final RecentlyDeleted deleted;
+  private final GrownElsewhere grown;
   private final FormerNames formerNames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
   private final List<String> gone = new ArrayList<>();
@@ -118,7 +119,8 @@ final class FolderWatch {
     ledger.restore(restored, share);
     this.deleted =
         new RecentlyDeleted(
-            source, owns, restored.stream().flatMap(task -> task.deleted().stream()).toList());
+            owns, restored.stream().flatMap(task -> task.deleted().stream()).toList());
+    this.grown = new GrownElsewhere(source, ledger);
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
     this.arrivals = new Arrivals(source, means, asked, deleted.namelessUntil());
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
@@ -175,6 +177,10 @@ final class FolderWatch {
     file.listedInRound = round;
     open.put(name, file);
     toPatrol.add(file);
+    FileGeneration before = started || source.remote ? null : means.ledger().use(name).last();
+    if (before != null) {
+      deleted.replaced(new FileRead(name, before.length(), before.note(), before.lines(), 0));
+    }
     if (started && from.offset() == 0) {
       seen.saw(name, file.read);
       file.listed = arrivals.owesNothing(name) ? entry(name) : null;
@@ -269,7 +275,7 @@ final class FolderWatch {
     // A listing that a rename overtakes may have neither name, and the new one may be hidden.
     listing = made;
     if (!isAway(made)
-        && ((!started && !source.remote && seen.expectsAny(owns)) || anyHasLeft(made))) {
+        && ((!started && !source.remote && seeksAnyAtFirst()) || anyHasLeft(made))) {
       seek();
       listing = listAfter(made.nanos, true);
     }
@@ -298,6 +304,10 @@ final class FolderWatch {
     }
   }
 
+  private boolean seeksAnyAtFirst() {
+    return seen.expectsAny(owns) || deleted.files().anyMatch(it -> open.containsKey(it.name()));
+  }
+
   private boolean anyHasLeft(FolderListing made) throws IOException {
     for (FollowedFile file : open.values()) {
       if (hasLeft(file, made) || (!source.remote && file.hasSuccessorIn(made))) {
@@ -317,7 +327,7 @@ final class FolderWatch {
   private void seek() {
     sought =
         Stream.of(
-                open.values().stream().map(file -> file.read), deleted.readings(), seen.expected())
+                open.values().stream().map(file -> file.read), Stream.concat(deleted.files(), grown.files()).map(ReadSoFar::of), seen.expected())
             .flatMap(readings -> readings)
             .map(read -> read.traits().id().number())
             .collect(Collectors.toSet());
@@ -361,6 +371,7 @@ final class FolderWatch {
         .forEach(it -> deleted.left(it.getKey()));
     long now = System.currentTimeMillis();
     for (FollowedFile file : List.copyOf(open.values())) {
+      noteIfMovedWhileEmpty(file, now);
       if (!waitsFor(file.name) && !stays(file, recent)) {
         boolean inPlace = file.showsOverwritingIn(listing);
         retire(file, now);
@@ -386,6 +397,15 @@ final class FolderWatch {
       }
     }
     deleted.listed(listing, name -> !before.containsKey(name));
+  }
+
+  /** A log that is rotated with no lines may still get some. */
+  private void noteIfMovedWhileEmpty(FollowedFile file, long nowMillis) {
+    if (file.read.offset() == 0
+        && hasLeft(file, listing)
+        && listing.withInodeOf(file.id()).stream().anyMatch(listing.passedOver::containsKey)) {
+      formerNames.left(new FileRead(file.name, 0, file.read.cursor().note(), 0, nowMillis));
+    }
   }
 
   private void retire(FollowedFile file, long nowMillis) throws IOException {
@@ -506,7 +526,8 @@ final class FolderWatch {
     seek();
     source.forgetLost(); // All that was missing has been judged by now.
     formerNames.settle(listing);
-    deleted.addNotices(listing, notices);
+    grown.look(listing, deleted.files());
+    grown.addNotices(listing, notices);
     arrivals.addNotices(notices);
     String question = arrivals.firstQuestion();
     notice = question != null ? question : notices.values().stream().findFirst().orElse(null);

@@ -26,8 +26,6 @@ import java.util.stream.Stream;
 final class RecentlyDeleted {
   static final int KEPT_BY_AN_INPUT = 500;
 
-  private final FolderSource source;
-
   /** The names of all tasks, oldest first. */
   private final Set<String> order = new LinkedHashSet<>();
 
@@ -36,8 +34,8 @@ final class RecentlyDeleted {
   /** Those that no snapshot has yet. A step back finds each file in one. */
   private final Set<String> unsaved = new HashSet<>();
 
-  /** Sentences about those that have grown under names that are not input, by those names. */
-  private final Map<String, String> grown = new HashMap<>();
+  /** The last file whose name another has taken, by that name. No snapshot has these. */
+  private final Map<String, FileRead> replaced = new HashMap<>();
 
   /** When the last of the files that are no longer named went. */
   private long droppedUntil;
@@ -48,8 +46,7 @@ final class RecentlyDeleted {
    */
   private long namelessUntil;
 
-  RecentlyDeleted(FolderSource source, Predicate<String> owns, List<FileRead> restored) {
-    this.source = source;
+  RecentlyDeleted(Predicate<String> owns, List<FileRead> restored) {
     for (FileRead file :
         restored.stream().sorted(Comparator.comparingLong(FileRead::goneMillis)).toList()) {
       if (file.standsForForgotten()) {
@@ -68,8 +65,13 @@ final class RecentlyDeleted {
     return namelessUntil;
   }
 
-  Stream<ReadSoFar> readings() {
-    return own.values().stream().map(ReadSoFar::of);
+  /** The task's files that may only have been moved, also those whose names others now have. */
+  Stream<FileRead> files() {
+    return Stream.concat(own.values().stream(), replaced.values().stream());
+  }
+
+  void replaced(FileRead file) {
+    replaced.put(file.name(), file);
   }
 
   /** A file of any task has left the folder. */
@@ -89,6 +91,7 @@ final class RecentlyDeleted {
     FileRead was = own.remove(name);
     if (was != null && !readOn) {
       droppedUntil = Math.max(droppedUntil, was.goneMillis());
+      replaced(was);
     }
   }
 
@@ -117,29 +120,10 @@ final class RecentlyDeleted {
       if (!unsaved.contains(name) && listing.entry(name) == null && !listing.hides(name)) {
         names.remove();
         arrivals--;
+        replaced.remove(name);
         FileRead file = own.remove(name);
         droppedUntil = Math.max(droppedUntil, file == null ? 0 : file.goneMillis());
       }
     }
-  }
-
-  /** Adds a sentence for each that has grown under a name that is not input. */
-  void addNotices(FolderListing listing, Map<String, String> notices) throws IOException {
-    grown.keySet().removeIf(name -> listing.deep || !FolderLister.isInHiddenFolder(name));
-    for (FileRead file : listing.others.isEmpty() ? List.<FileRead>of() : own.values()) {
-      ReadSoFar read = ReadSoFar.of(file);
-      for (String other : listing.withInodeOf(read.traits().id())) {
-        if (!other.equals(file.name())
-            && !listing.inputs.containsKey(other)
-            && requireNonNull(listing.entry(other)).length() > file.offset()
-            && read.isLastIn(source.folder, other)) {
-          grown.put(
-              other,
-              "%s in %s was renamed %s, which is not input, and has grown since: rename it back to have the rest read"
-                  .formatted(file.name(), source.folder.url(), other));
-        }
-      }
-    }
-    notices.putAll(grown);
   }
 }
