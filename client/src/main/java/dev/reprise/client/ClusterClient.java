@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.source.FileRange;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.InputOrder;
 import dev.reprise.engine.graph.Dataflow;
@@ -630,7 +631,7 @@ public final class ClusterClient implements AutoCloseable {
                   known.containsKey(name)
                       ? known.get(name)
                       : Connectors.isFolder(url)
-                          ? Planner.partitions(here, name, url, awaited.contains(name))
+                          ? forThisCluster(Planner.partitions(here, name, url, awaited.contains(name)))
                           : EndpointSurvey.ofInput(
                                   job.name(), jar.get(), name, url, awaited.contains(name))
                               .ask(this)
@@ -656,6 +657,14 @@ public final class ClusterClient implements AutoCloseable {
       }
       return plan.withLimits(limits);
     }
+  }
+
+  private List<Plan.Partition> forThisCluster(List<Plan.Partition> ofFolder) throws IOException {
+    if (ofFolder.stream().noneMatch(FileRange::isRange)) {
+      return ofFolder;
+    }
+    int level = overview().level();
+    return ofFolder.stream().map(it -> FileRange.atLevel(it, level)).toList();
   }
 
   interface StoredJar {

@@ -1,5 +1,9 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.store.manifest.Plan;
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Source;
@@ -17,12 +21,19 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition that stands for all the files between two names. A plan holds only a digest of
- * their names, so its size does not grow with the folder.
+ * One partition that stands for all the files between two names. A plan holds only digests of
+ * them, so its size is bounded.
  *
  * @param newestMillis when the last of them was written, which tells them from later files
+ * @param digest of their names
+ * @param planned the note of {@link PlannedFiles}, which a plan below feature level 6 lacks
  */
-record FileRange(String first, String last, long files, long newestMillis, String digest) {
+public record FileRange(String first, String last, long files, long newestMillis, String digest, @Nullable String planned) {
+  private static final int LEVEL_WITH_LENGTHS = 6;
+
+  /** In all of a plan's ranges. Each takes 16 to 36 bytes. */
+  private static final int MOST_GROUPS = 16_384;
+
   /** Each range has a position in every commit. */
   private static final int MOST_RANGES = 256;
 
@@ -38,10 +49,11 @@ record FileRange(String first, String last, long files, long newestMillis, Strin
           List<String> names = some.stream().map(Map.Entry::getKey).toList();
           long newest =
               some.stream().mapToLong(it -> it.getValue().modifiedMillis()).max().orElse(0);
+          Map<String, Long> lengths = some.stream().collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().length()));
           partitions.add(
               new Source.Partition(
                   names.getFirst() + BETWEEN + names.getLast(),
-                  new Cursor(0, newest + " " + digest(names)),
+                  new Cursor(0, newest + " " + digest(names) + " " + PlannedFiles.note(lengths, MOST_GROUPS / ranges)),
                   names.size()));
         });
     return partitions;
@@ -53,20 +65,29 @@ record FileRange(String first, String last, long files, long newestMillis, Strin
     if (ends.length < 2) {
       return null;
     }
-    String[] note = partition.start().note().split(" ", 2);
-    return new FileRange(ends[0], ends[1], partition.end(), Long.parseLong(note[0]), note[1]);
+    String[] note = partition.start().note().split(" ", 3);
+    return new FileRange(ends[0], ends[1], partition.end(), Long.parseLong(note[0]), note[1], note.length > 2 ? note[2] : null);
+  }
+
+  /** A folder's partition as the nodes of a cluster at that feature level can all read it. */
+  public static Plan.Partition atLevel(Plan.Partition partition, int level) {
+    FileRange range = of(SourceIntake.forSource(partition));
+    return range == null || level >= LEVEL_WITH_LENGTHS
+        ? partition
+        : new Plan.Partition(range.name(), range.files, 0, range.newestMillis + " " + range.digest);
+  }
+
+  public static boolean isRange(Plan.Partition partition) {
+    return partition.name().contains(BETWEEN);
   }
 
   String name() {
     return first + BETWEEN + last;
   }
 
-  /**
-   * The lengths of the planned files by name, or null if they are not all there.
-   *
-   * @param lost the files and ranges that may be missing
-   */
-  @Nullable NavigableMap<String, Long> membersIn(FolderListing listing, Set<String> lost) {
+  /** The lengths of the planned files by name, or null if they are not all there. */
+  @Nullable NavigableMap<String, Long> membersIn(FolderListing listing, FolderSource source) throws IOException {
+    boolean givenUp = source.lost.contains(name());
     NavigableMap<String, Long> all = new TreeMap<>();
     NavigableMap<String, Long> old = new TreeMap<>();
     listing
@@ -78,10 +99,13 @@ record FileRange(String first, String last, long files, long newestMillis, Strin
             old.put(name, entry.length());
           }
         });
+    if (planned != null) {
+      return PlannedFiles.among(all, planned, name -> source.lister.changedMillis(name, Objects.requireNonNull(listing.entry(name))), givenUp);
+    }
     if (digest.equals(digest(all.keySet()))) {
       return all;
     }
-    return digest.equals(digest(old.keySet())) ? old : lost.contains(name()) ? all : null;
+    return digest.equals(digest(old.keySet())) ? old : givenUp ? all : null;
   }
 
   private static String digest(Collection<String> names) {

@@ -54,11 +54,11 @@ final class FileRangeReader implements Source.Reader {
       if (listing == null) {
         return Status.WAITING;
       }
-      lengths = range.membersIn(listing, source.lost);
+      lengths = range.membersIn(listing, source);
       if (lengths == null) {
         throw source.missing(
             range.name(),
-            "are no longer the %d files that they were when the pipeline was submitted, so one may be missing"
+            "are no longer the %d files that they were when the pipeline was submitted, so one may be missing, or several changed"
                 .formatted(range.files()));
       }
     }

@@ -126,6 +126,15 @@ final class FolderLister {
         .length();
   }
 
+  /** When a listed file was last written, or given its name, which no program can backdate. */
+  long changedMillis(String name, Entry listed) throws IOException {
+    try {
+      return root == null ? listed.modifiedMillis() : ((FileTime) Files.getAttribute(root.resolve(name), "unix:ctime")).toMillis();
+    } catch (NoSuchFileException _) {
+      return Long.MAX_VALUE;
+    }
+  }
+
   /** How a file of a directory would be listed now. */
   Entry entryNow(String name) throws IOException {
     return Walk.entry(Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES));

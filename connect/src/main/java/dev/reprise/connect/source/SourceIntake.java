@@ -535,7 +535,8 @@ public final class SourceIntake {
     } else if (!(source instanceof FolderSource)) {
       return lane.reader.backlog().orElse(0) > records;
     } else if (watch == null) {
-      return self.operator().partitions().get(partition).length() > bytes;
+      Plan.Partition planned = self.operator().partitions().get(partition);
+      return planned.length() > bytes || FileRange.isRange(planned);
     }
     FolderListing.Entry listed = watch.listing().inputs.get(lane.name);
     return listed != null && listed.length() > bytes;

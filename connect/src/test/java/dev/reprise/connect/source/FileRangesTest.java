@@ -1,5 +1,9 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.store.manifest.Plan;
+import java.util.TreeMap;
+import java.util.Map;
+import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,6 +65,63 @@ class FileRangesTest {
 
     assertThatThrownBy(() -> readAll("")).hasMessageContaining(option);
     assertThat(readAll("&" + option)).isEqualTo(written);
+  }
+
+  @Test
+  void aFileThatWasCutStopsTheInput() throws IOException {
+    Files.writeString(dir.resolve("file 12"), "12 0\n");
+    written.remove("12 1");
+
+    assertThatThrownBy(() -> readAll("")).hasMessageContainingAll("is shorter", "lost=file+12 ");
+    assertThat(readAll("&lost=file+12")).isEqualTo(written);
+  }
+
+  @Test
+  void laterLinesAndOldFilesThatWereMovedInArePassedOver() throws IOException {
+    Files.writeString(dir.resolve("file 12"), "late\n", StandardOpenOption.APPEND);
+    Files.writeString(dir.resolve("file 15"), "late\n", StandardOpenOption.APPEND);
+    Path later = Files.writeString(dir.resolve("file 11 and a half"), "late\n");
+    Files.setLastModifiedTime(later, FileTime.fromMillis(0));
+
+    assertThat(readAll("")).isEqualTo(written);
+  }
+
+  @Test
+  void aPlanForAnEarlierLevelHasThatLevelsNotes() throws IOException {
+    plan = plan.stream()
+        .map(it -> new Plan.Partition(it.name(), it.end(), 0, it.start().note()))
+        .map(it -> SourceIntake.forSource(FileRange.atLevel(it, 5)))
+        .toList();
+
+    assertThat(plan).allMatch(it -> it.start().note().matches("\\d+ [-\\w]{36}"));
+    assertThat(readAll("")).isEqualTo(written);
+  }
+
+  @Test
+  void filesThatShareAGroupAreFoundExactlyOrNotAtAll() throws IOException {
+    Map<String, Long> planned = new TreeMap<>();
+    for (int file = 0; file < 500; file++) {
+      planned.put("f" + file, 100L);
+    }
+    String note = PlannedFiles.note(planned, 8);
+    for (int round = 0; round < 200; round++) {
+      Map<String, Long> now = new TreeMap<>(planned);
+      Map<String, Long> changed = new TreeMap<>();
+      for (int added = 0; added < round; added++) {
+        now.put("new" + added, 100L);
+        changed.put("new" + added, random.nextLong(1, 100));
+      }
+      int edits = round % 5;
+      for (int edit = 0; edit < edits; edit++) {
+        String name = "f" + random.nextInt(500);
+        now.put(name, edit % 2 == 0 ? 110L : 90L);
+        changed.put(name, random.nextLong(1, 100));
+      }
+      var found = PlannedFiles.among(now, note, name -> changed.getOrDefault(name, 0L), false);
+      if (edits < 2 || found != null) {
+        assertThat(found).isEqualTo(planned);
+      }
+    }
   }
 
   private List<String> readAll(String options) throws IOException {
