@@ -177,7 +177,7 @@ final class SourceRunner extends TaskRunner {
                   owner.worker.state, owner.uploads, it -> owner.objectName(it, Layout.Kind.STATE)),
               FolderUrl.answers(url),
               owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()),
-              () -> barrierCameAt));
+              () -> barrierCameAt, from.level()));
       if (from.carriesOn()) {
         folder.forgetLost();
       }

@@ -245,6 +245,7 @@ final class Arrivals {
     if (calledNew.contains(arrival(scan.name, use))) {
       return NEW;
     }
+    file.inPlace |= answers.alwaysNew() && last != null && last.equals(extended) && mayHaveGrown(last, scan.name, entry);
     // If repeats are new, more bytes settle nothing: a longer batch starts alike too.
     boolean mustAsk = file.inPlace && answers.alwaysNew();
     if (!mustAsk
@@ -302,6 +303,13 @@ final class Arrivals {
     }
     FileGeneration read = ReadSoFar.of(own).generation(own.lines(), gaveRecords(own.lines()));
     return isSameFile(read, scan, entry) ? read : null;
+  }
+
+  /** With no time of birth, a file that has grown looks like a new one that was given its inode. */
+  private boolean mayHaveGrown(FileGeneration last, String name, Entry entry) throws IOException {
+    FileId was = ReadSoFar.of(last).traits().id();
+    return !source.remote && was.number() == entry.id().number() && !was.equals(entry.id())
+        && last.gaveRecords() && entry.length() > last.length() && !source.lister.knowsBirthOf(name);
   }
 
   /** Whether it is the very file that was read, which was only away, and may have grown. */

@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +43,9 @@ final class FolderLister {
 
   /** Null unless the folder is a directory. */
   private final @Nullable Path root;
+
+  /** The attribute that has a time of birth. A test may stand for a file system that has none. */
+  volatile String birth = "creationTime";
 
   FolderLister(Store folder, Predicate<String> pattern) {
     this.folder = folder;
@@ -99,12 +101,13 @@ final class FolderLister {
     listing.unusable.put(name, "%s in %s %s".formatted(name, folder.url(), why));
   }
 
-  private static @Nullable Directory directory(Path path) throws IOException {
+  private @Nullable Directory directory(Path path) throws IOException {
     try {
-      Map<String, Object> stat = Files.readAttributes(path, "unix:ino,fileKey,isDirectory");
-      return is("isDirectory", stat)
-          ? new Directory((Long) requireNonNull(stat.get("ino")), stat.get("fileKey"))
-          : null;
+      Map<String, Object> stat = Files.readAttributes(path, "unix:ino,fileKey,isDirectory,creationTime,lastModifiedTime");
+      long inode = (Long) requireNonNull(stat.get("ino"));
+      var born = (FileTime) requireNonNull(stat.get(birth));
+      long stamp = born.equals(stat.get("lastModifiedTime")) ? 0 : born.toInstant().hashCode();
+      return is("isDirectory", stat) ? new Directory(inode, inode ^ (stamp << 32), stat.get("fileKey")) : null;
     } catch (NoSuchFileException _) {
       return null;
     }
@@ -137,16 +140,17 @@ final class FolderLister {
 
   /** How a file of a directory would be listed now. */
   Entry entryNow(String name) throws IOException {
-    return Walk.entry(Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES));
+    return entry(Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES));
   }
 
   /** Whether a file has a time of birth. If not, Java gives its time of writing for that. */
   boolean knowsBirthOf(String name) throws IOException {
     Path file = requireNonNull(root).resolve(name).toRealPath();
     for (Path each : List.of(file, requireNonNull(file.getParent()))) {
-      var times = Files.readAttributes(each, BasicFileAttributes.class);
-      if (!times.creationTime().equals(times.lastModifiedTime())) {
-        return times.creationTime().toMillis() > 0;
+      Map<String, Object> stat = Files.readAttributes(each, ATTRIBUTES);
+      var born = (FileTime) requireNonNull(stat.get(birth));
+      if (!born.equals(stat.get("lastModifiedTime"))) {
+        return born.toMillis() > 0;
       }
     }
     return false;
@@ -309,14 +313,16 @@ final class FolderLister {
     private static boolean isHidden(String name) {
       return HIDDEN.matcher(name).find();
     }
+  }
 
-    private static Entry entry(Map<String, Object> stat) {
+
+    private Entry entry(Map<String, Object> stat) {
       return new Entry(
           (Long) requireNonNull(stat.get("size")),
           new FileId(
               (Long) requireNonNull(stat.get("ino")),
-              ((FileTime) requireNonNull(stat.get("creationTime"))).toInstant().hashCode()),
+              ((FileTime) requireNonNull(stat.get(birth))).toInstant().hashCode()),
           ((FileTime) requireNonNull(stat.get("lastModifiedTime"))).toMillis());
     }
-  }
+
 }

@@ -23,10 +23,25 @@ final class FolderListing {
     }
   }
 
-  /** A directory, by its inode, which all nodes agree on, and by a key that holds on this one. */
-  record Directory(long inode, @Nullable Object key) {
+  /**
+   * A directory, by numbers that all nodes agree on, and by a key that holds on this one.
+   *
+   * @param id also has its time of birth, since the tops of all volumes of a kind share an inode
+   */
+  record Directory(long inode, long id, @Nullable Object key) {
+    /** From this feature level cursors note the id, and before it the inode. */
+    private static final int LEVEL_WITH_ID = 6;
+
+    long noteAt(int level) {
+      return level >= LEVEL_WITH_ID ? id : inode;
+    }
+
+    boolean wasNotedAs(long noted) {
+      return noted == id || noted == inode;
+    }
+
     boolean isSameAs(Directory other) {
-      return inode == other.inode && (key == null || other.key == null || key.equals(other.key));
+      return other.wasNotedAs(id) && (key == null || other.key == null || key.equals(other.key));
     }
   }
 
@@ -88,8 +103,8 @@ final class FolderListing {
     return false;
   }
 
-  /** It is 0 on S3, and if the directory is missing. */
-  long directoryInode() {
-    return directory == null ? 0 : directory.inode();
+  /** Whether another directory has taken the place of the one in which a file was seen. */
+  boolean hasMovedSince(FileTraits file) {
+    return directory != null && !directory.wasNotedAs(file.directory());
   }
 }

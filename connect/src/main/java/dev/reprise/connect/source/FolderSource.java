@@ -62,7 +62,7 @@ public final class FolderSource implements Source {
       Ledger ledger,
       FileAnswers answers,
       SharedListing listings,
-      LongSupplier barrierCameAt) {}
+      LongSupplier barrierCameAt, int level) {}
 
   final Store folder;
   final FolderLister lister;
@@ -337,9 +337,9 @@ public final class FolderSource implements Source {
   /**
    * Whether what is listed under a name is another file, or another upload, whatever its bytes.
    *
-   * @param directory the inode of the folder in which it is listed
+   * @param moved whether it is listed in another directory than it was
    */
-  boolean isAnotherFile(String name, FileTraits was, FolderListing.Entry now, long directory)
+  boolean isAnotherFile(String name, FileTraits was, FolderListing.Entry now, boolean moved)
       throws IOException {
     if (!was.id().isKnown() || was.id().equals(now.id())) {
       return false;
@@ -351,7 +351,7 @@ public final class FolderSource implements Source {
     try {
       // Files get new ids and keep their times when their whole folder is moved to another disk.
       return lister.knowsBirthOf(name)
-          ? rewritten || directory == was.directory()
+          ? rewritten || !moved
           : rewritten && now.id().number() != was.id().number();
     } catch (NoSuchFileException _) {
       return true;
@@ -359,13 +359,13 @@ public final class FolderSource implements Source {
   }
 
   /** Whether the same file has another time of writing, though it has not grown. */
-  boolean isTouched(String name, FileTraits was, FolderListing.Entry now, long directory)
+  boolean isTouched(String name, FileTraits was, FolderListing.Entry now, boolean moved)
       throws IOException {
     return was.id().isKnown()
         && was.id().number() == now.id().number()
         && was.length() == now.length()
         && was.modifiedMillis() != now.modifiedMillis()
-        && !isAnotherFile(name, was, now, directory);
+        && !isAnotherFile(name, was, now, moved);
   }
 
   FileId objectId(String name, FolderListing.Entry listed) throws IOException {

@@ -138,7 +138,7 @@ final class FolderWatch {
       FileTraits traits = ReadSoFar.of(file).traits();
       var entry = new Entry(file.offset(), traits.id(), traits.modifiedMillis());
       inputs.put(file.name(), new Listed(entry, 0, 0));
-      directory = traits.directory() == 0 ? directory : new Directory(traits.directory(), null);
+      directory = traits.directory() == 0 ? directory : new Directory(traits.directory(), traits.directory(), null);
     }
   }
 
@@ -444,13 +444,12 @@ final class FolderWatch {
   }
 
   private ReadSoFar described(ReadSoFar read, Entry entry, FileId id) {
-    long inode = directory == null ? 0 : directory.inode();
+    long folder = directory == null ? 0 : directory.noteAt(means.level());
     FileTraits was = read.traits();
     return read.with(
         new FileTraits(
             id,
-            entry.modifiedMillis(),
-            inode,
+            entry.modifiedMillis(), folder,
             entry.length(),
             was.alike(),
             was.end(),

@@ -101,18 +101,18 @@ final class FollowedFile extends FileReader {
     if (mayBeOverwrittenIn(listing)) {
       return true;
     }
-    long directory = listing.directoryInode();
+    boolean moved = listing.hasMovedSince(read.traits());
     if (watch.repeatsAreNew()) {
       // A file that may be mended, or has been given up, has no end noted.
-      return (gaveRecords() || (!read.all() && read.traits().end().isKnown()))
-          && source.isAnotherFile(name, read.traits(), now, directory);
+      return (gaveRecords() || (read.all() ? read.offset() > 0 : read.traits().end().isKnown()))
+          && source.isAnotherFile(name, read.traits(), now, moved);
     }
     return gaveRecords()
         && read.all()
         && read.from() == 0
         && now.length() == read.offset()
         && now.length() == read.traits().length()
-        && source.isAnotherFile(name, read.traits(), now, directory)
+        && source.isAnotherFile(name, read.traits(), now, moved)
         && read.startsFile(folder, name);
   }
 
@@ -126,13 +126,13 @@ final class FollowedFile extends FileReader {
     if (now == null || !gaveRecords() || read.from() > 0) {
       return false;
     }
-    long directory = listing.directoryInode();
+    boolean moved = listing.hasMovedSince(read.traits());
     if (watch.repeatsAreNew() && watch.seen.sawChanged(name)) {
-      return !source.isAnotherFile(name, read.traits(), now, directory);
+      return !source.isAnotherFile(name, read.traits(), now, moved);
     }
     return read.all()
         && now.length() == read.offset()
-        && source.isTouched(name, read.traits(), now, directory);
+        && source.isTouched(name, read.traits(), now, moved);
   }
 
   /** If repeats are new, the next attempt must not take the same bytes for the same records. */
@@ -149,7 +149,7 @@ final class FollowedFile extends FileReader {
         && was.id().isKnown()
         && (source.remote
             ? length > was.length()
-            : source.isAnotherFile(name, was, source.lister.entryNow(name), was.directory()));
+            : source.isAnotherFile(name, was, source.lister.entryNow(name), false));
   }
 
   /** Whether more than a header has been read, which any number of files may share. */

@@ -83,13 +83,13 @@ final class OwedFiles {
     }
     boolean equal = now.length() == owed.offset() && now.length() == owed.traits().length();
     return ((equal || repeatsAreNew) && hasSuccessor(name, owed.traits()))
-        || (equal && source.isTouched(name, owed.traits(), now, listing.directoryInode()));
+        || (equal && source.isTouched(name, owed.traits(), now, listing.hasMovedSince(owed.traits())));
   }
 
   private boolean hasSuccessor(String name, FileTraits owed) throws IOException {
     Entry now = listing.inputs.get(name);
     return now != null
-        && source.isAnotherFile(name, owed, now, listing.directoryInode())
+        && source.isAnotherFile(name, owed, now, listing.hasMovedSince(owed))
         && (source.remote || !isStillInput(owed.id()));
   }
 

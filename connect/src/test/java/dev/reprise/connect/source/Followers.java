@@ -42,6 +42,10 @@ final class Followers implements AutoCloseable {
   String url;
   Encoding encoding;
   Duration idle;
+  int level = 6;
+
+  /** Java gives the time of writing for that of birth where a file system keeps none. */
+  String birth = "creationTime";
 
   /** Stands for the folder if it is set. */
   Supplier<Store> objects;
@@ -246,7 +250,8 @@ final class Followers implements AutoCloseable {
               ledger,
               FolderUrl.answers(url),
               listings,
-              () -> barrierCameAt != null ? barrierCameAt : System.nanoTime()));
+              () -> barrierCameAt != null ? barrierCameAt : System.nanoTime(), level));
+      source.lister.birth = birth;
       intake = new SourceIntake(source, self, snapshots, idle, this::apply);
       intake.start().forEach(at -> positions.put(at.partition(), at));
     }

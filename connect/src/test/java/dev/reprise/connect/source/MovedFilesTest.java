@@ -1,0 +1,79 @@
+package dev.reprise.connect.source;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which files are new to a folder whose repeats are. */
+class MovedFilesTest {
+  @TempDir Path in;
+
+  private Followers follow() {
+    return new Followers(in + "?follow=true&repeats=new");
+  }
+
+  /** Every batch has the same time, as a copy that keeps its time has. */
+  private void deliver(String text) throws IOException {
+    Path part = Files.setLastModifiedTime(Files.writeString(in.resolve(".part"), text), FileTime.fromMillis(1_000));
+    Files.move(part, in.resolve("a"), ATOMIC_MOVE);
+  }
+
+  @Test
+  void aFolderWithTheSameInodeAndAnotherBirthHasMoved() throws IOException {
+    deliver("1\n");
+    Files.setLastModifiedTime(in, FileTime.fromMillis(1_000));
+    try (var run = follow()) {
+      run.start(1).readAll().commit().close();
+      deliver("1\n");
+      run.birth = "ctime"; // Only a mount could give it another real one.
+      FileClock.deleteOnceOlder(Files.createFile(in.resolve(".tick")));
+      Files.setLastModifiedTime(in, FileTime.fromMillis(1_000));
+      assertThat(run.start(1).readAll().commit().committed).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aFolderThatAnEarlierLevelNotedHasNotMoved() throws IOException {
+    deliver("1\n");
+    try (var run = follow()) {
+      run.level = 5;
+      run.start(1).readAll().commit().close();
+      deliver("1\n");
+      run.level = 6;
+      assertThat(run.start(1).readAll().commit().committed).containsExactly("1", "1");
+    }
+  }
+
+  @Test
+  void withNoTimesOfBirthAFileThatGrewWhileItWasAwayAsks() throws IOException {
+    deliver("1\n");
+    try (var run = follow()) {
+      run.birth = "lastModifiedTime";
+      run.start(1).readAll().commit();
+      Path away = Files.move(in.resolve("a"), in.resolve(".a"));
+      run.commit();
+      Files.move(Files.writeString(away, "2\n", APPEND), in.resolve("a"));
+      assertThat(run.readAll().commit().questions()).containsOnlyKeys("a");
+      assertThat(run.answer("a", false).readAll().commit().committed).containsExactly("1", "2");
+    }
+  }
+
+  @Test
+  void aBatchMayReplaceOneThatHadOnlyAHeader() throws IOException {
+    deliver("\"n\"\n");
+    try (var run = follow()) {
+      run.encoding = new Encoding.Csv(',', "n");
+      run.start(1).readAll().commit();
+      deliver("n\n7\n8\n");
+      assertThat(String.join("", run.readAll().commit().committed)).contains("7", "8");
+    }
+  }
+}
