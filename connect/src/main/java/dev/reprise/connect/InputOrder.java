@@ -1,5 +1,6 @@
 package dev.reprise.connect;
 
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
@@ -28,6 +29,18 @@ public record InputOrder(List<String> after, @Nullable String continues) {
 
   public List<String> awaited() {
     return Stream.concat(after.stream(), Stream.ofNullable(continues)).toList();
+  }
+
+  /** Those too that they wait for, since an empty input ends before its turn. */
+  public Set<String> allAwaitedAmong(Map<String, String> inputs) {
+    Set<String> all = new TreeSet<>();
+    for (var next = new ArrayDeque<>(awaited()); !next.isEmpty(); ) {
+      String input = next.remove();
+      if (all.add(input)) {
+        next.addAll(InputUrl.parse(requireNonNull(inputs.get(input))).order().awaited());
+      }
+    }
+    return all;
   }
 
   /** Those of these inputs, which are given by their URLs, that another waits for. */

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import java.util.Set;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.InputOrder;
 import dev.reprise.runtime.exchange.InputProgress;
@@ -17,6 +18,7 @@ final class SourceCoordination {
 
   private final String input;
   private final InputOrder order;
+  private final Set<String> before;
   private final boolean awaited;
   private final Source.@Nullable Coordinator coordinator;
   private final boolean bounded;
@@ -33,14 +35,15 @@ final class SourceCoordination {
   /**
    * Makes one task's.
    *
-   * @param awaited whether another input waits for this one
+   * @param urls of all the inputs
    * @param decides whether it is the one task that advances the coordinator
    */
   SourceCoordination(
-      String input, InputOrder order, boolean awaited, Source source, boolean decides) {
+      String input, InputOrder order, Map<String, String> urls, Source source, boolean decides) {
     this.input = input;
     this.order = order;
-    this.awaited = awaited;
+    this.before = order.allAwaitedAmong(urls);
+    this.awaited = InputOrder.awaitedAmong(urls).contains(input);
     this.coordinator = source.coordinator();
     this.bounded = source.bounded();
     this.decides = decides;
@@ -71,7 +74,7 @@ final class SourceCoordination {
 
   private void take(Map<String, InputProgress> commit) throws IOException {
     waits =
-        order.awaited().stream().map(commit::get).anyMatch(it -> it == null || !it.mayBeFollowed());
+        before.stream().map(commit::get).anyMatch(it -> it == null || !it.mayBeFollowed());
     InputProgress continued = order.continues() == null ? null : commit.get(order.continues());
     inherited = continued == null ? Long.MIN_VALUE : continued.watermark();
     InputProgress own = commit.get(input);
@@ -85,6 +88,11 @@ final class SourceCoordination {
   /** Whether an input that comes before this one has yet to end. */
   boolean waits() {
     return waits;
+  }
+
+  /** Whether it holds event time back, even if it has no partition yet. */
+  boolean holdsTime() {
+    return waits && !order.after().isEmpty() && inherited == Long.MIN_VALUE;
   }
 
   /** The committed watermark of the input that this one continues. */

@@ -191,7 +191,7 @@ final class SourceRunner extends TaskRunner {
     openEpoch = owner.assignment.firstEpoch();
     coordination =
         new SourceCoordination(
-            name, input.order(), awaited.contains(name), source, self.index() == 0);
+            name, input.order(), inputs, source, self.index() == 0);
     coordination.start(InputProgress.of(inputs, owner.assignment.restore()));
     patient =
         bounded
@@ -541,7 +541,7 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   boolean idle() {
-    return discovered && intake.idle();
+    return discovered && intake.idle() && !coordination.holdsTime();
   }
 
   @Override

@@ -46,6 +46,8 @@ final class SourceRun extends TaskRun {
   /** Whether it has told its consumers anything. */
   private boolean spoken;
 
+  private boolean holdsTime;
+
   /** Null unless production's partitions could fall idle over lines that this code reads. */
   private @Nullable Wakefulness wakefulness;
 
@@ -89,6 +91,8 @@ final class SourceRun extends TaskRun {
   void begin(EpochRun run, LogHeader production) throws IOException {
     isEmitted = restartsElsewhere ? task().emittedWatermark() : isEmitted;
     delay = delayIn(player().dataflow());
+    holdsTime = heldTime(run, run.capture().closing(requireNonNull(recorded)))
+        || run.capture().starting().stream().anyMatch(it -> heldTime(run, it));
     if (wakefulness == null && setting.isOtherCode() && production.follows(Rule.END_OF_INPUT)) {
       String url = run.capture().version().submission().inputs().get(self.operator().name());
       Duration idle = url == null ? null : InputUrl.parse(url).idle();
@@ -242,6 +246,7 @@ final class SourceRun extends TaskRun {
   void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException {
     speakFirst();
     TaskSnapshot was = run.capture().closing(requireNonNull(recorded));
+    holdsTime = heldTime(run, was);
     List<Position> positions = task().positions();
     setting.drift().note(self.operator(), was.positions(), positions);
     for (Position at : positions) {
@@ -269,8 +274,16 @@ final class SourceRun extends TaskRun {
     return isIdle() ? Batch.IDLE : Idleness.AWAKE;
   }
 
+  /** Whether a snapshot shows this task waiting for its turn, with no partition and yet not idle. */
+  private boolean heldTime(EpochRun run, TaskSnapshot at) {
+    String url = run.capture().version().submission().inputs().get(at.operator());
+    return at.operator().equals(self.operator().name()) && at.index() == self.index()
+        && at.positions().isEmpty() && at.idleUpTo() == null
+        && url != null && !InputUrl.parse(url).order().after().isEmpty();
+  }
+
   private boolean isIdle() {
-    return isEmitted != Long.MAX_VALUE && !task().active().iterator().hasNext();
+    return !holdsTime && isEmitted != Long.MAX_VALUE && !task().active().iterator().hasNext();
   }
 
   @Override
