@@ -55,8 +55,6 @@ public final class Drain {
   }
 
   private boolean noOtherNode() {
-    Roster roster = context.roster();
-    return roster.members().stream()
-        .allMatch(node -> node.equals(context.self) || roster.draining().contains(node.id()));
+    return !context.roster().canDoWithout(context.self);
   }
 }

@@ -58,9 +58,18 @@ public record Roster(
     return new Change(base.version, term, version, joined, left.build().toList(), draining, sick);
   }
 
-  /** Whether the node should have no work. If all are draining, their work has nowhere to go. */
+  /** Whether the node should have no work. It keeps what has nowhere else to go. */
   public boolean drains(Member member) {
-    return draining.size() < members.size() && draining.contains(member.id());
+    return draining.contains(member.id()) && canDoWithout(member);
+  }
+
+  boolean canDoWithout(Member member) {
+    return members.stream().anyMatch(it -> !it.equals(member) && !draining.contains(it.id()) && !isDisabled(it));
+  }
+
+  private boolean isDisabled(Member member) {
+    Sickness why = sick.get(member.id());
+    return why != null && why.disables();
   }
 
   /** Why the node is unfit for work, or null. It is fit enough if no other could take that. */

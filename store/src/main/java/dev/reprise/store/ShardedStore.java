@@ -114,12 +114,21 @@ public final class ShardedStore implements Deferring {
   @Override
   public void ping(String name) throws IOException {
     int place = pinged.getAndUpdate(last -> (last + 1) % count);
+    ping(place);
+    pinged.set(place);
+  }
+
+  private void ping(int place) throws IOException {
     try {
       shard(place).read(LABEL);
     } catch (NoSuchFileException _) {
       // Nothing has been written there yet, which is an answer too.
     }
-    pinged.set(place);
+  }
+
+  /** Returns once every server has answered. */
+  public void pingAll() throws IOException {
+    Parallel.forEach(Thread::startVirtualThread, holders(""), this::ping);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.store.ShardedStore;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -33,6 +34,9 @@ final class StoreProbe {
   /** Returns how many milliseconds more the whole write would have taken, if it was left out. */
   long write(boolean congested) throws IOException {
     try {
+      if (store instanceof ShardedStore servers) {
+        servers.pingAll();
+      }
       long expected = congested ? expectedNanos() : 0;
       if (expected > LONGEST_NANOS) {
         return NANOSECONDS.toMillis(expected);

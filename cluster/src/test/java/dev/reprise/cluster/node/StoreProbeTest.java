@@ -1,5 +1,10 @@
 package dev.reprise.cluster.node;
 
+import java.lang.reflect.InvocationTargetException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.ShardedStore;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.store.Checked;
@@ -25,6 +30,31 @@ class StoreProbeTest {
   void aDistantStoreIsNotTakenForANarrowLink() throws IOException {
     assertThat(over(100_000_000, 400).write(true)).isZero();
     assertThat(sent).isGreaterThanOrEqualTo(StoreProbe.BYTES);
+  }
+
+  @Test
+  void itFailsWhicheverOfSeveralServersIsOutOfReach() throws IOException {
+    for (int cut : new int[] {0, 1, 2}) {
+      var isCut = new AtomicBoolean();
+      var servers = new ShardedStore("servers", 3, place -> {
+        var server = new MemoryStore();
+        return (Store) Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class},
+            (_, method, arguments) -> {
+              if (place == cut && isCut.get()) {
+                throw new IOException("no route");
+              }
+              try {
+                return method.invoke(server, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+      });
+      var probe = new StoreProbe(servers, () -> nanos);
+      assertThat(probe.write(false)).isZero();
+      isCut.set(true);
+      assertThatThrownBy(() -> probe.write(false)).hasMessageContaining("no route");
+    }
   }
 
   private StoreProbe over(long bytesASecond, long millisACall) {

@@ -81,6 +81,20 @@ class SickNodeTest {
   }
 
   @Test
+  void aDrainLeavesNoWorkToANodeThatCannotDoIt() {
+    SimulatedNode sick = rig.world.nodes.getLast();
+    sick.illness = Illness.FULL_DISK;
+    rig.world.ask(new Request.Rescale("p", 5), _ -> {});
+    rig.timeUntil(() -> commitsWithout(sick) && !sick().isEmpty());
+    List<SimulatedNode> well = rig.except(sick);
+
+    assertThat(well.stream().map(it -> rig.world.call(new Request.Drain(it.member.address(), false))))
+        .hasExactlyElementsOfTypes(Reply.Drained.class, Reply.Drained.class, Reply.Refused.class);
+    rig.world.kill(well.getLast(), false);
+    assertThat(rig.timeToResume(ledger)).isLessThan(10_000);
+  }
+
+  @Test
   void nothingMovesForAHotKey() {
     rig.world.loads.put("p", 1.0);
     rig.world.behind = true;
