@@ -146,7 +146,7 @@ final class KeyedRunner extends TaskRunner {
     overtaken |= hurried && driver.waitsForTimers(false);
     inbox.pauseSenders(overtaken || shipper.paused());
     if (arrival == null) {
-      return firing ? 0 : Math.min(sleep, inbox.waitNanos());
+      return firing ? 0 : Math.min(sleep, Math.max(0, inbox.graceLeftNanos()));
     }
     if (!driver.waitsForTimers(hurried)) {
       takeInHand(Rows.packedCount(arrival.batch().records()));
@@ -159,6 +159,9 @@ final class KeyedRunner extends TaskRunner {
 
   private Inbox.@Nullable Arrival poll() {
     current = driver.poll();
+    if (current == null && inbox.graceLeftNanos() <= 0) {
+      current = driver.pollGrace();
+    }
     if (!inbox.idle()) {
       shipper.sayAwake();
     }

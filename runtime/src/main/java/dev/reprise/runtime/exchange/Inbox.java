@@ -319,11 +319,6 @@ public final class Inbox {
         : next.channel == early.getFirst().channel;
   }
 
-  /** How long until {@link #poll} may have a batch though no more has arrived. */
-  public long waitNanos() {
-    return early.isEmpty() ? Long.MAX_VALUE : Math.max(0, watermarks.graceLeft(clock.nanos()));
-  }
-
   /**
    * How long the idle channels still have to wake, or {@link Long#MAX_VALUE} if there is no grace.
    */
@@ -393,6 +388,20 @@ public final class Inbox {
   @Nullable Arrival moveOn(long time) {
     long before = watermarks.merged();
     watermarks.moveOn(time);
+    return riseFrom(before);
+  }
+
+  /** Likewise, for a grace that has run out though nothing has arrived to end it. */
+  @Nullable Arrival afterGrace() {
+    long before = watermarks.merged();
+    long now = clock.nanos();
+    if (arrived.isEmpty() && released.isEmpty() && early.isEmpty()) {
+      watermarks.passTime(now);
+    }
+    return riseFrom(before);
+  }
+
+  private @Nullable Arrival riseFrom(long before) {
     for (int channel = 0; watermarks.merged() > before && channel < channels.size(); channel++) {
       if (watermarks.countsAsIdle(channel)) {
         var again = new Batch(new byte[0], Idleness.upTo(watermarks.owedOn(channel)), null);

@@ -127,6 +127,15 @@ public final class KeyedDriver {
     return arrival;
   }
 
+  /** As {@link #poll}, for the end of a grace. A trial finds those in production's log. */
+  public Inbox.@Nullable Arrival pollGrace() {
+    Inbox.Arrival arrival = inbox.afterGrace();
+    if (arrival != null) {
+      take(arrival.channel(), arrival.batch(), arrival.earlier());
+    }
+    return arrival;
+  }
+
   private void take(int channel, Batch batch, Bytes earlier) {
     Stamps stamps = Stamps.NONE;
     if (batch.length() > 0 && !task.tables().isFedBy(channel)) {

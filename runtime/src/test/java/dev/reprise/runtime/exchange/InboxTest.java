@@ -108,9 +108,9 @@ class InboxTest {
     nanos += 4_000_000_000L;
     assertThat(drain()).isEmpty();
     assertThat(inbox.idle()).isFalse();
-    assertThat(inbox.waitNanos()).isEqualTo(1_000_000_000L);
+    assertThat(inbox.graceLeftNanos()).isEqualTo(1_000_000_000L);
 
-    nanos += inbox.waitNanos();
+    nanos += inbox.graceLeftNanos();
     assertThat(drain()).containsExactly(1);
     assertThat(inbox.watermark()).isEqualTo(50);
   }
