@@ -69,7 +69,7 @@ final class Collector {
         });
   }
 
-  /** The epochs whose snapshots are no longer needed, and not yet collected. */
+  /** The epochs whose runs are no longer needed, and that the history does not call collected. */
   static List<Epoch> released(History history, long now) {
     return history
         .epochTable()
@@ -82,15 +82,16 @@ final class Collector {
    * Deletes the garbage, and returns the epochs whose snapshots it collected.
    *
    * @param forfeited the live attempt's epochs that will be gaps as they commit, if they do
+   * @param collected those that the last sweep returned
    */
-  List<Long> sweep(Set<Long> forfeited) throws IOException {
+  List<Long> sweep(Set<Long> forfeited, Set<Long> collected) throws IOException {
     var listing =
         new DataListing(history.version().submission().name(), history.epochTable().digests());
     findPinned(listing);
     List<Epoch> released = released(history, nowMillis);
     Set<String> superseded = new HashSet<>();
     for (List<Epoch> some :
-        released.stream().gather(Gatherers.windowFixed(READ_AT_ONCE)).toList()) {
+        released.stream().filter(it -> it.number() <= history.published() || !collected.contains(it.number())).gather(Gatherers.windowFixed(READ_AT_ONCE)).toList()) {
       List<Set<String>> runsOfEach = Parallel.map(threads, some, this::runs);
       for (int i = 0; i < some.size(); i++) {
         // The snapshots that use a run are consecutive, so the nearest pinned ones speak for all.
@@ -115,10 +116,10 @@ final class Collector {
     long retention = history.version().submission().retention().millis();
     return captured(epoch, now)
         || backedUp(history, epoch, now)
-        || epoch.number() > history.published()
         || history.epoch(epoch.number() + 1).filter(next -> captured(next, now)).isPresent()
         || (epoch.number() == history.lastEpoch()
             && (!history.ended()
+                || epoch.number() > history.published()
                 || now - history.endMillis() < retention
                 || history.holds().stream().anyMatch(hold -> now < hold.untilMillis())
                 // A fork from a held epoch learns from the last what was read since.

@@ -39,9 +39,11 @@ final class Housekeeper {
   private final EvictionBrake brake = new EvictionBrake();
   private boolean braked;
   private boolean reserved;
-  private boolean reservedForSinks;
+  private boolean reservedForOutputs;
   private boolean writeRefused;
   private boolean lastWriteSpent;
+  private volatile boolean spendsBoth;
+  private long published;
   private boolean reserveRefused;
   private long consideredAt;
   private long term;
@@ -144,15 +146,24 @@ final class Housekeeper {
                 .anyMatch(e ->
                     e instanceof Entry.Expired
                         || e instanceof Entry.Purged
-                        || e instanceof Entry.Gap);
+                        || e instanceof Entry.Gap || freesOutput(e));
+    spendsBoth = spends && lastWriteSpent && draft.entries().stream().anyMatch(this::freesOutput);
+    reservedForOutputs &= !spendsBoth;
     reserved &= !spends;
     lastWriteSpent = spends;
     return spends;
   }
 
+  private boolean freesOutput(Entry entry) {
+    return entry instanceof Entry.Published it && it.epoch() > published;
+  }
+
   /** Blocks. */
   void deleteReserve() throws IOException {
     store.delete(reserve);
+    if (spendsBoth) {
+      store.delete(intentReserve);
+    }
   }
 
   void step(History history, @Nullable Attempt attempt) {
@@ -166,9 +177,11 @@ final class Housekeeper {
     }
     term = context.roster().term();
     lastAttempt = history.attempt();
-    boolean hasSinks =
+    published = history.published();
+    boolean outputsNeedRoom =
+        history.lastEpoch() - published >= Publisher.BACKLOG_EPOCHS / 2 ||
         !history.version().submission().outputs().values().stream().allMatch(Connectors::isFolder);
-    if ((!reserved || (hasSinks && !reservedForSinks))
+    if ((!reserved || (outputsNeedRoom && !reservedForOutputs))
         && reserver.idle()
         && !writeRefused
         && !context.storeFull()
@@ -176,14 +189,14 @@ final class Housekeeper {
       reserver.run(
           () -> {
             store.put(reserve, ByteBuffer.allocate(RESERVE_BYTES));
-            if (hasSinks) {
+            if (outputsNeedRoom) {
               store.put(intentReserve, ByteBuffer.allocate(RESERVE_BYTES));
             }
             return true;
           },
           _ -> {
             reserved = true;
-            reservedForSinks = hasSinks;
+            reservedForOutputs = outputsNeedRoom;
           });
     }
   }

@@ -46,6 +46,7 @@ final class Sweeper {
 
   private Set<Long> collected = Set.of();
   private long sweptChange;
+  private long sweptPublished;
   private long sweptAt;
   private long lookedAt;
   private long evictionSweptAt = -LONGEST_GAP_MILLIS;
@@ -95,9 +96,13 @@ final class Sweeper {
     return context.now() - evictionSweptAt;
   }
 
-  /** The epochs whose snapshots have been collected, though {@code history} does not say so. */
+  /**
+   * The epochs whose snapshots have been collected, though {@code history} does not say so. One that
+   * is not published has lost only its runs, since its snapshots name its output.
+   */
   List<Long> unrecorded(History history) {
     return collected.stream()
+        .filter(number -> number <= sweptPublished)
         .filter(number -> history.epoch(number).filter(e -> e.commitChange() != 0).isPresent())
         .toList();
   }
@@ -149,8 +154,7 @@ final class Sweeper {
     return since >= Math.min(LONGEST_GAP_MILLIS, gap)
         && (history.change() != sweptChange
             || trimDue()
-            || Collector.released(history, guard.agingMillis(history)).size()
-                > unrecorded(history).size());
+            || Collector.released(history, guard.agingMillis(history)).stream().anyMatch(it -> !collected.contains(it.number())));
   }
 
   private boolean muchToFree(History history) {
@@ -187,6 +191,7 @@ final class Sweeper {
         new Collector(store, manifest, context.env.threads(), history, guard.agingMillis(history));
     long boundary = trimDue() ? trimTo : history.ended() ? trimmed : 0;
     boolean spent = isSpent(history);
+    Set<Long> done = collected;
     Set<String> unusedJars = new TreeSet<>(jars);
     history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
     sweeps.run(
@@ -195,7 +200,7 @@ final class Sweeper {
           for (String jar : unusedJars) {
             store.delete(jar);
           }
-          List<Long> epochs = collector.sweep(forfeited);
+          List<Long> epochs = collector.sweep(forfeited, done);
           if (boundary > 0) {
             manifest.trim(boundary, history);
           }
@@ -210,6 +215,7 @@ final class Sweeper {
           newsSweptAt = sweptChange == history.change() ? newsSweptAt : sweptAt;
           sweptChange = history.change();
           collected = new TreeSet<>(epochs);
+          sweptPublished = history.published();
           sweptSpent = spent;
           jars.removeAll(unusedJars);
           trimmed = Math.max(trimmed, boundary);

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.store.manifest.Layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.Request;
@@ -28,6 +29,35 @@ class SeparateOutputsTest {
       var last = ledger.history().epoch(ledger.history().published("out")).orElseThrow();
       assertThat(rig.wall() - last.commitMillis()).isLessThan(millis);
     }
+  }
+
+  @Test
+  void oneThatIsAwayKeepsNoOldState() {
+    Ledger ledger = start(rig.world.side.url, 1_000);
+    rig.world.side.down = true;
+    rig.time.run(300_000);
+    assertThat(rig.world.shared.list("pipelines/p/data/", "")).filteredOn(it -> it.name().contains("STATE")).hasSizeLessThan(50);
+
+    rig.world.side.down = false;
+    rig.time.run(120_000);
+    rig.status(new Request.Cancel("p"));
+    ledger.closed();
+  }
+
+  @Test
+  void aStoreThatItFilledEmptiesOnceItIsBack() throws Exception {
+    Ledger ledger = start(rig.world.side.url, 1_000);
+    rig.world.side.down = true;
+    rig.time.run(60_000);
+    rig.world.everFull = true;
+    rig.world.shared.delete(Layout.reserve("p"));
+    for (long end = rig.time.now() + 60_000; rig.time.now() < end; rig.time.run(5)) {
+      rig.world.shared.capacityBytes = rig.world.shared.usedBytes();
+    }
+    long last = ledger.history().lastEpoch();
+
+    rig.world.side.down = false;
+    assertThat(rig.timeUntil(() -> ledger.history().published() > last + 10)).isLessThan(120_000);
   }
 
   @Test
