@@ -12,8 +12,9 @@ import java.util.List;
  * @param liveAttempt no attempt before this one commits again
  * @param lastEpoch the last committed epoch
  * @param pending those that are committed, and neither listed nor a gap
+ * @param yetToBegin whether the live attempt is. Release 0.5.0 does not say
  */
-public record WantedLogs(long liveAttempt, long lastEpoch, List<Run> pending) {
+public record WantedLogs(long liveAttempt, long lastEpoch, List<Run> pending, boolean yetToBegin) {
   /** Consecutive epochs of one attempt. */
   public record Run(long attempt, long first, long last) {}
 
@@ -28,10 +29,13 @@ public record WantedLogs(long liveAttempt, long lastEpoch, List<Run> pending) {
       runs.add(new Run(epoch.attempt(), first, epoch.number()));
     }
     long live = history.attempt() + (history.mayCommit(history.attempt()) ? 0 : 1);
-    return new WantedLogs(live, history.lastEpoch(), List.copyOf(runs));
+    return new WantedLogs(live, history.lastEpoch(), List.copyOf(runs), live > history.attempt());
   }
 
   public boolean includes(long attempt, long epoch) {
+    if (attempt > liveAttempt || (attempt == liveAttempt && yetToBegin)) {
+      return true; // It may be a later pipeline's of the same name, whose epochs start again.
+    }
     return epoch > lastEpoch
         ? attempt >= liveAttempt
         : pending.stream()

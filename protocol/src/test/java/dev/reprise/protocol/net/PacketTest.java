@@ -181,7 +181,7 @@ class PacketTest {
                 1,
                 true,
                 new Barrier(7, Set.of("s")),
-                new WantedLogs(2, 7, List.of(new WantedLogs.Run(1, 3, 5))),
+                new WantedLogs(2, 7, List.of(new WantedLogs.Run(1, 3, 5)), true),
                 true),
             new ControlMessage.LogsHeld(
                 "p",
