@@ -44,6 +44,7 @@ final class Housekeeper {
   private boolean lastWriteSpent;
   private volatile boolean spendsBoth;
   private long published;
+  private boolean outputsLag;
   private boolean reserveRefused;
   private long consideredAt;
   private long term;
@@ -155,7 +156,7 @@ final class Housekeeper {
   }
 
   private boolean freesOutput(Entry entry) {
-    return entry instanceof Entry.Published it && it.epoch() > published;
+    return outputsLag && entry instanceof Entry.Published it && it.epoch() > published;
   }
 
   /** Blocks. */
@@ -178,8 +179,9 @@ final class Housekeeper {
     term = context.roster().term();
     lastAttempt = history.attempt();
     published = history.published();
+    outputsLag = history.lastEpoch() - published >= Publisher.BACKLOG_EPOCHS / 2;
     boolean outputsNeedRoom =
-        history.lastEpoch() - published >= Publisher.BACKLOG_EPOCHS / 2 ||
+        outputsLag ||
         !history.version().submission().outputs().values().stream().allMatch(Connectors::isFolder);
     if ((!reserved || (outputsNeedRoom && !reservedForOutputs))
         && reserver.idle()

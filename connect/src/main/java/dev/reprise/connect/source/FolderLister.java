@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class FolderLister {
   private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
   private static final String ATTRIBUTES =
-      "unix:ino,size,creationTime,lastModifiedTime,isDirectory,isRegularFile,isSymbolicLink";
+      "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile,isSymbolicLink,";
 
   private final Store folder;
   private final Predicate<String> pattern;
@@ -76,7 +76,8 @@ final class FolderLister {
       } catch (NoSuchFileException _) {
         return listing;
       }
-      listing.directory = before.equals(directory(root)) ? before : null;
+      Directory after = directory(root);
+      listing.directory = after != null && before.isSameAs(after) ? after : null;
     }
     return listing;
   }
@@ -103,7 +104,7 @@ final class FolderLister {
 
   private @Nullable Directory directory(Path path) throws IOException {
     try {
-      Map<String, Object> stat = Files.readAttributes(path, "unix:ino,fileKey,isDirectory,creationTime,lastModifiedTime");
+      Map<String, Object> stat = Files.readAttributes(path, "unix:ino,fileKey,isDirectory,lastModifiedTime," + birth);
       long inode = (Long) requireNonNull(stat.get("ino"));
       var born = (FileTime) requireNonNull(stat.get(birth));
       long stamp = born.equals(stat.get("lastModifiedTime")) ? 0 : born.toInstant().hashCode();
@@ -140,14 +141,14 @@ final class FolderLister {
 
   /** How a file of a directory would be listed now. */
   Entry entryNow(String name) throws IOException {
-    return entry(Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES));
+    return entry(Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES + birth));
   }
 
   /** Whether a file has a time of birth. If not, Java gives its time of writing for that. */
   boolean knowsBirthOf(String name) throws IOException {
     Path file = requireNonNull(root).resolve(name).toRealPath();
     for (Path each : List.of(file, requireNonNull(file.getParent()))) {
-      Map<String, Object> stat = Files.readAttributes(each, ATTRIBUTES);
+      Map<String, Object> stat = Files.readAttributes(each, ATTRIBUTES + birth);
       var born = (FileTime) requireNonNull(stat.get(birth));
       if (!born.equals(stat.get("lastModifiedTime"))) {
         return born.toMillis() > 0;
@@ -241,7 +242,7 @@ final class FolderLister {
     }
 
     private void look(Path child, String name, boolean linked) throws IOException {
-      Map<String, Object> stat = Files.readAttributes(child, ATTRIBUTES, NOFOLLOW_LINKS);
+      Map<String, Object> stat = Files.readAttributes(child, ATTRIBUTES + birth, NOFOLLOW_LINKS);
       if (is("isSymbolicLink", stat)) {
         if (!isHidden(name)) {
           followLink(child, name);

@@ -36,8 +36,9 @@ final class FolderListing {
       return level >= LEVEL_WITH_ID ? id : inode;
     }
 
+    /** The birth is in an id's upper half, and another node may have known it. */
     boolean wasNotedAs(long noted) {
-      return noted == id || noted == inode;
+      return id == inode ? (int) noted == (int) inode : noted == id || noted == inode;
     }
 
     boolean isSameAs(Directory other) {
