@@ -10,4 +10,6 @@
 
 **Test.** `MovedFilesTest`. It has other attributes stand for the time of birth, since it can't mount.
 
+**Not mended.** By the code, a subfolder that is moved to another disk and linked back is still read again. That was not run.
+
 **Cost.** The folder's new number waits for feature level 6. Either form is read.

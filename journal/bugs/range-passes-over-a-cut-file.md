@@ -10,6 +10,8 @@
 
 **Options.** A list in an object beside the plan would be exact at any size, but backups, forks and the collector would all have to know it. Lengths in the digest alone would stop a job whenever any file grew.
 
+The first version kept only lengths. A model that read it saw that a bad line which was mended, and so made longer, would have had its file's end cut off. Ungrouped files now have a checksum of their ends, and a grouped one that is longer stops the input.
+
 **Test.** `FileRangesTest`.
 
 **Cost.** A plan grows by up to 600 kB. The note waits for feature level 6, and a pipeline that was planned earlier has no lengths to go by.

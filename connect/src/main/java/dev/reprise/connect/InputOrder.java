@@ -37,10 +37,23 @@ public record InputOrder(List<String> after, @Nullable String continues) {
     for (var next = new ArrayDeque<>(awaited()); !next.isEmpty(); ) {
       String input = next.remove();
       if (all.add(input)) {
-        next.addAll(InputUrl.parse(requireNonNull(inputs.get(input))).order().awaited());
+        next.addAll(of(input, inputs).awaited());
       }
     }
     return all;
+  }
+
+  /** The input that it continues, the one that that continues, and so on. */
+  public List<String> allContinuedAmong(Map<String, String> inputs) {
+    List<String> all = new ArrayList<>();
+    for (String input = continues; input != null; input = of(input, inputs).continues) {
+      all.add(input);
+    }
+    return all;
+  }
+
+  private static InputOrder of(String input, Map<String, String> inputs) {
+    return InputUrl.parse(requireNonNull(inputs.get(input))).order();
   }
 
   /** Those of these inputs, which are given by their URLs, that another waits for. */
@@ -70,7 +83,7 @@ public record InputOrder(List<String> after, @Nullable String continues) {
     }
     if (sound.add(input)) {
       path.add(input);
-      for (String awaited : InputUrl.parse(requireNonNull(inputs.get(input))).order().awaited()) {
+      for (String awaited : of(input, inputs).awaited()) {
         check(inputs, awaited, path, sound);
       }
       path.removeLast();

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import java.util.List;
 import java.util.Set;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.InputOrder;
@@ -19,6 +20,7 @@ final class SourceCoordination {
   private final String input;
   private final InputOrder order;
   private final Set<String> before;
+  private final List<String> continued;
   private final boolean awaited;
   private final Source.@Nullable Coordinator coordinator;
   private final boolean bounded;
@@ -42,6 +44,7 @@ final class SourceCoordination {
       String input, InputOrder order, Map<String, String> urls, Source source, boolean decides) {
     this.input = input;
     this.order = order;
+    this.continued = order.allContinuedAmong(urls);
     this.before = order.allAwaitedAmong(urls);
     this.awaited = InputOrder.awaitedAmong(urls).contains(input);
     this.coordinator = source.coordinator();
@@ -75,8 +78,14 @@ final class SourceCoordination {
   private void take(Map<String, InputProgress> commit) throws IOException {
     waits =
         before.stream().map(commit::get).anyMatch(it -> it == null || !it.mayBeFollowed());
-    InputProgress continued = order.continues() == null ? null : commit.get(order.continues());
-    inherited = continued == null ? Long.MIN_VALUE : continued.watermark();
+    inherited = Long.MIN_VALUE;
+    for (String each : continued) {
+      InputProgress progress = commit.get(each);
+      inherited = progress == null ? Long.MIN_VALUE : progress.watermark();
+      if (progress == null || !progress.ended() || inherited != Long.MIN_VALUE) {
+        break; // Only one that ended empty hands on the watermark of the one before.
+      }
+    }
     InputProgress own = commit.get(input);
     decided = own == null || own.coordinator() == null ? "" : own.coordinator().text();
     if (coordinator != null && !decided.equals(committed)) {

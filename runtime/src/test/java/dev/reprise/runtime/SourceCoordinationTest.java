@@ -15,14 +15,15 @@ class SourceCoordinationTest {
   @Test
   void anEmptyInputThatEndsBeforeItsTurnLetsNoOtherStart(@TempDir Path in) throws IOException {
     String url = in + "?continues=archive";
-    var urls = Map.of("customers", "" + in, "archive", in + "?after=customers", "live", url);
-    var ended = new InputProgress(true, 0, null, Map.of());
-    var reading = new InputProgress(false, 0, null, Map.of());
+    var urls = Map.of("customers", "" + in, "archive", in + "?continues=customers", "live", url);
+    var ended = new InputProgress(true, Long.MIN_VALUE, null, Map.of());
+    var reading = new InputProgress(false, 7, null, Map.of());
     try (var source = new Connectors("p", null).source("live", url)) {
       var live = new SourceCoordination("live", InputUrl.parse(url).order(), urls, source, true);
 
       live.start(Map.of("customers", reading, "archive", ended));
       assertThat(live.waits()).isTrue();
+      assertThat(live.inheritedWatermark()).isEqualTo(7);
       live.atBarrier(Map.of("customers", ended, "archive", ended));
       assertThat(live.waits()).isFalse();
     }

@@ -1,7 +1,7 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
-import java.util.stream.Collectors;
 import java.util.Objects;
 import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -40,22 +40,20 @@ public record FileRange(String first, String last, long files, long newestMillis
   /** No file's name has this in it. */
   private static final String BETWEEN = " // ";
 
-  static List<Source.Partition> plan(NavigableMap<String, Entry> files) {
+  static List<Source.Partition> plan(NavigableMap<String, Entry> files, Store folder) throws IOException {
     int ranges = Math.min(MOST_RANGES, (int) Math.ceil(Math.sqrt(files.size())));
     List<Source.Partition> partitions = new ArrayList<>();
-    files.entrySet().stream()
-        .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), ranges)))
-        .forEach(some -> {
-          List<String> names = some.stream().map(Map.Entry::getKey).toList();
-          long newest =
-              some.stream().mapToLong(it -> it.getValue().modifiedMillis()).max().orElse(0);
-          Map<String, Long> lengths = some.stream().collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().length()));
-          partitions.add(
-              new Source.Partition(
-                  names.getFirst() + BETWEEN + names.getLast(),
-                  new Cursor(0, newest + " " + digest(names) + " " + PlannedFiles.note(lengths, MOST_GROUPS / ranges)),
-                  names.size()));
-        });
+    for (var some : files.entrySet().stream().gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), ranges))).toList()) {
+      NavigableMap<String, Long> lengths = new TreeMap<>();
+      some.forEach(it -> lengths.put(it.getKey(), it.getValue().length()));
+      long newest = some.stream().mapToLong(it -> it.getValue().modifiedMillis()).max().orElse(0);
+      String planned = PlannedFiles.note(lengths, MOST_GROUPS / ranges, folder);
+      partitions.add(
+          new Source.Partition(
+              lengths.firstKey() + BETWEEN + lengths.lastKey(),
+              new Cursor(0, newest + " " + digest(lengths.keySet()) + " " + planned),
+              lengths.size()));
+    }
     return partitions;
   }
 
@@ -85,8 +83,8 @@ public record FileRange(String first, String last, long files, long newestMillis
     return first + BETWEEN + last;
   }
 
-  /** The lengths of the planned files by name, or null if they are not all there. */
-  @Nullable NavigableMap<String, Long> membersIn(FolderListing listing, FolderSource source) throws IOException {
+  /** The ends of the planned files by name, or null if they are not all there. */
+  @Nullable NavigableMap<String, PlannedEnd> membersIn(FolderListing listing, FolderSource source) throws IOException {
     boolean givenUp = source.lost.contains(name());
     NavigableMap<String, Long> all = new TreeMap<>();
     NavigableMap<String, Long> old = new TreeMap<>();
@@ -103,9 +101,15 @@ public record FileRange(String first, String last, long files, long newestMillis
       return PlannedFiles.among(all, planned, name -> source.lister.changedMillis(name, Objects.requireNonNull(listing.entry(name))), givenUp);
     }
     if (digest.equals(digest(all.keySet()))) {
-      return all;
+      return endsOf(all);
     }
-    return digest.equals(digest(old.keySet())) ? old : givenUp ? all : null;
+    return digest.equals(digest(old.keySet())) ? endsOf(old) : givenUp ? endsOf(all) : null;
+  }
+
+  private static NavigableMap<String, PlannedEnd> endsOf(Map<String, Long> lengths) {
+    NavigableMap<String, PlannedEnd> ends = new TreeMap<>();
+    lengths.forEach((name, length) -> ends.put(name, new PlannedEnd(length, "")));
+    return ends;
   }
 
   private static String digest(Collection<String> names) {

@@ -19,7 +19,7 @@ final class FileRangeReader implements Source.Reader {
 
   private final FolderSource source;
   private final FileRange range;
-  private @Nullable NavigableMap<String, Long> lengths;
+  private @Nullable NavigableMap<String, PlannedEnd> ends;
   private long begun;
   private String file = "";
   private Cursor inFile = new Cursor(DONE, "");
@@ -49,24 +49,24 @@ final class FileRangeReader implements Source.Reader {
 
   @Override
   public Status read(int limit, Source.Receiver into) throws IOException {
-    if (lengths == null) {
+    if (ends == null) {
       FolderListing listing = source.wholeListing();
       if (listing == null) {
         return Status.WAITING;
       }
-      lengths = range.membersIn(listing, source);
-      if (lengths == null) {
+      ends = range.membersIn(listing, source);
+      if (ends == null) {
         throw source.missing(
             range.name(),
-            "are no longer the %d files that they were when the pipeline was submitted, so one may be missing, or several changed"
+            "are no longer the %d files that they were when the pipeline was submitted, so one may be missing, or longer"
                 .formatted(range.files()));
       }
     }
     if (reader == null) {
-      Map.Entry<String, Long> next =
-          inFile.offset() == DONE ? lengths.higherEntry(file) : lengths.ceilingEntry(file);
+      Map.Entry<String, PlannedEnd> next =
+          inFile.offset() == DONE ? ends.higherEntry(file) : ends.ceilingEntry(file);
       if (next == null) {
-        lengths.clear();
+        ends.clear();
         return Status.ENDED;
       }
       if (!next.getKey().equals(file)) {
@@ -75,7 +75,7 @@ final class FileRangeReader implements Source.Reader {
         inFile = Cursor.START;
         recordsBeforeFile = into.recordsBefore();
       }
-      reader = source.open(new Source.Partition(file, Cursor.START, next.getValue()), inFile);
+      reader = source.open(next.getValue().asPartition(file), inFile);
     }
     Status status = reader.read(limit, into);
     // An open file of rows or a decompressor takes megabytes.

@@ -178,7 +178,7 @@ public final class FolderSource implements Source {
           "a followed folder can't have the options format, ordered or partitions");
     }
     if (files.size() > MAX_FILES || choices.ordered()) {
-      return FileRange.plan(files);
+      return FileRange.plan(files, folder);
     }
     if (!follow) {
       return Parallel.map(

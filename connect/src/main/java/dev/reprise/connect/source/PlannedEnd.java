@@ -26,6 +26,10 @@ record PlannedEnd(long length, String note) {
 
   static Source.Partition plan(Store folder, String name, long length) throws IOException {
     String note = new PlannedEnd(length, "").look(folder, name).note;
+    return new PlannedEnd(length, note).asPartition(name);
+  }
+
+  Source.Partition asPartition(String name) {
     return new Source.Partition(name, new Cursor(0, note), length);
   }
 

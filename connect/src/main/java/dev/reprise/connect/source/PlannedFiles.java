@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.data.bytes.ByteReader;
@@ -20,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Files are grouped by the hashes of their names, and each group has a count and three sums.
  * Those show which of the files that are there now were planned, and give the planned length of one
- * in each group that has changed. Where the note has room, each file is a group of its own.
+ * in each group that has changed. Where the note has room, each file is a group of its own, and has
+ * the checksum of its {@link PlannedEnd}. Without that, an edit can't be told from an append.
  */
 final class PlannedFiles {
   /** So many of a group's files may have changed after another was added to it. */
   private static final int MOST_OUT_OF_TURN = 2;
+
+  private static final long UNGROUPED = Long.MAX_VALUE;
 
   private record File(String name, long hash, long length) {}
 
@@ -45,8 +51,13 @@ final class PlannedFiles {
 
   private PlannedFiles() {}
 
-  static String note(Map<String, Long> lengths, int mostGroups) {
-    long modulus = lengths.size() <= mostGroups ? Long.MAX_VALUE : mostGroups;
+  static String note(Map<String, Long> lengths, int mostGroups, Store folder) throws IOException {
+    long modulus = lengths.size() <= mostGroups ? UNGROUPED : mostGroups;
+    Map<String, String> tails = new HashMap<>();
+    if (modulus == UNGROUPED) {
+      Parallel.map(Thread::startVirtualThread, List.copyOf(lengths.entrySet()), it -> PlannedEnd.plan(folder, it.getKey(), it.getValue()))
+          .forEach(it -> tails.put(it.name(), it.start().note()));
+    }
     var out = new ByteWriter();
     out.writeVarint(modulus);
     new TreeMap<>(groups(lengths, modulus)).forEach((group, files) -> {
@@ -57,6 +68,8 @@ final class PlannedFiles {
       if (sums.files > 1) {
         out.writeVarint(group);
         out.writeZigzag(sums.products);
+      } else if (modulus == UNGROUPED) {
+        out.writeVarint(Long.parseLong(requireNonNull(tails.get(files.getFirst().name)), 16));
       }
     });
     return Base64.getEncoder().encodeToString(out.toArray());
@@ -73,26 +86,27 @@ final class PlannedFiles {
    *
    * @param givenUp whether a group that can't be is to be taken as it is now
    */
-  static @Nullable NavigableMap<String, Long> among(
+  static @Nullable NavigableMap<String, PlannedEnd> among(
       Map<String, Long> lengths, String note, ChangeTimes times, boolean givenUp) throws IOException {
     var in = new ByteReader(Base64.getDecoder().decode(note));
     long modulus = in.readVarint();
     Map<Long, List<File>> groups = groups(lengths, modulus);
-    NavigableMap<String, Long> planned = new TreeMap<>();
+    NavigableMap<String, PlannedEnd> planned = new TreeMap<>();
     while (in.remaining() > 0) {
       int count = Math.toIntExact(in.readVarint());
       long hashes = in.readZigzag();
       long bytes = in.readVarint();
       long group = count > 1 ? in.readVarint() : Math.floorMod(hashes, modulus);
       var sums = new Sums(count, hashes, bytes, count > 1 ? in.readZigzag() : hashes * bytes);
+      String tail = count == 1 && modulus == UNGROUPED ? Long.toHexString(in.readVarint()) : "";
       List<File> now = groups.getOrDefault(group, List.of());
       List<File> members = members(now, sums, times);
-      List<File> found = members == null ? null : withPlannedLengths(members, sums);
+      List<File> found = members == null || (tail.isEmpty() && Sums.of(members).lengths > bytes) ? null : withPlannedLengths(members, sums);
       if (found == null && !givenUp) {
         return null;
       }
       for (File file : found != null ? found : members != null ? members : now) {
-        planned.put(file.name, file.length);
+        planned.put(file.name, new PlannedEnd(file.length, tail));
       }
     }
     return planned;

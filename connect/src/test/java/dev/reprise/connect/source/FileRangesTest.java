@@ -77,6 +77,18 @@ class FileRangesTest {
   }
 
   @Test
+  void aFileThatAnEditMadeLongerIsReadToItsNewEnd() throws IOException {
+    Files.writeString(dir.resolve("file 12"), "12 mended\n12 1\n");
+    written.set(written.indexOf("12 0"), "12 mended");
+    assertThat(readAll("")).isEqualTo(written);
+
+    String grouped = PlannedFiles.note(Map.of("a", 5L, "b", 5L), 1, null);
+    Map<String, Long> now = Map.of("a", 5L, "b", 9L);
+    assertThat(PlannedFiles.among(now, grouped, _ -> 0, false)).isNull();
+    assertThat(PlannedFiles.among(now, grouped, _ -> 0, true).get("b").length()).isEqualTo(9);
+  }
+
+  @Test
   void laterLinesAndOldFilesThatWereMovedInArePassedOver() throws IOException {
     Files.writeString(dir.resolve("file 12"), "late\n", StandardOpenOption.APPEND);
     Files.writeString(dir.resolve("file 15"), "late\n", StandardOpenOption.APPEND);
@@ -103,7 +115,7 @@ class FileRangesTest {
     for (int file = 0; file < 500; file++) {
       planned.put("f" + file, 100L);
     }
-    String note = PlannedFiles.note(planned, 8);
+    String note = PlannedFiles.note(planned, 8, null);
     for (int round = 0; round < 200; round++) {
       Map<String, Long> now = new TreeMap<>(planned);
       Map<String, Long> changed = new TreeMap<>();
@@ -114,12 +126,13 @@ class FileRangesTest {
       int edits = round % 5;
       for (int edit = 0; edit < edits; edit++) {
         String name = "f" + random.nextInt(500);
-        now.put(name, edit % 2 == 0 ? 110L : 90L);
+        now.put(name, edit % 2 == 0 ? 90L : 110L);
         changed.put(name, random.nextLong(1, 100));
       }
       var found = PlannedFiles.among(now, note, name -> changed.getOrDefault(name, 0L), false);
       if (edits < 2 || found != null) {
-        assertThat(found).isEqualTo(planned);
+        assertThat(found).containsOnlyKeys(planned.keySet());
+        assertThat(found.values()).containsOnly(new PlannedEnd(100, ""));
       }
     }
   }

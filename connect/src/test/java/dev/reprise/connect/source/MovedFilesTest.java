@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,17 +28,22 @@ class MovedFilesTest {
     Files.move(part, in.resolve("a"), ATOMIC_MOVE);
   }
 
-  @Test
-  void aFolderWithTheSameInodeAndAnotherBirthHasMoved() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderWithTheSameInodeAndAnotherBirthHasMoved(boolean grown) throws IOException {
     deliver("1\n");
     Files.setLastModifiedTime(in, FileTime.fromMillis(1_000));
     try (var run = follow()) {
       run.start(1).readAll().commit().close();
       deliver("1\n");
+      if (grown) {
+        Files.writeString(in.resolve("a"), "2\n", APPEND);
+      }
       run.birth = "ctime"; // Only a mount could give it another real one.
       FileClock.deleteOnceOlder(Files.createFile(in.resolve(".tick")));
       Files.setLastModifiedTime(in, FileTime.fromMillis(1_000));
       assertThat(run.start(1).readAll().commit().committed).containsExactly("1");
+      assertThat(run.questions()).hasSize(grown ? 1 : 0);
     }
   }
 
