@@ -106,12 +106,18 @@ public final class SortKeys {
   /** Appends the Avro encoding of the value whose sort key {@code key} stands at. */
   public void decode(ByteReader key, ByteWriter avro) {
     ByteReader scales = null;
-    if (hasScales) { // Only a pass over the rank shows where they start.
-      scales = new ByteReader().reset(key.array(), key.position(), key.limit());
-      unrank(shape, scales, new ByteWriter(), null, 0);
+    if (hasScales) {
+      scales = new ByteReader().reset(key.array(), endOfRank(key), key.limit());
       scales.readByte();
     }
     unrank(shape, key, avro, scales, 0);
+  }
+
+  /** Where in its array the rank ends that {@code key} stands at. Only a pass over it shows that. */
+  public int endOfRank(ByteReader key) {
+    var rank = new ByteReader().reset(key.array(), key.position(), key.limit());
+    unrank(shape, rank, new ByteWriter(), null, 0);
+    return rank.position();
   }
 
   private static void unrank(

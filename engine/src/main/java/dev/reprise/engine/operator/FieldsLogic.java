@@ -116,6 +116,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
         if (!slot.follows(Rule.ITERATOR_EDITS)) {
           trees.getLast().makeIteratorsReadOnly();
         }
+        if (!slot.follows(Rule.ITERATOR_RANKS)) {
+          trees.getLast().makeIteratorsGoByScale();
+        }
         if (slot.follows(Rule.EMPTIED_LISTS)) {
           trees.getLast().keepCountUntilLoaded();
         }

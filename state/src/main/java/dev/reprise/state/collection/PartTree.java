@@ -49,6 +49,7 @@ public final class PartTree {
   private boolean byTime;
   private boolean keepsCount;
   private boolean iteratorsEdit = true;
+  private boolean iteratorsGoByRank = true;
   private int mostValueBytes = MAX_ENTRY_BYTES;
   private long size;
   private long appended;
@@ -97,6 +98,15 @@ public final class PartTree {
   /** Has its iterators and their entries refuse changes, as those of release 0.4.0 did. */
   public void makeIteratorsReadOnly() {
     iteratorsEdit = false;
+  }
+
+  /** Has its iterators tell equal decimals apart by their scales, as those of release 0.5.0 did. */
+  public void makeIteratorsGoByScale() {
+    iteratorsGoByRank = false;
+  }
+
+  boolean iteratorsGoByRank() {
+    return iteratorsGoByRank;
   }
 
   boolean iteratorsEdit() {

@@ -210,7 +210,7 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
-      return new TreeCursor<>(tree, from, to, backwards, SortedMapView.this::iterated);
+      return new TreeCursor<>(tree, from, to, backwards, SortedMapView.this::iterated).byRanksOf(sortKeys);
     }
 
     @Override

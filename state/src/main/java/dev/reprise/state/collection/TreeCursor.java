@@ -1,5 +1,6 @@
 package dev.reprise.state.collection;
 
+import dev.reprise.data.codec.SortKeys;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import java.util.Arrays;
@@ -26,6 +27,9 @@ final class TreeCursor<T> implements Iterator<T> {
 
   /** The value that was last found. It lies in its leaf, unless the tree has since changed. */
   private final ByteReader value = new ByteReader(PartTree.NOTHING);
+
+  /** Null unless keys that are equal can differ after their ranks. */
+  private @Nullable SortKeys scaled;
 
   private boolean removable;
   private boolean started;
@@ -56,6 +60,24 @@ final class TreeCursor<T> implements Iterator<T> {
   static TreeCursor<byte[]> ofKeys(PartTree tree, byte[] from, byte @Nullable [] to) {
     return new TreeCursor<>(
         tree, from, to, false, (key, _) -> Arrays.copyOf(key.array(), key.limit()));
+  }
+
+  /** Has it keep its place by rank, so that a key which is put back at another scale is the same. */
+  TreeCursor<T> byRanksOf(SortKeys keys) {
+    scaled = keys.hasScales() && tree.iteratorsGoByRank() ? keys : null;
+    return this;
+  }
+
+  /** The start that a key shares with all that equal it. */
+  private ByteWriter rankOf(ByteWriter whole) {
+    return scaled == null ? whole : PartTree.key(Arrays.copyOf(whole.array(), scaled.endOfRank(reader(whole))));
+  }
+
+  /** A bound just after those. */
+  private ByteWriter after(ByteWriter whole) {
+    ByteWriter bound = PartTree.key(rankOf(whole).toArray());
+    bound.writeByte(scaled == null ? 0 : 1);
+    return bound;
   }
 
   @Override
@@ -96,7 +118,11 @@ final class TreeCursor<T> implements Iterator<T> {
       throw new IllegalStateException("call next before each remove");
     }
     removable = false;
-    tree.remove(taken);
+    if (scaled == null) {
+      tree.remove(taken);
+    } else {
+      ofKeys(tree, rankOf(taken).toArray(), after(taken).toArray()).forEachRemaining(tree::remove);
+    }
   }
 
   private static ByteReader reader(ByteWriter bytes) {
@@ -117,13 +143,9 @@ final class TreeCursor<T> implements Iterator<T> {
       return tree.first();
     }
     if (backwards) {
-      return tree.lower(started ? key : to == null ? null : PartTree.key(to), started);
+      return tree.lower(started ? rankOf(key) : to == null ? null : PartTree.key(to), started);
     }
-    ByteWriter lowest = PartTree.key(started ? key.toArray() : from);
-    if (started) {
-      lowest.writeByte(0);
-    }
-    return tree.ceiling(lowest, started);
+    return tree.ceiling(started ? after(key) : PartTree.key(from), started);
   }
 
   /** Copies an entry, and says so, unless it is beyond the range. */

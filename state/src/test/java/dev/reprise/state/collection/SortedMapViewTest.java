@@ -1,5 +1,7 @@
 package dev.reprise.state.collection;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -41,6 +43,24 @@ class SortedMapViewTest {
             BigDecimal.class,
             () -> BigDecimal.valueOf(random.nextInt(-900, 900), 1).setScale(random.nextInt(1, 4)))
         .run();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 4", "true, 0", "true, 4"})
+  void aDecimalThatIsPutBackAtAnotherScaleIsTheSameKeyToAnIterator(boolean backwards, int scale) {
+    var map = new SortedMapView<>(new PartTree(parts), Codecs.of(BigDecimal.class), Codecs.of(Integer.class), () -> 0);
+    List.of(1, 2, 3).forEach(n -> map.put(BigDecimal.valueOf(100L * n, 2), n));
+    int sum = 0;
+    for (var all = backwards ? map.descending().iterator() : map.iterator(); all.hasNext(); ) {
+      var entry = all.next();
+      sum += map.remove(entry.getKey());
+      map.put(entry.getKey().setScale(scale), entry.getValue());
+      if (entry.getValue() == 2) {
+        all.remove();
+      }
+    }
+    assertThat(sum).isEqualTo(6);
+    assertThat(map.size()).isEqualTo(2);
   }
 
   @Test
