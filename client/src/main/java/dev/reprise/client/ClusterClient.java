@@ -1,8 +1,8 @@
 package dev.reprise.client;
 
-import dev.reprise.connect.source.FileRange;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.InputOrder;
+import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.graph.ZoneHistory;
@@ -631,7 +631,8 @@ public final class ClusterClient implements AutoCloseable {
                   known.containsKey(name)
                       ? known.get(name)
                       : Connectors.isFolder(url)
-                          ? forThisCluster(Planner.partitions(here, name, url, awaited.contains(name)))
+                          ? forThisCluster(
+                              Planner.partitions(here, name, url, awaited.contains(name)))
                           : EndpointSurvey.ofInput(
                                   job.name(), jar.get(), name, url, awaited.contains(name))
                               .ask(this)

@@ -1,9 +1,9 @@
 package dev.reprise.connect;
 
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -64,7 +64,8 @@ public record Roster(
   }
 
   boolean canDoWithout(Member member) {
-    return members.stream().anyMatch(it -> !it.equals(member) && !draining.contains(it.id()) && !isDisabled(it));
+    return members.stream()
+        .anyMatch(it -> !it.equals(member) && !draining.contains(it.id()) && !isDisabled(it));
   }
 
   private boolean isDisabled(Member member) {

@@ -1,13 +1,13 @@
 package dev.reprise.runtime;
 
-import java.util.List;
-import java.util.Set;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.InputOrder;
 import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.store.manifest.CoordinatorState;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +76,7 @@ final class SourceCoordination {
   }
 
   private void take(Map<String, InputProgress> commit) throws IOException {
-    waits =
-        before.stream().map(commit::get).anyMatch(it -> it == null || !it.mayBeFollowed());
+    waits = before.stream().map(commit::get).anyMatch(it -> it == null || !it.mayBeFollowed());
     inherited = Long.MIN_VALUE;
     for (String each : continued) {
       InputProgress progress = commit.get(each);

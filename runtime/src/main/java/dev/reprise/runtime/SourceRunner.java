@@ -177,7 +177,8 @@ final class SourceRunner extends TaskRunner {
                   owner.worker.state, owner.uploads, it -> owner.objectName(it, Layout.Kind.STATE)),
               FolderUrl.answers(url),
               owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()),
-              () -> barrierCameAt, from.level()));
+              () -> barrierCameAt,
+              from.level()));
       if (from.carriesOn()) {
         folder.forgetLost();
       }
@@ -189,9 +190,7 @@ final class SourceRunner extends TaskRunner {
       InputOrder.checkAwaited(name, source);
     }
     openEpoch = owner.assignment.firstEpoch();
-    coordination =
-        new SourceCoordination(
-            name, input.order(), inputs, source, self.index() == 0);
+    coordination = new SourceCoordination(name, input.order(), inputs, source, self.index() == 0);
     coordination.start(InputProgress.of(inputs, owner.assignment.restore()));
     patient =
         bounded

@@ -19,17 +19,25 @@ class QuietGraceTest {
     Path file = Files.writeString(in.resolve("a"), "1\n");
     Files.writeString(in.resolve("b"), "1\n");
     var closed = new AtomicLong();
-    PipelineDefinition counts = pipeline ->
-        pipeline.read("in", Long.class).eventTime(n -> n, Duration.ZERO).keyBy(_ -> "all")
-            .window(Windows.tumbling(Duration.ofMillis(10)))
-            .aggregate("count", Long.class, Aggregate.count(), (_, _, n) -> closed.addAndGet(n)).writeTo("out");
+    PipelineDefinition counts =
+        pipeline ->
+            pipeline
+                .read("in", Long.class)
+                .eventTime(n -> n, Duration.ZERO)
+                .keyBy(_ -> "all")
+                .window(Windows.tumbling(Duration.ofMillis(10)))
+                .aggregate("count", Long.class, Aggregate.count(), (_, _, n) -> closed.addAndGet(n))
+                .writeTo("out");
     try (var run = new LocalPipeline(counts, in + "?follow=true&idle=1m")) {
       var millis = new AtomicLong();
       run.worker.clock = millis::get;
-      run.start(2).until("idleness", () -> {
-        millis.addAndGet(1_000);
-        return run.gauges().getLast().idle();
-      });
+      run.start(2)
+          .until(
+              "idleness",
+              () -> {
+                millis.addAndGet(1_000);
+                return run.gauges().getLast().idle();
+              });
       Files.writeString(file, "25\n", APPEND);
       run.until("the record", () -> run.gauges().getLast().events() == 3);
       assertThat(closed).hasValue(0);

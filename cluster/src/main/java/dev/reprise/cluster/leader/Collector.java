@@ -91,7 +91,10 @@ final class Collector {
     List<Epoch> released = released(history, nowMillis);
     Set<String> superseded = new HashSet<>();
     for (List<Epoch> some :
-        released.stream().filter(it -> it.number() <= history.published() || !collected.contains(it.number())).gather(Gatherers.windowFixed(READ_AT_ONCE)).toList()) {
+        released.stream()
+            .filter(it -> it.number() <= history.published() || !collected.contains(it.number()))
+            .gather(Gatherers.windowFixed(READ_AT_ONCE))
+            .toList()) {
       List<Set<String>> runsOfEach = Parallel.map(threads, some, this::runs);
       for (int i = 0; i < some.size(); i++) {
         // The snapshots that use a run are consecutive, so the nearest pinned ones speak for all.

@@ -147,7 +147,8 @@ final class Housekeeper {
                 .anyMatch(e ->
                     e instanceof Entry.Expired
                         || e instanceof Entry.Purged
-                        || e instanceof Entry.Gap || freesOutput(e));
+                        || e instanceof Entry.Gap
+                        || freesOutput(e));
     spendsBoth = spends && lastWriteSpent && draft.entries().stream().anyMatch(this::freesOutput);
     reservedForOutputs &= !spendsBoth;
     reserved &= !spends;
@@ -181,8 +182,9 @@ final class Housekeeper {
     published = history.published();
     outputsLag = history.lastEpoch() - published >= Publisher.BACKLOG_EPOCHS / 2;
     boolean outputsNeedRoom =
-        outputsLag ||
-        !history.version().submission().outputs().values().stream().allMatch(Connectors::isFolder);
+        outputsLag
+            || !history.version().submission().outputs().values().stream()
+                .allMatch(Connectors::isFolder);
     if ((!reserved || (outputsNeedRoom && !reservedForOutputs))
         && reserver.idle()
         && !writeRefused

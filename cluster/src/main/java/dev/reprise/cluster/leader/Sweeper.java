@@ -97,8 +97,8 @@ final class Sweeper {
   }
 
   /**
-   * The epochs whose snapshots have been collected, though {@code history} does not say so. One that
-   * is not published has lost only its runs, since its snapshots name its output.
+   * The epochs whose snapshots have been collected, though {@code history} does not say so. One
+   * that is not published has lost only its runs, since its snapshots name its output.
    */
   List<Long> unrecorded(History history) {
     return collected.stream()
@@ -154,7 +154,8 @@ final class Sweeper {
     return since >= Math.min(LONGEST_GAP_MILLIS, gap)
         && (history.change() != sweptChange
             || trimDue()
-            || Collector.released(history, guard.agingMillis(history)).stream().anyMatch(it -> !collected.contains(it.number())));
+            || Collector.released(history, guard.agingMillis(history)).stream()
+                .anyMatch(it -> !collected.contains(it.number())));
   }
 
   private boolean muchToFree(History history) {

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.store.ShardedStore;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import java.io.IOException;

@@ -129,7 +129,8 @@ class UpgradesTest {
 
     for (Entry entry : entries) {
       history = after(history, entry);
-      new Collector(store, new Manifest(store, "p"), Runnable::run, history, 0).sweep(Set.of(), Set.of());
+      new Collector(store, new Manifest(store, "p"), Runnable::run, history, 0)
+          .sweep(Set.of(), Set.of());
       assertThat(store.has(name)).as("after %s", entry).isEqualTo(history.published() < 2);
     }
     assertThat(history.epoch(2).orElseThrow().token()).isNotNull();

@@ -92,11 +92,12 @@ class InputOrderTest {
   @Test
   void anEmptyFolderHoldsEventTimeUntilItsTurn() throws Exception {
     try (var cluster = new TestCluster(dir, 1)) {
-      cluster.client.submit(job(
-          visits("table", 0, 10, true),
-          visits("history", 0, 500_000, false) + "?rate=1000",
-          Files.createDirectory(dir.resolve("live")) + "?after=history&follow=true",
-          Duration.ofMillis(200)));
+      cluster.client.submit(
+          job(
+              visits("table", 0, 10, true),
+              visits("history", 0, 500_000, false) + "?rate=1000",
+              Files.createDirectory(dir.resolve("live")) + "?after=history&follow=true",
+              Duration.ofMillis(200)));
       cluster.watching("p").until("history", () -> cluster.output("joined").size() >= 2_000);
 
       assertThat(cluster.output("seconds")).isEmpty();

@@ -1,17 +1,17 @@
 package dev.reprise.cluster.node;
 
-import java.lang.reflect.InvocationTargetException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.reprise.store.MemoryStore;
-import dev.reprise.store.ShardedStore;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.store.Checked;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class StoreProbeTest {
@@ -36,20 +36,27 @@ class StoreProbeTest {
   void itFailsWhicheverOfSeveralServersIsOutOfReach() throws IOException {
     for (int cut : new int[] {0, 1, 2}) {
       var isCut = new AtomicBoolean();
-      var servers = new ShardedStore("servers", 3, place -> {
-        var server = new MemoryStore();
-        return (Store) Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class},
-            (_, method, arguments) -> {
-              if (place == cut && isCut.get()) {
-                throw new IOException("no route");
-              }
-              try {
-                return method.invoke(server, arguments);
-              } catch (InvocationTargetException e) {
-                throw e.getCause();
-              }
-            });
-      });
+      var servers =
+          new ShardedStore(
+              "servers",
+              3,
+              place -> {
+                var server = new MemoryStore();
+                return (Store)
+                    Proxy.newProxyInstance(
+                        Store.class.getClassLoader(),
+                        new Class<?>[] {Store.class},
+                        (_, method, arguments) -> {
+                          if (place == cut && isCut.get()) {
+                            throw new IOException("no route");
+                          }
+                          try {
+                            return method.invoke(server, arguments);
+                          } catch (InvocationTargetException e) {
+                            throw e.getCause();
+                          }
+                        });
+              });
       var probe = new StoreProbe(servers, () -> nanos);
       assertThat(probe.write(false)).isZero();
       isCut.set(true);

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.store.manifest.Layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.Request;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -36,7 +36,9 @@ class SeparateOutputsTest {
     Ledger ledger = start(rig.world.side.url, 1_000);
     rig.world.side.down = true;
     rig.time.run(300_000);
-    assertThat(rig.world.shared.list("pipelines/p/data/", "")).filteredOn(it -> it.name().contains("STATE")).hasSizeLessThan(50);
+    assertThat(rig.world.shared.list("pipelines/p/data/", ""))
+        .filteredOn(it -> it.name().contains("STATE"))
+        .hasSizeLessThan(50);
 
     rig.world.side.down = false;
     rig.time.run(120_000);

@@ -88,7 +88,8 @@ class SickNodeTest {
     rig.timeUntil(() -> commitsWithout(sick) && !sick().isEmpty());
     List<SimulatedNode> well = rig.except(sick);
 
-    assertThat(well.stream().map(it -> rig.world.call(new Request.Drain(it.member.address(), false))))
+    assertThat(
+            well.stream().map(it -> rig.world.call(new Request.Drain(it.member.address(), false))))
         .hasExactlyElementsOfTypes(Reply.Drained.class, Reply.Drained.class, Reply.Refused.class);
     rig.world.kill(well.getLast(), false);
     assertThat(rig.timeToResume(ledger)).isLessThan(10_000);

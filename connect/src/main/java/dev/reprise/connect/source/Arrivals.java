@@ -1,10 +1,10 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.store.manifest.FileRead;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.source.FolderListing.Entry;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.LedgerSnapshot.Question;
 import java.io.IOException;
 import java.time.Duration;
@@ -196,9 +196,10 @@ final class Arrivals {
     file.inPlace = inPlace.remove(name) || (before != null && before.inPlace);
     FileGeneration start = readBeforeAnother(scan, entry, use);
     if (start == null) {
-      start = likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
-            ? NEW
-            : startOf(scan, entry, likeness, use, file);
+      start =
+          likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
+              ? NEW
+              : startOf(scan, entry, likeness, use, file);
     }
     if (start == null) {
       waiting.put(name, file);
@@ -245,7 +246,11 @@ final class Arrivals {
     if (calledNew.contains(arrival(scan.name, use))) {
       return NEW;
     }
-    file.inPlace |= answers.alwaysNew() && last != null && last.equals(extended) && mayHaveGrown(last, scan.name, entry);
+    file.inPlace |=
+        answers.alwaysNew()
+            && last != null
+            && last.equals(extended)
+            && mayHaveGrown(last, scan.name, entry);
     // If repeats are new, more bytes settle nothing: a longer batch starts alike too.
     boolean mustAsk = file.inPlace && answers.alwaysNew();
     if (!mustAsk
@@ -308,8 +313,12 @@ final class Arrivals {
   /** With no time of birth, a file that has grown looks like a new one that was given its inode. */
   private boolean mayHaveGrown(FileGeneration last, String name, Entry entry) throws IOException {
     FileId was = ReadSoFar.of(last).traits().id();
-    return !source.remote && was.number() == entry.id().number() && !was.equals(entry.id())
-        && last.gaveRecords() && entry.length() > last.length() && !source.lister.knowsBirthOf(name);
+    return !source.remote
+        && was.number() == entry.id().number()
+        && !was.equals(entry.id())
+        && last.gaveRecords()
+        && entry.length() > last.length()
+        && !source.lister.knowsBirthOf(name);
   }
 
   /** Whether it is the very file that was read, which was only away, and may have grown. */

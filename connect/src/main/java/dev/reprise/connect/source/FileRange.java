@@ -1,34 +1,39 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Plan;
-import java.util.Objects;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.connect.source.FolderListing.Entry;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition that stands for all the files between two names. A plan holds only digests of
- * them, so its size is bounded.
+ * One partition that stands for all the files between two names. A plan holds only digests of them,
+ * so its size is bounded.
  *
  * @param newestMillis when the last of them was written, which tells them from later files
  * @param digest of their names
  * @param planned the note of {@link PlannedFiles}, which a plan below feature level 6 lacks
  */
-public record FileRange(String first, String last, long files, long newestMillis, String digest, @Nullable String planned) {
+public record FileRange(
+    String first,
+    String last,
+    long files,
+    long newestMillis,
+    String digest,
+    @Nullable String planned) {
   private static final int LEVEL_WITH_LENGTHS = 6;
 
   /** In all of a plan's ranges. Each takes 16 to 36 bytes. */
@@ -40,10 +45,14 @@ public record FileRange(String first, String last, long files, long newestMillis
   /** No file's name has this in it. */
   private static final String BETWEEN = " // ";
 
-  static List<Source.Partition> plan(NavigableMap<String, Entry> files, Store folder) throws IOException {
+  static List<Source.Partition> plan(NavigableMap<String, Entry> files, Store folder)
+      throws IOException {
     int ranges = Math.min(MOST_RANGES, (int) Math.ceil(Math.sqrt(files.size())));
     List<Source.Partition> partitions = new ArrayList<>();
-    for (var some : files.entrySet().stream().gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), ranges))).toList()) {
+    for (var some :
+        files.entrySet().stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), ranges)))
+            .toList()) {
       NavigableMap<String, Long> lengths = new TreeMap<>();
       some.forEach(it -> lengths.put(it.getKey(), it.getValue().length()));
       long newest = some.stream().mapToLong(it -> it.getValue().modifiedMillis()).max().orElse(0);
@@ -64,7 +73,13 @@ public record FileRange(String first, String last, long files, long newestMillis
       return null;
     }
     String[] note = partition.start().note().split(" ", 3);
-    return new FileRange(ends[0], ends[1], partition.end(), Long.parseLong(note[0]), note[1], note.length > 2 ? note[2] : null);
+    return new FileRange(
+        ends[0],
+        ends[1],
+        partition.end(),
+        Long.parseLong(note[0]),
+        note[1],
+        note.length > 2 ? note[2] : null);
   }
 
   /** A folder's partition as the nodes of a cluster at that feature level can all read it. */
@@ -84,7 +99,8 @@ public record FileRange(String first, String last, long files, long newestMillis
   }
 
   /** The ends of the planned files by name, or null if they are not all there. */
-  @Nullable NavigableMap<String, PlannedEnd> membersIn(FolderListing listing, FolderSource source) throws IOException {
+  @Nullable NavigableMap<String, PlannedEnd> membersIn(FolderListing listing, FolderSource source)
+      throws IOException {
     boolean givenUp = source.lost.contains(name());
     NavigableMap<String, Long> all = new TreeMap<>();
     NavigableMap<String, Long> old = new TreeMap<>();
@@ -98,7 +114,11 @@ public record FileRange(String first, String last, long files, long newestMillis
           }
         });
     if (planned != null) {
-      return PlannedFiles.among(all, planned, name -> source.lister.changedMillis(name, Objects.requireNonNull(listing.entry(name))), givenUp);
+      return PlannedFiles.among(
+          all,
+          planned,
+          name -> source.lister.changedMillis(name, Objects.requireNonNull(listing.entry(name))),
+          givenUp);
     }
     if (digest.equals(digest(all.keySet()))) {
       return endsOf(all);

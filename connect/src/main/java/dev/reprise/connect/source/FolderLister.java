@@ -104,11 +104,14 @@ final class FolderLister {
 
   private @Nullable Directory directory(Path path) throws IOException {
     try {
-      Map<String, Object> stat = Files.readAttributes(path, "unix:ino,fileKey,isDirectory,lastModifiedTime," + birth);
+      Map<String, Object> stat =
+          Files.readAttributes(path, "unix:ino,fileKey,isDirectory,lastModifiedTime," + birth);
       long inode = (Long) requireNonNull(stat.get("ino"));
       var born = (FileTime) requireNonNull(stat.get(birth));
       long stamp = born.equals(stat.get("lastModifiedTime")) ? 0 : born.toInstant().hashCode();
-      return is("isDirectory", stat) ? new Directory(inode, inode ^ (stamp << 32), stat.get("fileKey")) : null;
+      return is("isDirectory", stat)
+          ? new Directory(inode, inode ^ (stamp << 32), stat.get("fileKey"))
+          : null;
     } catch (NoSuchFileException _) {
       return null;
     }
@@ -133,7 +136,9 @@ final class FolderLister {
   /** When a listed file was last written, or given its name, which no program can backdate. */
   long changedMillis(String name, Entry listed) throws IOException {
     try {
-      return root == null ? listed.modifiedMillis() : ((FileTime) Files.getAttribute(root.resolve(name), "unix:ctime")).toMillis();
+      return root == null
+          ? listed.modifiedMillis()
+          : ((FileTime) Files.getAttribute(root.resolve(name), "unix:ctime")).toMillis();
     } catch (NoSuchFileException _) {
       return Long.MAX_VALUE;
     }
@@ -316,14 +321,12 @@ final class FolderLister {
     }
   }
 
-
-    private Entry entry(Map<String, Object> stat) {
-      return new Entry(
-          (Long) requireNonNull(stat.get("size")),
-          new FileId(
-              (Long) requireNonNull(stat.get("ino")),
-              ((FileTime) requireNonNull(stat.get(birth))).toInstant().hashCode()),
-          ((FileTime) requireNonNull(stat.get("lastModifiedTime"))).toMillis());
-    }
-
+  private Entry entry(Map<String, Object> stat) {
+    return new Entry(
+        (Long) requireNonNull(stat.get("size")),
+        new FileId(
+            (Long) requireNonNull(stat.get("ino")),
+            ((FileTime) requireNonNull(stat.get(birth))).toInstant().hashCode()),
+        ((FileTime) requireNonNull(stat.get("lastModifiedTime"))).toMillis());
+  }
 }

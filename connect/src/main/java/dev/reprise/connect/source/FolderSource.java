@@ -62,7 +62,8 @@ public final class FolderSource implements Source {
       Ledger ledger,
       FileAnswers answers,
       SharedListing listings,
-      LongSupplier barrierCameAt, int level) {}
+      LongSupplier barrierCameAt,
+      int level) {}
 
   final Store folder;
   final FolderLister lister;

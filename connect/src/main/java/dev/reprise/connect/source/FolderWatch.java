@@ -138,7 +138,10 @@ final class FolderWatch {
       FileTraits traits = ReadSoFar.of(file).traits();
       var entry = new Entry(file.offset(), traits.id(), traits.modifiedMillis());
       inputs.put(file.name(), new Listed(entry, 0, 0));
-      directory = traits.directory() == 0 ? directory : new Directory(traits.directory(), traits.directory(), null);
+      directory =
+          traits.directory() == 0
+              ? directory
+              : new Directory(traits.directory(), traits.directory(), null);
     }
   }
 
@@ -274,8 +277,7 @@ final class FolderWatch {
   private void judge(FolderListing made) throws IOException {
     // A listing that a rename overtakes may have neither name, and the new one may be hidden.
     listing = made;
-    if (!isAway(made)
-        && ((!started && !source.remote && seeksAnyAtFirst()) || anyHasLeft(made))) {
+    if (!isAway(made) && ((!started && !source.remote && seeksAnyAtFirst()) || anyHasLeft(made))) {
       seek();
       listing = listAfter(made.nanos, true);
     }
@@ -327,7 +329,9 @@ final class FolderWatch {
   private void seek() {
     sought =
         Stream.of(
-                open.values().stream().map(file -> file.read), Stream.concat(deleted.files(), grown.files()).map(ReadSoFar::of), seen.expected())
+                open.values().stream().map(file -> file.read),
+                Stream.concat(deleted.files(), grown.files()).map(ReadSoFar::of),
+                seen.expected())
             .flatMap(readings -> readings)
             .map(read -> read.traits().id().number())
             .collect(Collectors.toSet());
@@ -449,7 +453,8 @@ final class FolderWatch {
     return read.with(
         new FileTraits(
             id,
-            entry.modifiedMillis(), folder,
+            entry.modifiedMillis(),
+            folder,
             entry.length(),
             was.alike(),
             was.end(),

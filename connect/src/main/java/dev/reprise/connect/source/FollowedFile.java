@@ -127,7 +127,10 @@ final class FollowedFile extends FileReader {
       return false;
     }
     boolean moved = listing.hasMovedSince(read.traits());
-    if (watch.repeatsAreNew() && moved && now.length() > read.offset() && now.modifiedMillis() != read.traits().modifiedMillis()) {
+    if (watch.repeatsAreNew()
+        && moved
+        && now.length() > read.offset()
+        && now.modifiedMillis() != read.traits().modifiedMillis()) {
       return true; // Its new id shows nothing, and it may only have grown.
     }
     if (watch.repeatsAreNew() && watch.seen.sawChanged(name)) {

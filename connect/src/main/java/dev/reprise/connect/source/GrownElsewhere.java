@@ -41,8 +41,10 @@ final class GrownElsewhere {
   void look(FolderListing listing, Stream<FileRead> recent) throws IOException {
     List<FileRead> sought =
         listing.others.isEmpty() ? List.of() : Stream.concat(recent, files()).toList();
-    grown.keySet().removeIf(name ->
-        FolderLister.isInHiddenFolder(name) ? listing.deep : hasChanged(name, listing));
+    grown
+        .keySet()
+        .removeIf(
+            name -> FolderLister.isInHiddenFolder(name) ? listing.deep : hasChanged(name, listing));
     for (var file : listing.passedOver.entrySet()) {
       FileRead read =
           hasChanged(file.getKey(), listing) ? ledger.readingOf(file.getValue().id().key()) : null;
@@ -86,6 +88,8 @@ final class GrownElsewhere {
                     read.name(),
                     source.folder.url(),
                     name,
-                    listing.inputs.containsKey(read.name()) ? "rotate the new file too, and then " : "")));
+                    listing.inputs.containsKey(read.name())
+                        ? "rotate the new file too, and then "
+                        : "")));
   }
 }

@@ -83,7 +83,8 @@ final class OwedFiles {
     }
     boolean equal = now.length() == owed.offset() && now.length() == owed.traits().length();
     return ((equal || repeatsAreNew) && hasSuccessor(name, owed.traits()))
-        || (equal && source.isTouched(name, owed.traits(), now, listing.hasMovedSince(owed.traits())));
+        || (equal
+            && source.isTouched(name, owed.traits(), now, listing.hasMovedSince(owed.traits())));
   }
 
   private boolean hasSuccessor(String name, FileTraits owed) throws IOException {

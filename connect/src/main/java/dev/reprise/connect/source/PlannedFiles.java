@@ -1,12 +1,12 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.store.Parallel;
-import dev.reprise.store.Store;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -55,23 +55,27 @@ final class PlannedFiles {
     long modulus = lengths.size() <= mostGroups ? UNGROUPED : mostGroups;
     Map<String, String> tails = new HashMap<>();
     if (modulus == UNGROUPED) {
-      Parallel.map(Thread::startVirtualThread, List.copyOf(lengths.entrySet()), it -> PlannedEnd.plan(folder, it.getKey(), it.getValue()))
+      Parallel.map(
+              Thread::startVirtualThread,
+              List.copyOf(lengths.entrySet()),
+              it -> PlannedEnd.plan(folder, it.getKey(), it.getValue()))
           .forEach(it -> tails.put(it.name(), it.start().note()));
     }
     var out = new ByteWriter();
     out.writeVarint(modulus);
-    new TreeMap<>(groups(lengths, modulus)).forEach((group, files) -> {
-      Sums sums = Sums.of(files);
-      out.writeVarint(sums.files);
-      out.writeZigzag(sums.hashes);
-      out.writeVarint(sums.lengths);
-      if (sums.files > 1) {
-        out.writeVarint(group);
-        out.writeZigzag(sums.products);
-      } else if (modulus == UNGROUPED) {
-        out.writeVarint(Long.parseLong(requireNonNull(tails.get(files.getFirst().name)), 16));
-      }
-    });
+    new TreeMap<>(groups(lengths, modulus))
+        .forEach((group, files) -> {
+          Sums sums = Sums.of(files);
+          out.writeVarint(sums.files);
+          out.writeZigzag(sums.hashes);
+          out.writeVarint(sums.lengths);
+          if (sums.files > 1) {
+            out.writeVarint(group);
+            out.writeZigzag(sums.products);
+          } else if (modulus == UNGROUPED) {
+            out.writeVarint(Long.parseLong(requireNonNull(tails.get(files.getFirst().name)), 16));
+          }
+        });
     return Base64.getEncoder().encodeToString(out.toArray());
   }
 
@@ -87,7 +91,8 @@ final class PlannedFiles {
    * @param givenUp whether a group that can't be is to be taken as it is now
    */
   static @Nullable NavigableMap<String, PlannedEnd> among(
-      Map<String, Long> lengths, String note, ChangeTimes times, boolean givenUp) throws IOException {
+      Map<String, Long> lengths, String note, ChangeTimes times, boolean givenUp)
+      throws IOException {
     var in = new ByteReader(Base64.getDecoder().decode(note));
     long modulus = in.readVarint();
     Map<Long, List<File>> groups = groups(lengths, modulus);
@@ -101,7 +106,10 @@ final class PlannedFiles {
       String tail = count == 1 && modulus == UNGROUPED ? Long.toHexString(in.readVarint()) : "";
       List<File> now = groups.getOrDefault(group, List.of());
       List<File> members = members(now, sums, times);
-      List<File> found = members == null || (tail.isEmpty() && Sums.of(members).lengths > bytes) ? null : withPlannedLengths(members, sums);
+      List<File> found =
+          members == null || (tail.isEmpty() && Sums.of(members).lengths > bytes)
+              ? null
+              : withPlannedLengths(members, sums);
       if (found == null && !givenUp) {
         return null;
       }
@@ -113,7 +121,8 @@ final class PlannedFiles {
   }
 
   /** Times only choose what is tried. The hashes decide. */
-  private static @Nullable List<File> members(List<File> now, Sums sums, ChangeTimes times) throws IOException {
+  private static @Nullable List<File> members(List<File> now, Sums sums, ChangeTimes times)
+      throws IOException {
     List<File> oldestFirst = new ArrayList<>(now);
     if (now.size() > sums.files) {
       Map<File, Long> changed = new HashMap<>();
@@ -122,7 +131,9 @@ final class PlannedFiles {
       }
       oldestFirst.sort(Comparator.comparingLong(it -> changed.getOrDefault(it, 0L)));
     }
-    for (int later = 0; later <= Math.min(MOST_OUT_OF_TURN, sums.files) && now.size() >= sums.files; later++) {
+    for (int later = 0;
+        later <= Math.min(MOST_OUT_OF_TURN, sums.files) && now.size() >= sums.files;
+        later++) {
       List<File> chosen = new ArrayList<>(oldestFirst.subList(0, sums.files - later));
       List<File> rest = oldestFirst.subList(chosen.size(), now.size());
       if (choose(rest, later, sums.hashes - Sums.of(chosen).hashes, chosen)) {
@@ -135,7 +146,8 @@ final class PlannedFiles {
   /** Adds so many of the files whose hashes have that sum, and returns whether there are such. */
   private static boolean choose(List<File> files, int count, long hashes, List<File> chosen) {
     for (int i = 0; count > 0 && i < files.size(); i++) {
-      if (choose(files.subList(i + 1, files.size()), count - 1, hashes - files.get(i).hash, chosen)) {
+      if (choose(
+          files.subList(i + 1, files.size()), count - 1, hashes - files.get(i).hash, chosen)) {
         return chosen.add(files.get(i));
       }
     }

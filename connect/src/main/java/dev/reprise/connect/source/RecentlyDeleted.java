@@ -1,9 +1,6 @@
 package dev.reprise.connect.source;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.reprise.store.manifest.FileRead;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

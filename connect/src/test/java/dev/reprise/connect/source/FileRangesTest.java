@@ -1,9 +1,5 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.store.manifest.Plan;
-import java.util.TreeMap;
-import java.util.Map;
-import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
 import dev.reprise.formats.Compression;
+import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,10 +100,11 @@ class FileRangesTest {
 
   @Test
   void aPlanForAnEarlierLevelHasThatLevelsNotes() throws IOException {
-    plan = plan.stream()
-        .map(it -> new Plan.Partition(it.name(), it.end(), 0, it.start().note()))
-        .map(it -> SourceIntake.forSource(FileRange.atLevel(it, 5)))
-        .toList();
+    plan =
+        plan.stream()
+            .map(it -> new Plan.Partition(it.name(), it.end(), 0, it.start().note()))
+            .map(it -> SourceIntake.forSource(FileRange.atLevel(it, 5)))
+            .toList();
 
     assertThat(plan).allMatch(it -> it.start().note().matches("\\d+ [-\\w]{36}"));
     assertThat(readAll("")).isEqualTo(written);

@@ -250,7 +250,8 @@ final class Followers implements AutoCloseable {
               ledger,
               FolderUrl.answers(url),
               listings,
-              () -> barrierCameAt != null ? barrierCameAt : System.nanoTime(), level));
+              () -> barrierCameAt != null ? barrierCameAt : System.nanoTime(),
+              level));
       source.lister.birth = birth;
       intake = new SourceIntake(source, self, snapshots, idle, this::apply);
       intake.start().forEach(at -> positions.put(at.partition(), at));

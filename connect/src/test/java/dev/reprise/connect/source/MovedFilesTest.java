@@ -1,7 +1,5 @@
 package dev.reprise.connect.source;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which files are new to a folder whose repeats are. */
 class MovedFilesTest {
@@ -24,7 +24,9 @@ class MovedFilesTest {
 
   /** Every batch has the same time, as a copy that keeps its time has. */
   private void deliver(String text) throws IOException {
-    Path part = Files.setLastModifiedTime(Files.writeString(in.resolve(".part"), text), FileTime.fromMillis(1_000));
+    Path part =
+        Files.setLastModifiedTime(
+            Files.writeString(in.resolve(".part"), text), FileTime.fromMillis(1_000));
     Files.move(part, in.resolve("a"), ATOMIC_MOVE);
   }
 

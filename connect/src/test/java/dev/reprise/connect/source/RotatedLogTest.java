@@ -33,12 +33,14 @@ class RotatedLogTest {
 
   @ParameterizedTest
   @CsvSource({"app.log.1, false", "app.log.1, true", "_old/app.log, true"})
-  void itIsNamedUntilItIsRenamedBackAndIsThenReadOn(String old, boolean restarts) throws IOException {
+  void itIsNamedUntilItIsRenamedBackAndIsThenReadOn(String old, boolean restarts)
+      throws IOException {
     try (var run = follow("1\n2\n")) {
       rotate(old, "4\n");
       assertThat(run.readAll().commit().problem()).isNullOrEmpty();
       Files.writeString(in.resolve(old), "3\n", APPEND);
-      assertThat((restarts ? run.start(2) : run).readAll().commit().problem()).contains(old, "has grown");
+      assertThat((restarts ? run.start(2) : run).readAll().commit().problem())
+          .contains(old, "has grown");
 
       swap("app.log.2", old);
       run.readAll();

@@ -113,7 +113,9 @@ public final class SortKeys {
     unrank(shape, key, avro, scales, 0);
   }
 
-  /** Where in its array the rank ends that {@code key} stands at. Only a pass over it shows that. */
+  /**
+   * Where in its array the rank ends that {@code key} stands at. Only a pass over it shows that.
+   */
   public int endOfRank(ByteReader key) {
     var rank = new ByteReader().reset(key.array(), key.position(), key.limit());
     unrank(shape, rank, new ByteWriter(), null, 0);

@@ -34,7 +34,9 @@ public enum Rule {
   REMAKING(5),
   /** An iterator of a list or a map can remove an entry, and a map's entry can be set. */
   ITERATOR_EDITS(5),
-  /** To an iterator of a sorted map, a decimal that is put back at another scale is the same key. */
+  /**
+   * To an iterator of a sorted map, a decimal that is put back at another scale is the same key.
+   */
   ITERATOR_RANKS(6),
   /** A new list, map or other tree has packed nodes. Only the bytes of state show it. */
   PACKED_TREES(5),

@@ -91,8 +91,9 @@ final class SourceRun extends TaskRun {
   void begin(EpochRun run, LogHeader production) throws IOException {
     isEmitted = restartsElsewhere ? task().emittedWatermark() : isEmitted;
     delay = delayIn(player().dataflow());
-    holdsTime = heldTime(run, run.capture().closing(requireNonNull(recorded)))
-        || run.capture().starting().stream().anyMatch(it -> heldTime(run, it));
+    holdsTime =
+        heldTime(run, run.capture().closing(requireNonNull(recorded)))
+            || run.capture().starting().stream().anyMatch(it -> heldTime(run, it));
     if (wakefulness == null && setting.isOtherCode() && production.follows(Rule.END_OF_INPUT)) {
       String url = run.capture().version().submission().inputs().get(self.operator().name());
       Duration idle = url == null ? null : InputUrl.parse(url).idle();
@@ -274,12 +275,17 @@ final class SourceRun extends TaskRun {
     return isIdle() ? Batch.IDLE : Idleness.AWAKE;
   }
 
-  /** Whether a snapshot shows this task waiting for its turn, with no partition and yet not idle. */
+  /**
+   * Whether a snapshot shows this task waiting for its turn, with no partition and yet not idle.
+   */
   private boolean heldTime(EpochRun run, TaskSnapshot at) {
     String url = run.capture().version().submission().inputs().get(at.operator());
-    return at.operator().equals(self.operator().name()) && at.index() == self.index()
-        && at.positions().isEmpty() && at.idleUpTo() == null
-        && url != null && !InputUrl.parse(url).order().after().isEmpty();
+    return at.operator().equals(self.operator().name())
+        && at.index() == self.index()
+        && at.positions().isEmpty()
+        && at.idleUpTo() == null
+        && url != null
+        && !InputUrl.parse(url).order().after().isEmpty();
   }
 
   private boolean isIdle() {

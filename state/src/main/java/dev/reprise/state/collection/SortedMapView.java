@@ -210,7 +210,8 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
     @Override
     public Iterator<Map.Entry<K, V>> iterator() {
-      return new TreeCursor<>(tree, from, to, backwards, SortedMapView.this::iterated).byRanksOf(sortKeys);
+      return new TreeCursor<>(tree, from, to, backwards, SortedMapView.this::iterated)
+          .byRanksOf(sortKeys);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.reprise.state.collection;
 
-import dev.reprise.data.codec.SortKeys;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.SortKeys;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -62,7 +62,9 @@ final class TreeCursor<T> implements Iterator<T> {
         tree, from, to, false, (key, _) -> Arrays.copyOf(key.array(), key.limit()));
   }
 
-  /** Has it keep its place by rank, so that a key which is put back at another scale is the same. */
+  /**
+   * Has it keep its place by rank, so that a key which is put back at another scale is the same.
+   */
   TreeCursor<T> byRanksOf(SortKeys keys) {
     scaled = keys.hasScales() && tree.iteratorsGoByRank() ? keys : null;
     return this;
@@ -70,7 +72,9 @@ final class TreeCursor<T> implements Iterator<T> {
 
   /** The start that a key shares with all that equal it. */
   private ByteWriter rankOf(ByteWriter whole) {
-    return scaled == null ? whole : PartTree.key(Arrays.copyOf(whole.array(), scaled.endOfRank(reader(whole))));
+    return scaled == null
+        ? whole
+        : PartTree.key(Arrays.copyOf(whole.array(), scaled.endOfRank(reader(whole))));
   }
 
   /** A bound just after those. */

@@ -1,7 +1,5 @@
 package dev.reprise.state.collection;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -21,6 +19,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SortedMapViewTest {
   private final Random random = new Random(1);
@@ -48,7 +48,9 @@ class SortedMapViewTest {
   @ParameterizedTest
   @CsvSource({"false, 0", "false, 4", "true, 0", "true, 4"})
   void aDecimalThatIsPutBackAtAnotherScaleIsTheSameKeyToAnIterator(boolean backwards, int scale) {
-    var map = new SortedMapView<>(new PartTree(parts), Codecs.of(BigDecimal.class), Codecs.of(Integer.class), () -> 0);
+    var map =
+        new SortedMapView<>(
+            new PartTree(parts), Codecs.of(BigDecimal.class), Codecs.of(Integer.class), () -> 0);
     List.of(1, 2, 3).forEach(n -> map.put(BigDecimal.valueOf(100L * n, 2), n));
     int sum = 0;
     for (var all = backwards ? map.descending().iterator() : map.iterator(); all.hasNext(); ) {
