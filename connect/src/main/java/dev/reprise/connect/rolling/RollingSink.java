@@ -51,13 +51,11 @@ final class RollingSink implements FileSink, Sink.Marks {
   }
 
   /** A caller with no store, such as a test kit, has no claim and has made no offer. */
-  private Offer offered() throws IOException {
-    if (offer == null) {
-      offer =
-          new Offer(
-              OutputFolder.unclaimed(pipeline, output, folder), 0, null, (_, _) -> {}, List.of());
-    }
-    return offer;
+  private Offer offered(String publisher) throws IOException {
+    return offer != null
+        ? offer
+        : new Offer(
+            OutputFolder.unclaimed(publisher, output, folder), 0, null, (_, _) -> {}, List.of());
   }
 
   @Override
@@ -83,7 +81,7 @@ final class RollingSink implements FileSink, Sink.Marks {
 
   @Override
   public @Nullable PublishedEpoch lastPublished(String publisher) throws IOException {
-    return log(publisher).last(offered());
+    return log(publisher).last(offered(publisher));
   }
 
   @Override
@@ -105,18 +103,19 @@ final class RollingSink implements FileSink, Sink.Marks {
     }
     Output last = outputs.getLast();
     CommitLog log = log(last.publisher());
+    Offer offered = offered(last.publisher());
     long had = after == null ? 0 : after.epoch();
-    for (Companion each : offered().companions()) {
+    for (Companion each : offered.companions()) {
       if (each.epoch() > had) {
         var draft =
             new StoredObject(
                 log.draftName(each.epoch()), each.part().length(), each.part().crc32c());
-        offered().folder().store().copy(each.store(), each.part(), draft.name());
+        offered.folder().store().copy(each.store(), each.part(), draft.name());
         files.add(new Draft(draft, each.name()));
       }
     }
     log.append(
-        offered(),
+        offered,
         had,
         new CommitLog.Commit(last.epoch(), last.committed().toEpochMilli(), files, true));
   }

@@ -38,12 +38,14 @@ final class KitEpoch {
   final Instant committed = Instant.now().truncatedTo(ChronoUnit.MILLIS);
   private final List<List<TableRow>> rows =
       Stream.<List<TableRow>>generate(ArrayList::new).limit(TASKS).toList();
+  private final String pipeline;
   private final RowSchema schema;
   private final Set<String> begun = ConcurrentHashMap.newKeySet();
   private final Map<String, NavigableMap<Long, String>> intents = new HashMap<>();
   volatile boolean published;
 
-  KitEpoch(long number, boolean keyed) {
+  KitEpoch(String pipeline, long number, boolean keyed) {
+    this.pipeline = pipeline;
     this.number = number;
     schema =
         new RowSchema(
@@ -63,7 +65,7 @@ final class KitEpoch {
                 amount == null
                     ? TableRow.Change.DELETE
                     : keyed ? TableRow.Change.UPSERT : TableRow.Change.INSERT,
-                "kit.%d.a1.e%d.r0.%d".formatted(task, number, rows.get(task).size()),
+                "%s.%d.a1.e%d.r0.%d".formatted(pipeline, task, number, rows.get(task).size()),
                 keyed ? "{\"item\":" + item + "}" : null,
                 Arrays.<@Nullable Object>asList(item, amount)));
   }
@@ -88,7 +90,7 @@ final class KitEpoch {
 
     @Override
     public String name() {
-      return "kit-e%010d-t%d.%d.jsonl".formatted(number, task, committed.toEpochMilli());
+      return "%s-e%010d-t%d.%d.jsonl".formatted(pipeline, number, task, committed.toEpochMilli());
     }
 
     @Override

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a sink to exactly once, through killed leaders, lost replies, paused leaders that wake up
- * after their successors, and a restored store.
+ * before, during or after their successors' calls, a second publisher, and a restored store.
  *
  * <p>The output has the whole-number columns {@code item} and {@code amount}. A sink that reads
  * messages gets them as JSON. The place must be empty at first.
@@ -47,13 +47,19 @@ public final class SinkKit {
   }
 
   /** A leader that is paused in the middle of a delivery. */
-  private record Zombie(CompletableFuture<Boolean> resumed, Future<?> ended) {}
+  private record Zombie(CompletableFuture<Boolean> resumed, CompletableFuture<?> ended) {
+    void runToItsEnd() {
+      resumed.complete(true);
+      ended.join();
+    }
+  }
 
   private final Callable<Sink> opener;
   private final Reader reader;
   private final boolean keyed;
   private final Random random;
-  private final String publisher = "kit-" + UUID.randomUUID();
+  private final String family = "kit-" + UUID.randomUUID();
+  private volatile String publisher = family;
   private final List<KitEpoch> epochs = new CopyOnWriteArrayList<>();
   private final Map<Long, Item> expected = new TreeMap<>();
   private final List<Zombie> zombies = new ArrayList<>();
@@ -94,16 +100,21 @@ public final class SinkKit {
                 ? random.nextInt(steps)
                 : random.nextInt(2) * (steps + random.nextInt(8));
         switch (round % 4) {
-          case 0 -> pauseAt(at);
+          case 0 -> pauseAndOvertake(round / 4, round < ROUNDS / 2 ? random.nextInt(steps) : at);
           case 1 -> killAt(at);
           case 2 -> killAt(Integer.MAX_VALUE);
           default -> {}
         }
-        publish();
+        if (random.nextBoolean()) {
+          commit();
+        }
+        publish(waiting(), () -> {});
+        compare();
         if (random.nextBoolean() || round == ROUNDS - 1) {
           resumeZombies();
         }
       }
+      startAfresh();
       restore();
     } finally {
       zombies.forEach(it -> it.resumed.cancel(true));
@@ -112,7 +123,7 @@ public final class SinkKit {
 
   /** Returns how many rows the new epoch has. */
   private int commit() {
-    var epoch = new KitEpoch(epochs.size() + 1L, keyed);
+    var epoch = new KitEpoch(publisher, epochs.size() + 1L, keyed);
     int count = 1 + random.nextInt(10);
     for (int i = 0; i < count; i++) {
       var next = new Item(keyed ? random.nextInt(KEYS) : amount, amount);
@@ -159,6 +170,30 @@ public final class SinkKit {
         }));
   }
 
+  /** A successor's batch may end later than the paused leader's, or earlier, or be the same. */
+  private void pauseAndOvertake(int turn, int at) throws Exception {
+    commit();
+    pauseAt(at);
+    switch (turn % 4) {
+      case 0 -> {
+        commit();
+        publish(waiting(), () -> {});
+        resumeZombies();
+      }
+      case 1 -> {
+        commit();
+        story.add("the paused leader will wake up once its successor has looked at the place");
+        publish(waiting(), () -> zombies.forEach(Zombie::runToItsEnd));
+      }
+      case 2 -> {
+        publish(waiting().subList(0, 1), () -> {});
+        story.add("a paused leader wakes up");
+        await(start(() -> zombies.forEach(Zombie::runToItsEnd)));
+      }
+      default -> {}
+    }
+  }
+
   private void pauseAt(int at) throws Exception {
     story.add("a leader is paused as it publishes up to epoch " + epochs.size());
     var steps = new AtomicInteger();
@@ -193,21 +228,22 @@ public final class SinkKit {
     while (!zombies.isEmpty()) {
       story.add("a paused leader wakes up");
       Zombie next = zombies.removeFirst();
-      next.resumed.complete(true);
-      await(next.ended);
+      await(start(next::runToItsEnd));
       compare();
     }
   }
 
   /** A leader that was replaced may have shut this one out, so it gets a few tries. */
-  private void publish() throws Exception {
-    story.add("a leader publishes up to epoch " + epochs.size());
-    List<KitEpoch> due = waiting();
+  private void publish(List<KitEpoch> due, Step step) throws Exception {
+    if (due.isEmpty()) {
+      return;
+    }
+    story.add("a leader publishes up to epoch " + due.getLast().number);
     for (int tries = 1; !due.getLast().published; tries++) {
       Sink sink = current != null ? current : opener.call();
       current = sink;
       try {
-        await(start(() -> leader(sink, () -> {}).deliver(due)));
+        await(start(() -> leader(sink, step).deliver(due)));
         due.forEach(it -> it.published = true);
       } catch (ExecutionException e) {
         dropCurrent();
@@ -216,7 +252,19 @@ public final class SinkKit {
         }
       }
     }
-    compare();
+  }
+
+  /** Its epochs have numbers that the place has had from the first. */
+  private void startAfresh() throws Exception {
+    story.add("another publisher, such as a fork, begins to write to the place");
+    dropCurrent();
+    publisher = "kit-" + UUID.randomUUID();
+    epochs.clear();
+    for (int i = 0; i < 2; i++) {
+      commit();
+      publish(waiting(), () -> {});
+      compare();
+    }
   }
 
   private void compare() throws Exception {
@@ -241,7 +289,7 @@ public final class SinkKit {
       KitEpoch lost = epochs.removeLast();
       KitEpoch other;
       do {
-        other = new KitEpoch(lost.number, keyed);
+        other = new KitEpoch(publisher, lost.number, keyed);
       } while (other.committed.equals(lost.committed));
       other.add(amount, amount);
       epochs.add(other);
@@ -258,11 +306,12 @@ public final class SinkKit {
   }
 
   private void checkMarks(Sink.Marks marks) throws Exception {
-    marks.write(publisher, "first", "old");
-    marks.write(publisher, "first", "new");
-    marks.write(publisher, "second", "other");
+    marks.write(family, "first", "old");
+    marks.write(family, "first", "new");
+    marks.write(family, "second", "other");
+    marks.write("another-" + family, "first", "foreign");
     try (Sink later = opener.call()) {
-      List<String> found = requireNonNull(later.marks()).read(publisher).stream().sorted().toList();
+      List<String> found = requireNonNull(later.marks()).read(family).stream().sorted().toList();
       if (!found.equals(List.of("new", "other"))) {
         throw broken("the marks should be [new, other], but are " + found, null);
       }
