@@ -39,6 +39,11 @@ public interface FileFormat {
 
     /** About how much memory it holds for rows that have yet to reach its stream. */
     long bufferedBytes();
+
+    /** About how much more it holds while it is open, however few its rows are. */
+    default long overheadBytes() {
+      return 0;
+    }
   }
 
   /**

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements Closeable {
   private static final long MOST_BUFFERED_BYTES = 64 << 20;
+
+  /** Each pass reads all the records, so a larger heap is used to make fewer. */
+  private static final long MOST_OVERHEAD_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private static final int MOST_OPEN = 1_000;
   private static final int FINISHED_AT_ONCE = 16;
   private static final int RECORDS_BETWEEN_CHECKS = 256;
@@ -39,6 +43,11 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
     long writtenBytes() throws IOException;
 
     long bufferedBytes();
+
+    /** As {@link FileFormat.Writer#overheadBytes}. */
+    default long overheadBytes() {
+      return 0;
+    }
 
     /** Makes it whole and durable. Other threads may be finishing other files. */
     void finish() throws IOException;
@@ -54,6 +63,7 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
   private final Map<P, F> open = new LinkedHashMap<>();
   private final Set<P> inPass = new HashSet<>();
   private final Set<P> done = new HashSet<>();
+  private long overheadBytes;
   private boolean passedOver;
   private int untilCheck;
 
@@ -68,7 +78,9 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
     void run() throws IOException;
   }
 
-  /** Writes and finishes all the files. It runs a pass for each thousand partitions. */
+  /**
+   * Writes and finishes all the files. Each pass takes as many partitions as can be open at once.
+   */
   public void write(Pass pass) throws IOException {
     do {
       passedOver = false;
@@ -76,6 +88,7 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
       finish(List.copyOf(open.keySet()));
       done.addAll(inPass);
       inPass.clear();
+      overheadBytes = 0;
     } while (passedOver);
   }
 
@@ -89,12 +102,15 @@ public final class RollingFiles<P, F extends RollingFiles.OpenFile> implements C
     if (file != null || done.contains(partition)) {
       return file;
     }
-    if (inPass.size() == MOST_OPEN && !inPass.contains(partition)) {
+    if ((inPass.size() == MOST_OPEN || overheadBytes > MOST_OVERHEAD_BYTES)
+        && !inPass.contains(partition)) {
       passedOver = true;
       return null;
     }
-    inPass.add(partition);
     file = opener.make(partition);
+    if (inPass.add(partition)) {
+      overheadBytes += file.overheadBytes();
+    }
     open.put(partition, file);
     return file;
   }

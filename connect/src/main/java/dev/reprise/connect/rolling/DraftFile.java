@@ -1,9 +1,5 @@
 package dev.reprise.connect.rolling;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.connect.rolling.CommitLog.Draft;
@@ -15,9 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -36,7 +30,7 @@ final class DraftFile implements RollingFiles.OpenFile {
   private final Place place;
   private final String name;
   private final Consumer<Draft> done;
-  private final FileChannel file;
+  private final Spool file = new Spool(Path.of(System.getProperty("java.io.tmpdir")));
 
   DraftFile(
       Place place,
@@ -47,12 +41,9 @@ final class DraftFile implements RollingFiles.OpenFile {
     this.place = place;
     this.done = done;
     this.name = name;
-    // It loses its name at once, so a node that is killed leaves nothing behind.
-    file =
-        FileChannel.open(Files.createTempFile("reprise-", ".draft"), READ, WRITE, DELETE_ON_CLOSE);
     writer =
         format.make(
-            new BufferedOutputStream(Channels.newOutputStream(file)) {
+            new BufferedOutputStream(file) {
               @Override
               public void close() throws IOException {
                 flush();
@@ -61,21 +52,25 @@ final class DraftFile implements RollingFiles.OpenFile {
   }
 
   @Override
-  public long writtenBytes() throws IOException {
-    return file.position();
+  public long writtenBytes() {
+    return file.bytesOnDisk();
   }
 
   @Override
   public long bufferedBytes() {
-    return writer.bufferedBytes();
+    return writer.bufferedBytes() + file.bytesInMemory();
+  }
+
+  @Override
+  public long overheadBytes() {
+    return writer.overheadBytes();
   }
 
   @Override
   public void finish() throws IOException {
     writer.close();
     try (Arena arena = Arena.ofShared()) {
-      ByteBuffer bytes =
-          file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena).asByteBuffer();
+      ByteBuffer[] bytes = file.content(arena);
       StoredObject draft = Checked.describe(place.log.draftName(place.epoch), bytes);
       place.folder.put(draft, bytes);
       done.accept(new Draft(draft, name));

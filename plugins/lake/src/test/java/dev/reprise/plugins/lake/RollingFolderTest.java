@@ -6,13 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.RollingFiles;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.Connectors;
 import dev.reprise.junit.connectors.SinkKit;
+import dev.reprise.plugins.lake.parquet.ParquetFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +75,61 @@ class RollingFolderTest {
             DuckDb.run(
                 "SELECT count(*), min(size), max(size) FROM read_text('%s/n=*/*')".formatted(dir)))
         .containsExactly("1010|6|6");
+  }
+
+  @Test
+  void wideFilesAreNotAllOpenAtOnce() throws IOException {
+    var columns =
+        IntStream.range(0, 40)
+            .mapToObj(
+                i -> new RowSchema.Field("c" + i, RowSchema.Type.of(RowSchema.TypeName.LONG), true))
+            .toList();
+    try (var writer =
+        new ParquetFormat()
+            .writer(OutputStream.nullOutputStream(), new RowSchema(columns, List.of()), null)) {
+      assertThat(writer.overheadBytes()).isGreaterThan(40 * (16 << 10));
+    }
+    Set<Wide> open = ConcurrentHashMap.newKeySet();
+    List<Integer> written = new ArrayList<>();
+    try (var files =
+        new RollingFiles<Integer, Wide>(1, partition -> new Wide(partition, open::remove))) {
+      files.write(() -> {
+        for (int i = 0; i < 100; i++) {
+          Wide file = files.next(i);
+          if (file != null) {
+            open.add(file);
+            written.add(i);
+          }
+          assertThat(open).hasSizeLessThan(10);
+        }
+      });
+    }
+    assertThat(written).hasSize(100).doesNotHaveDuplicates();
+  }
+
+  private record Wide(int partition, Consumer<Wide> closed) implements RollingFiles.OpenFile {
+    @Override
+    public long writtenBytes() {
+      return 0;
+    }
+
+    @Override
+    public long bufferedBytes() {
+      return 0;
+    }
+
+    @Override
+    public long overheadBytes() {
+      return Runtime.getRuntime().maxMemory() / 100;
+    }
+
+    @Override
+    public void finish() {}
+
+    @Override
+    public void close() {
+      closed.accept(this);
+    }
   }
 
   private record Lines(String name, int task, long records) implements Sink.Part {

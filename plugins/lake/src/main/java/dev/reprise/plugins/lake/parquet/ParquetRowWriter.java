@@ -23,6 +23,9 @@ public final class ParquetRowWriter implements FileFormat.Writer {
   /** A row group is in memory while it is written or read. */
   private static final int GROUP_BYTES = 32 << 20;
 
+  /** What a column's writer allocates for its first value, most of it for its dictionary. */
+  private static final long COLUMN_BYTES = 24 << 10;
+
   private static final int ROWS_BETWEEN_CHECKS = 64;
   private static final ParquetProperties PROPERTIES =
       ParquetProperties.builder().withSizeStatisticsEnabled(false).build();
@@ -89,6 +92,11 @@ public final class ParquetRowWriter implements FileFormat.Writer {
   @Override
   public long bufferedBytes() {
     return group == null ? 0 : group.columns.getBufferedSize();
+  }
+
+  @Override
+  public long overheadBytes() {
+    return COLUMN_BYTES * schema.getPaths().size();
   }
 
   private void endGroup() throws IOException {
