@@ -85,6 +85,10 @@ CREATE TABLE t (a BIGINT, WATERMARK FOR a AS a);
 CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), WATERMARK FOR a AS b);
 --> line 2, column 68: a WATERMARK other than a less a constant INTERVAL is not supported
 
+CREATE TABLE t (a INT) WITH ('write.upsert.enabled' = 'true', 'connector' = 'iceberg');
+INSERT INTO t VALUES (1);
+--> line 2, column 30: the option 'write.upsert.enabled' needs the table's key; declare it with PRIMARY KEY (…) NOT ENFORCED
+
 CREATE TABLE t (a INT) WITH ('connector' = 'hbase');
 SELECT * FROM t;
 --> line 2, column 30: the option 'connector' can't be 'hbase'; it supports filesystem, kafka, upsert-kafka, jdbc, postgres-cdc, iceberg, url, datagen, print, blackhole

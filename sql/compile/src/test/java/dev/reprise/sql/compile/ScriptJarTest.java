@@ -107,6 +107,19 @@ public class ScriptJarTest {
   }
 
   @Test
+  void anIcebergTableIsAskedForEachDeclaredField() throws IOException {
+    String script =
+        """
+        CREATE TABLE t (`a,b` INT, r ARRAY<ROW<x INT>>, c AS 1) WITH ('connector' = 'iceberg', 'uri' = 'jdbc:none');
+        SELECT c FROM t;
+        """;
+    assertThat(SqlCompiler.compile(script, dir.resolve("a.jar")).inputs().values())
+        .singleElement()
+        .asString()
+        .contains("columns=a\\,b,r.element.x&");
+  }
+
+  @Test
   void addressesStayOutOfTheJar() throws IOException {
     CompiledScript compiled = compile("a.jar");
     assertThat(compiled.inputs())

@@ -22,8 +22,8 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns rows into the values that a table will hold, in the order of its columns. They are matched
- * by name, and a column that some value might not fit is refused at once.
+ * Turns rows into the values that a table will hold, in the order of its columns. A column that
+ * some value might not fit is refused at once.
  */
 final class ColumnMapping {
   private static final UnaryOperator<Object> SAME = UnaryOperator.identity();
@@ -31,32 +31,34 @@ final class ColumnMapping {
   /** For each of the table's fields, that of the rows, or -1. */
   private final int[] sources;
 
+  private final ColumnIds ids;
+
   private final List<UnaryOperator<Object>> conversions = new ArrayList<>();
 
-  ColumnMapping(List<Field> fields, Types.StructType table, String path) {
-    List<String> names = fields.stream().map(Field::name).toList();
-    for (String name : names) {
-      if (table.field(name) == null) {
+  ColumnMapping(ColumnIds ids, List<Field> fields, Types.StructType table, List<String> parent) {
+    this.ids = ids;
+    List<List<String>> paths = fields.stream().map(it -> ColumnIds.child(parent, it)).toList();
+    for (List<String> path : paths) {
+      if (ids.isNew(path)) {
         throw new IllegalArgumentException(
-            "the table has no column '%s%s'; add it%s"
+            "the table has no column '%s'; add it%s"
                 .formatted(
-                    path,
-                    name,
-                    path.isEmpty()
+                    String.join(".", path),
+                    parent.isEmpty()
                         ? ", or set the table's property " + TableMaker.ADDS_COLUMNS + " to true"
                         : ""));
       }
     }
-    sources = table.fields().stream().mapToInt(it -> names.indexOf(it.name())).toArray();
+    List<Integer> targets = paths.stream().map(ids::idOf).toList();
+    sources = table.fields().stream().mapToInt(it -> targets.indexOf(it.fieldId())).toArray();
     for (NestedField column : table.fields()) {
       int source = sources[conversions.size()];
       if (source < 0 && (column.isRequired() || column.writeDefault() != null)) {
         throw new IllegalArgumentException(
             "the table needs a value for '%s%s', which the rows lack"
-                .formatted(path, column.name()));
+                .formatted(parent.isEmpty() ? "" : String.join(".", parent) + ".", column.name()));
       }
-      conversions.add(
-          source < 0 ? SAME : conversion(fields.get(source), column, path + column.name()));
+      conversions.add(source < 0 ? SAME : conversion(fields.get(source), column, parent));
     }
   }
 
@@ -73,14 +75,16 @@ final class ColumnMapping {
     return value == null ? null : conversion.apply(value);
   }
 
-  private static UnaryOperator<Object> conversion(Field field, NestedField column, String path) {
+  private UnaryOperator<Object> conversion(Field field, NestedField column, List<String> parent) {
+    List<String> own = ColumnIds.child(parent, field);
+    String path = String.join(".", own);
     if (field.nullable() && column.isRequired()) {
       throw new IllegalArgumentException(
           "'%s' may be null, but the table requires it".formatted(path));
     }
     UnaryOperator<Object> conversion =
         column.type().isNestedType()
-            ? nested(field.type(), column.type(), path)
+            ? nested(field.type(), column.type(), own)
             : scalar(field.type(), column.type());
     if (conversion == null) {
       throw new IllegalArgumentException(
@@ -90,21 +94,20 @@ final class ColumnMapping {
     return conversion;
   }
 
-  private static @Nullable UnaryOperator<Object> nested(RowSchema.Type from, Type to, String path) {
+  private @Nullable UnaryOperator<Object> nested(RowSchema.Type from, Type to, List<String> path) {
     if (from.name() == TypeName.ROW && to.isStructType()) {
-      var fields = new ColumnMapping(from.parts(), to.asStructType(), path + ".");
+      var fields = new ColumnMapping(ids, from.parts(), to.asStructType(), path);
       return row -> fields.apply((List<?>) row);
     }
     if (to.isStructType() || from.name() != (to.isListType() ? TypeName.LIST : TypeName.MAP)) {
       return null;
     }
     List<NestedField> parts = to.asNestedType().fields();
-    var first =
-        conversion(from.parts().getFirst(), parts.getFirst(), path + "." + parts.getFirst().name());
+    var first = conversion(from.parts().getFirst(), parts.getFirst(), path);
     if (to.isListType()) {
       return list -> ((List<?>) list).stream().map(it -> convert(first, it)).toList();
     }
-    var second = conversion(from.parts().getLast(), parts.getLast(), path + ".value");
+    var second = conversion(from.parts().getLast(), parts.getLast(), path);
     return map -> {
       Map<@Nullable Object, @Nullable Object> converted = new LinkedHashMap<>();
       ((Map<?, ?>) map)

@@ -1,5 +1,6 @@
 package dev.reprise.plugins.lake.iceberg;
 
+import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import java.util.Objects;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
@@ -9,11 +10,11 @@ import org.apache.iceberg.io.LocationProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a commit depend on a property of the table, which the commit also changes. The catalog
+ * Makes a commit depend on the table's last epoch, which the commit also changes. The catalog
  * refuses a commit whose base is no longer current, so no rival can come between the check and the
- * change. Unlike a snapshot's summary, a property does not expire.
+ * change.
  */
-record FencedOperations(TableOperations table, String property, @Nullable String expected)
+record FencedOperations(TableOperations table, EpochNote note, @Nullable PublishedEpoch expected)
     implements TableOperations {
   /** Another commit has come between, and this one may or may not be worth another try. */
   static final class Conflict extends RuntimeException {
@@ -24,8 +25,9 @@ record FencedOperations(TableOperations table, String property, @Nullable String
 
   @Override
   public void commit(TableMetadata base, TableMetadata changed) {
-    if (!Objects.equals(base.properties().get(property), expected)) {
-      throw new IllegalStateException("another leader has published to the table");
+    if (!Objects.equals(note.read(base), expected)) {
+      throw new IllegalStateException(
+          "another leader has published to the table, or it was rolled back");
     }
     try {
       table.commit(base, changed);

@@ -33,6 +33,7 @@ public final class IcebergConnector implements Connector {
 
   @Override
   public Sink sink(Address address) {
-    return new IcebergSink(new CatalogTable(address, IcebergSink.OPTIONS), address.name());
+    return new IcebergSink(
+        new CatalogTable(address, IcebergSink.OPTIONS), address.pipeline(), address.name());
   }
 }

@@ -9,7 +9,6 @@ import dev.reprise.api.connect.TableRow;
 import dev.reprise.plugins.lake.parquet.ParquetLimits;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.AppendFiles;
@@ -37,15 +36,17 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
 
   private final CatalogTable place;
   private final String output;
+  private final String writer;
   private final Duration roll;
   private final String idColumn;
 
   /** How much memory the rows of one snapshot of upserts may take. */
   long upsertBytes = UpsertWriter.MOST_BYTES;
 
-  IcebergSink(CatalogTable place, String output) {
+  IcebergSink(CatalogTable place, String pipeline, String output) {
     this.place = place;
     this.output = output;
+    writer = pipeline + "." + output;
     String time = place.option("roll", "1m");
     if (!time.matches("([1-5]?[0-9]{1,2}|600)s|([0-9]|10)m")) {
       throw new IllegalArgumentException(
@@ -61,22 +62,31 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   }
 
   @Override
-  public void check(@Nullable RowSchema schema) {
+  public void check(@Nullable RowSchema schema) throws IOException {
     RowSchema rows = withId(schema);
     UpsertChecks.checkKeyTypes(rows);
     if (!place.catalog().tableExists(place.name)) {
       TableMaker.create(place, rows);
     }
     BaseTable table = place.load();
-    var _ =
-        new ColumnMapping(rows.columns(), TableMaker.widening(table, rows).apply().asStruct(), "");
-    UpsertChecks.checkUpserts(table, rows);
+    var ids = ColumnIds.byName(table, writer, rows);
+    Schema widened = TableMaker.widening(table, ids).apply();
+    List<RowSchema.Field> known = new ArrayList<>(rows.columns());
+    known.removeAll(TableMaker.newColumns(table, ids));
+    var _ = new ColumnMapping(ids, known, table.schema().asStruct(), List.of());
+    TableFiles.check(table.properties(), widened);
+    UpsertChecks.checkUpserts(table, ids.key());
+    UpsertChecks.checkAppends(table.properties(), rows);
+    ids.note();
   }
 
   @Override
   public List<ColumnLimit> limits(@Nullable RowSchema schema) {
     RowSchema rows = withId(schema);
-    Schema columns = TableMaker.widening(place.load(), rows).apply();
+    BaseTable table = place.load();
+    Schema columns =
+        TableFiles.stored(
+            TableMaker.widening(table, ColumnIds.byName(table, writer, rows)).apply());
     return ParquetLimits.of(
         rows, ParquetSchemaUtil.convert(columns, "table"), AvroSchemaUtil::makeCompatibleName);
   }
@@ -103,7 +113,10 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   }
 
   private void readMapped(Part part, BaseTable table, MappedRows into) throws IOException {
-    var mapping = new ColumnMapping(withId(part.schema()).columns(), table.schema().asStruct(), "");
+    var ids = ColumnIds.asNoted(table, writer, withId(part.schema()));
+    var mapping =
+        new ColumnMapping(
+            ids, ids.rows.columns(), TableFiles.stored(table.schema()).asStruct(), List.of());
     part.readLastRows(row -> {
       List<@Nullable Object> values = row.values();
       if (!idColumn.isEmpty()) {
@@ -117,15 +130,15 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   /** A key's rows may come from several nodes, so only one call can find the last of them. */
   @Override
   public boolean preparesInParallel(List<Output> outputs) {
-    return partsOf(outputs).stream().allMatch(it -> keyOf(it).isEmpty());
+    return partsOf(outputs).stream().allMatch(it -> withId(it.schema()).key().isEmpty());
   }
 
   private static List<Part> partsOf(List<Output> outputs) {
     return outputs.stream().flatMap(it -> it.parts().stream()).toList();
   }
 
-  private List<String> keyOf(Part part) {
-    return withId(part.schema()).key();
+  private List<String> keyOf(Part part, BaseTable table) {
+    return ColumnIds.asNoted(table, writer, withId(part.schema())).key();
   }
 
   @Override
@@ -133,14 +146,16 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
     BaseTable table = place.load();
     for (RowSchema rows :
         partsOf(outputs).stream().map(it -> withId(it.schema())).distinct().toList()) {
-      TableMaker.widen(table, rows);
-      UpsertChecks.checkUpserts(table, rows);
+      TableMaker.widen(table, () -> ColumnIds.asNoted(table, writer, rows));
+      var ids = ColumnIds.asNoted(table, writer, rows);
+      UpsertChecks.checkUpserts(table, ids.key());
+      ids.note();
     }
     List<List<ContentFile<?>>> snapshots = new ArrayList<>();
     // An upgrade may have changed the key between two epochs.
     for (List<Part> left = partsOf(outputs); !left.isEmpty(); ) {
-      List<String> key = keyOf(left.getFirst());
-      List<Part> alike = left.stream().takeWhile(it -> keyOf(it).equals(key)).toList();
+      List<String> key = keyOf(left.getFirst(), table);
+      List<Part> alike = left.stream().takeWhile(it -> keyOf(it, table).equals(key)).toList();
       snapshots.addAll(
           key.isEmpty()
               ? List.of(RollingFiles.writeInRuns(alike, run -> append(table, run)))
@@ -162,29 +177,20 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
 
   private List<List<ContentFile<?>>> upsert(BaseTable table, List<String> key, List<Part> parts)
       throws IOException {
-    var writer = new UpsertWriter(table, key, upsertBytes);
+    var upserts = new UpsertWriter(table, key, upsertBytes);
     for (Part part : parts) {
-      readMapped(part, table, writer::write);
+      readMapped(part, table, upserts::write);
     }
-    return writer.finish();
+    return upserts.finish();
   }
 
-  private String property(String publisher) {
-    return "reprise.published." + publisher + "." + output;
-  }
-
-  private static String text(PublishedEpoch epoch) {
-    return epoch.epoch() + " " + epoch.committed();
+  private EpochNote noteOf(String publisher) {
+    return new EpochNote(publisher + "." + output);
   }
 
   @Override
   public @Nullable PublishedEpoch lastPublished(String publisher) {
-    String text = place.load().properties().get(property(publisher));
-    if (text == null) {
-      return null;
-    }
-    String[] words = text.split(" ", 2);
-    return new PublishedEpoch(Long.parseLong(words[0]), Instant.parse(words[1]));
+    return noteOf(publisher).read(place.load().operations().current());
   }
 
   @Override
@@ -205,11 +211,11 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   private void tryToCommit(@Nullable PublishedEpoch after, Output last, List<byte[]> prepared)
       throws IOException {
     BaseTable table = place.load();
-    String property = property(last.publisher());
-    var fenced =
-        new FencedOperations(table.operations(), property, after == null ? null : text(after));
+    EpochNote note = noteOf(last.publisher());
+    var fenced = new FencedOperations(table.operations(), note, after);
     Transaction all = new BaseTable(fenced, table.name(), table.reporter()).newTransaction();
-    for (List<ContentFile<?>> files : sideBySide(table, prepared)) {
+    for (var snapshots = sideBySide(table, prepared).iterator(); snapshots.hasNext(); ) {
+      List<ContentFile<?>> files = snapshots.next();
       for (ContentFile<?> file : files) {
         if (WarehouseIO.isLocal(file.location())
             && !table.io().newInputFile(file.location()).exists()) {
@@ -219,12 +225,13 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
         }
       }
       SnapshotUpdate<?> snapshot = adding(files, all);
-      snapshot.set("reprise.epoch", Long.toString(last.epoch()));
-      snapshot.commit();
+      snapshot.set(EpochNote.EPOCH, Long.toString(last.epoch()));
+      if (snapshots.hasNext()) {
+        snapshot.commit();
+      } else {
+        note.write(new PublishedEpoch(last.epoch(), last.committed()), snapshot, all);
+      }
     }
-    all.updateProperties()
-        .set(property, text(new PublishedEpoch(last.epoch(), last.committed())))
-        .commit();
     all.commitTransaction();
   }
 

@@ -1,7 +1,10 @@
 package dev.reprise.plugins.lake.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,7 +15,10 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
@@ -49,11 +55,24 @@ final class PreparedFiles {
       if (line.isEmpty()) {
         snapshots.add(new ArrayList<>());
       } else {
-        snapshots
-            .getLast()
-            .add(JsonUtil.parse(line, json -> ContentFileParser.fromJson(json, table.specs())));
+        snapshots.getLast().add(JsonUtil.parse(line, json -> fileOf(json, table)));
       }
     }
     return snapshots;
+  }
+
+  /** Iceberg writes a partition's NaN or infinity as text, and then takes only a number there. */
+  private static ContentFile<?> fileOf(JsonNode json, Table table) {
+    PartitionSpec spec = requireNonNull(table.specs().get(json.path("spec-id").intValue()));
+    List<Types.NestedField> fields = spec.partitionType().fields();
+    for (int i = 0; i < fields.size(); i++) {
+      Type type = fields.get(i).type();
+      if ((type instanceof Types.FloatType || type instanceof Types.DoubleType)
+          && json.get("partition") instanceof ArrayNode values
+          && values.path(i).isTextual()) {
+        values.set(i, Double.parseDouble(values.get(i).textValue()));
+      }
+    }
+    return ContentFileParser.fromJson(json, table.specs());
   }
 }

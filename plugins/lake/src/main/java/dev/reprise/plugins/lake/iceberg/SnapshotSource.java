@@ -6,11 +6,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,30 +55,51 @@ final class SnapshotSource implements Source {
     Snapshot snapshot =
         wanted.isEmpty()
             ? table.currentSnapshot()
-            : wanted.matches("-?[0-9]+")
-                ? table.snapshot(Long.parseLong(wanted))
-                : table.snapshot(wanted);
+            : table.refs().containsKey(wanted) ? table.snapshot(wanted) : withId(table, wanted);
     if (snapshot == null && !wanted.isEmpty()) {
       throw new IllegalArgumentException(
           "%s has no snapshot, tag or branch %s".formatted(place.name, wanted));
     }
-    var _ = columns(table.schema());
+    // As in Iceberg, a branch has the table's schema, and a tag or an id has that of its own time.
+    SnapshotRef ref = table.refs().get(wanted);
+    Schema schema =
+        (snapshot == null || wanted.isEmpty() || (ref != null && ref.isBranch()))
+            ? table.schema()
+            : SnapshotUtil.schemaFor(table, snapshot.snapshotId());
+    var _ = columns(schema);
     if (snapshot == null) {
       return List.of();
     }
     int splits = splits(table, snapshot.snapshotId()).size();
-    var start = new Cursor(0, snapshot.snapshotId() + " " + table.schema().schemaId());
+    var start = new Cursor(0, snapshot.snapshotId() + " " + schema.schemaId());
     return IntStream.range(0, Math.min(splits, MOST_PARTITIONS))
         .mapToObj(i -> new Partition(Integer.toString(i), start, splits))
         .toList();
   }
 
+  private static @Nullable Snapshot withId(Table table, String id) {
+    for (Snapshot each : table.snapshots()) {
+      if (Long.toString(each.snapshotId()).equals(id)) {
+        return each;
+      }
+    }
+    return null;
+  }
+
   private Schema columns(Schema all) {
     String names = place.option("columns", "");
-    List<String> wanted = names.isEmpty() ? List.of() : List.of(names.split(","));
+    List<String> wanted =
+        names.isEmpty()
+            ? List.of()
+            : Stream.of(names.split("(?<!\\\\),")).map(it -> it.replace("\\,", ",")).toList();
     for (String name : wanted) {
-      if (all.asStruct().field(name) == null) {
-        throw new IllegalArgumentException("%s has no column '%s'".formatted(place.name, name));
+      if (all.findField(name) == null) {
+        throw new IllegalArgumentException(
+            "%s has no column '%s'; it has %s"
+                .formatted(
+                    place.name,
+                    name,
+                    all.columns().stream().map(Types.NestedField::name).toList()));
       }
     }
     Schema chosen = wanted.isEmpty() ? all : all.select(wanted);

@@ -6,7 +6,9 @@ import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -75,7 +77,7 @@ final class SplitsReader implements Source.Reader, Closeable {
 
   /** Each record starts with those columns, and may go on with others that deletions go by. */
   static CloseableIterable<Record> liveRows(Table table, Schema columns, FileScanTask split) {
-    var deletions = new GenericDeleteFilter(table.io(), split, table.schema(), columns);
+    var deletions = new GenericDeleteFilter(table.io(), split, schemaOfKeys(table, split), columns);
     Schema needed = deletions.requiredSchema();
     var constants = PartitionUtil.constantsMap(split, IdentityPartitionConverters::convertConstant);
     Parquet.ReadBuilder file =
@@ -89,6 +91,20 @@ final class SplitsReader implements Source.Reader, Closeable {
       file.withNameMapping(NameMappingParser.fromJson(mapping));
     }
     return deletions.filter(file.build());
+  }
+
+  /** The newest schema with all the columns that deletions go by, since those may be dropped. */
+  private static Schema schemaOfKeys(Table table, FileScanTask split) {
+    List<Integer> keys =
+        split.deletes().stream()
+            .filter(it -> it.content() == FileContent.EQUALITY_DELETES)
+            .flatMap(it -> it.equalityFieldIds().stream())
+            .distinct()
+            .toList();
+    return table.schemas().values().stream()
+        .filter(it -> keys.stream().allMatch(id -> it.findField(id) != null))
+        .max(Comparator.comparingInt(Schema::schemaId))
+        .orElse(table.schema());
   }
 
   @Override

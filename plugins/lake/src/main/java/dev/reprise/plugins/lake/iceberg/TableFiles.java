@@ -1,5 +1,6 @@
 package dev.reprise.plugins.lake.iceberg;
 
+import static java.util.stream.Collectors.toSet;
 import static org.apache.iceberg.TableProperties.PARQUET_COMPRESSION;
 import static org.apache.iceberg.TableProperties.PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0;
 import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
@@ -9,9 +10,13 @@ import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.plugins.lake.parquet.ParquetRowWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
@@ -27,6 +32,8 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.parquet.ParquetUtil;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +68,31 @@ final class TableFiles implements Closeable {
             NewFile::new);
   }
 
+  /** The fields that files have. One of the type unknown is always null, and is left out. */
+  static Schema stored(Schema all) {
+    return TypeUtil.select(
+        all,
+        TypeUtil.indexById(all.asStruct()).values().stream()
+            .filter(it -> !it.type().isNestedType() && it.type().typeId() != TypeID.UNKNOWN)
+            .map(Types.NestedField::fieldId)
+            .collect(toSet()));
+  }
+
+  /** Refuses a table whose files could not be written. */
+  static void check(Map<String, String> properties, Schema all) throws IOException {
+    writer(OutputStream.nullOutputStream(), stored(all), properties).close();
+  }
+
+  private static ParquetRowWriter writer(
+      OutputStream out, Schema columns, Map<String, String> properties) throws IOException {
+    return new ParquetRowWriter(
+        out,
+        ParquetSchemaUtil.convert(columns, "table"),
+        properties.getOrDefault(PARQUET_COMPRESSION, PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0));
+  }
+
   static TableFiles ofRows(Table table) {
-    return new TableFiles(table, table.schema(), false);
+    return new TableFiles(table, stored(table.schema()), false);
   }
 
   static TableFiles ofDeletedKeys(Table table, Schema key) {
@@ -92,6 +122,27 @@ final class TableFiles implements Closeable {
     open.close();
   }
 
+  /**
+   * Parquet sorts UUIDs as unsigned numbers, and Iceberg's Java library as signed ones. No bounds
+   * suit every reader, and wrong ones hide rows and deletions.
+   */
+  private Metrics withoutBoundsOfUuids(Metrics all) {
+    return new Metrics(
+        all.recordCount(),
+        all.columnSizes(),
+        all.valueCounts(),
+        all.nullValueCounts(),
+        all.nanValueCounts(),
+        withoutUuids(all.lowerBounds()),
+        withoutUuids(all.upperBounds()));
+  }
+
+  private Map<Integer, ByteBuffer> withoutUuids(Map<Integer, ByteBuffer> bounds) {
+    var kept = new HashMap<>(bounds);
+    kept.keySet().removeIf(id -> Types.UUIDType.get().equals(columns.findType(id)));
+    return kept;
+  }
+
   private final class NewFile implements RollingFiles.OpenFile {
     final PartitionData partition = new PartitionData(spec.partitionType());
     final String location;
@@ -110,13 +161,7 @@ final class TableFiles implements Closeable {
               ? table.locationProvider().newDataLocation(name)
               : table.locationProvider().newDataLocation(spec, partition, name);
       out = table.io().newOutputFile(location).createOrOverwrite();
-      rows =
-          new ParquetRowWriter(
-              out,
-              ParquetSchemaUtil.convert(columns, "table"),
-              table
-                  .properties()
-                  .getOrDefault(PARQUET_COMPRESSION, PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0));
+      rows = writer(out, columns, table.properties());
     }
 
     @Override
@@ -130,11 +175,18 @@ final class TableFiles implements Closeable {
     }
 
     @Override
+    public long overheadBytes() {
+      return rows.overheadBytes();
+    }
+
+    @Override
     public void finish() throws IOException {
       rows.close();
       whole = true;
       Metrics metrics =
-          ParquetUtil.footerMetrics(rows.footer(), Stream.empty(), MetricsConfig.forTable(table));
+          withoutBoundsOfUuids(
+              ParquetUtil.footerMetrics(
+                  rows.footer(), Stream.empty(), MetricsConfig.forTable(table)));
       finished.add(
           deletes
               ? FileMetadata.deleteFileBuilder(spec)

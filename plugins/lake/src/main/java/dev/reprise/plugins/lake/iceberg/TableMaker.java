@@ -1,9 +1,11 @@
 package dev.reprise.plugins.lake.iceberg;
 
 import dev.reprise.api.connect.RowSchema;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.BaseTable;
@@ -14,6 +16,7 @@ import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.catalog.SupportsNamespaces;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * Creates a table for an output, and adds the columns that later versions of the pipeline write.
@@ -28,14 +31,16 @@ final class TableMaker {
 
   private TableMaker() {}
 
-  static void create(CatalogTable table, RowSchema rows) {
+  static void create(CatalogTable table, RowSchema rows) throws IOException {
     Schema schema = IcebergSchemas.of(rows);
     PartitionSpec spec = spec(schema, table.option("partition-by", ""));
-    UpsertChecks.checkPartitions(rows, spec);
+    UpsertChecks.checkPartitions(rows.key(), spec);
     Map<String, String> properties = new HashMap<>();
     properties.put(ADDS_COLUMNS, "true");
     properties.put(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
     properties.putAll(table.newProperties());
+    TableFiles.check(properties, schema);
+    UpsertChecks.checkAppends(properties, rows);
     var namespaces = (SupportsNamespaces) table.catalog();
     unlessThere(() -> {
       if (!namespaces.namespaceExists(table.name.namespace())) {
@@ -78,31 +83,44 @@ final class TableMaker {
     return spec.build();
   }
 
-  private static List<RowSchema.Field> newColumns(BaseTable table, RowSchema rows) {
+  /** Those of the rows' columns that the table is to get. */
+  static List<RowSchema.Field> newColumns(BaseTable table, ColumnIds ids) {
     return Boolean.parseBoolean(table.properties().get(ADDS_COLUMNS))
-        ? rows.columns().stream()
-            .filter(it -> table.schema().asStruct().field(it.name()) == null)
-            .toList()
+        ? ids.rows.columns().stream().filter(it -> ids.isNew(List.of(it.name()))).toList()
         : List.of();
   }
 
   /** The change that would give the table these rows' new columns, if it takes new ones. */
-  static UpdateSchema widening(BaseTable table, RowSchema rows) {
+  static UpdateSchema widening(BaseTable table, ColumnIds ids) {
     UpdateSchema update = table.updateSchema();
-    newColumns(table, rows)
-        .forEach(it -> update.addColumn(null, it.name(), IcebergSchemas.typeOf(it.type())));
+    for (RowSchema.Field column : newColumns(table, ids)) {
+      refuseIfRenamed(table, ids, column.name());
+      update.addColumn(null, column.name(), IcebergSchemas.typeOf(column.type()));
+    }
     return update;
   }
 
+  private static void refuseIfRenamed(BaseTable table, ColumnIds ids, String name) {
+    for (Schema earlier : table.schemas().values()) {
+      NestedField then = earlier.asStruct().field(name);
+      NestedField now = then == null ? null : table.schema().findField(then.fieldId());
+      if (now != null && !ids.isWritten(now)) {
+        throw new IllegalArgumentException(
+            "the table's column '%s' is now called '%s'; call it that in the rows too, or give the table another '%1$s'"
+                .formatted(name, now.name()));
+      }
+    }
+  }
+
   /** Several nodes may do this at once. */
-  static void widen(BaseTable table, RowSchema rows) {
+  static void widen(BaseTable table, Supplier<ColumnIds> ids) {
     try {
-      if (!newColumns(table, rows).isEmpty()) {
-        widening(table, rows).commit();
+      if (!newColumns(table, ids.get()).isEmpty()) {
+        widening(table, ids.get()).commit();
       }
     } catch (CommitFailedException e) {
       table.refresh();
-      if (!newColumns(table, rows).isEmpty()) {
+      if (!newColumns(table, ids.get()).isEmpty()) {
         throw e;
       }
     }

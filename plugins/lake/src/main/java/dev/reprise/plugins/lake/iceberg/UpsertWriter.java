@@ -39,7 +39,7 @@ final class UpsertWriter {
   UpsertWriter(Table table, List<String> keyNames, long mostBytes) {
     this.table = table;
     this.mostBytes = mostBytes;
-    List<NestedField> all = table.schema().columns();
+    List<NestedField> all = TableFiles.stored(table.schema()).columns();
     key = new Schema(all.stream().filter(it -> keyNames.contains(it.name())).toList());
     keyColumns = key.columns().stream().mapToInt(all::indexOf).toArray();
   }

@@ -2,6 +2,7 @@ package dev.reprise.plugins.lake.iceberg;
 
 import java.nio.file.Path;
 import org.apache.iceberg.aws.s3.S3FileIO;
+import org.apache.iceberg.aws.s3.S3FileIOProperties;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
@@ -14,23 +15,35 @@ public final class WarehouseIO extends S3FileIO {
     return location.startsWith("/") || location.startsWith("file:");
   }
 
+  /** The library would take the bucket of any other scheme for one of that name on S3. */
+  private String onS3(String location) {
+    if (!location.matches("(?s)s3[an]?://.*")
+        && !properties().containsKey(S3FileIOProperties.ENDPOINT)) {
+      throw new IllegalArgumentException(
+          location
+              + " is neither on S3 nor in a directory; give s3.endpoint if its server speaks S3's"
+              + " protocol, or else io-impl");
+    }
+    return location;
+  }
+
   private static LocalFile local(String location) {
     return new LocalFile(location, Path.of(location.replaceFirst("^file:(//)?", "")));
   }
 
   @Override
   public InputFile newInputFile(String location) {
-    return isLocal(location) ? local(location) : super.newInputFile(location);
+    return isLocal(location) ? local(location) : super.newInputFile(onS3(location));
   }
 
   @Override
   public InputFile newInputFile(String location, long length) {
-    return isLocal(location) ? local(location) : super.newInputFile(location, length);
+    return isLocal(location) ? local(location) : super.newInputFile(onS3(location), length);
   }
 
   @Override
   public OutputFile newOutputFile(String location) {
-    return isLocal(location) ? local(location) : super.newOutputFile(location);
+    return isLocal(location) ? local(location) : super.newOutputFile(onS3(location));
   }
 
   @Override
@@ -38,7 +51,7 @@ public final class WarehouseIO extends S3FileIO {
     if (isLocal(location)) {
       local(location).delete();
     } else {
-      super.deleteFile(location);
+      super.deleteFile(onS3(location));
     }
   }
 

@@ -2,8 +2,11 @@ package dev.reprise.plugins.lake.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.reprise.api.Message;
+import dev.reprise.api.connect.BatchSink;
+import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
@@ -13,21 +16,34 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.Connectors;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Columns, statistics and snapshots, with no faults. */
 @Tag("slow")
@@ -160,6 +176,179 @@ class IcebergTableTest {
     assertThat(idsWhere(Expressions.equal("name", ""))).containsExactly(2L);
   }
 
+  static Stream<Arguments> keys() {
+    return Stream.of(
+        arguments(TypeName.UUID, new UUID(1, 1), new UUID(-1, -1)),
+        arguments(TypeName.STRING, "\uFFFD".repeat(20), "😀".repeat(20)),
+        arguments(TypeName.BYTES, new byte[] {1}, new byte[] {-1}),
+        arguments(TypeName.DECIMAL, BigDecimal.ONE, BigDecimal.valueOf(-1)),
+        arguments(TypeName.BOOLEAN, true, false),
+        arguments(TypeName.TIME, LocalTime.MIN, LocalTime.MAX),
+        arguments(TypeName.DATE, LocalDate.of(-5, 1, 1), LocalDate.of(12_000, 1, 1)),
+        arguments(
+            TypeName.TIMESTAMP,
+            LocalDateTime.of(-5, 1, 1, 0, 0),
+            LocalDateTime.of(12_000, 1, 1, 0, 0)),
+        arguments(TypeName.INSTANT, Instant.ofEpochSecond(-1, 1), Instant.ofEpochSecond(1L << 40)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("keys")
+  void aKeyOfAnyTypeReplacesItsRow(TypeName type, Object one, Object other) throws IOException {
+    var schema = new RowSchema(List.of(column("k", type), ID), List.of("k"));
+    write("", schema, List.of(List.of(one, 1L), List.of(other, 2L)));
+    publish(schema, List.of(List.of(one, 3L), List.of(other, 4L)));
+    publish(schema, List.of(List.of(one, 5L)));
+    assertThat(idsWhere(Expressions.alwaysTrue())).containsExactlyInAnyOrder(4L, 5L);
+    assertThat(read("&columns=id")).containsExactly("[4]", "[5]");
+  }
+
+  static Stream<Arguments> partitions() {
+    return Stream.concat(
+        keys(),
+        Stream.of(
+            arguments(TypeName.DOUBLE, Double.NaN, Double.NEGATIVE_INFINITY),
+            arguments(TypeName.FLOAT, Float.NaN, -0f)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("partitions")
+  void anyValueMayBeAPartition(TypeName type, Object one, Object other) throws IOException {
+    write(
+        "&partition-by=k",
+        rowsOf(column("k", type), column("copy", type)),
+        List.of(List.of(one, one), List.of(other, other)));
+    assertThat(read("&columns=k")).hasSize(2).isEqualTo(read("&columns=copy"));
+  }
+
+  @Test
+  void rowsFollowTheirColumnsThroughAnotherEnginesChanges() throws IOException {
+    var route =
+        new RowSchema.Type(
+            TypeName.ROW,
+            0,
+            0,
+            List.of(column("from", TypeName.STRING), column("to", TypeName.STRING)));
+    var schema =
+        new RowSchema(
+            List.of(
+                ID,
+                column("amount", TypeName.INT),
+                column("note", TypeName.INT),
+                new Field("route", route, false)),
+            List.of("id"));
+    write("", schema, List.of(List.of(1L, 10, 0, List.of("a", "b"))));
+    table()
+        .updateSchema()
+        .renameColumn("id", "key")
+        .renameColumn("amount", "pence")
+        .deleteColumn("note")
+        .renameColumn("route.from", "to")
+        .renameColumn("route.to", "from")
+        .commit();
+    publish(schema, List.of(List.of(1L, 20, 0, List.of("c", "d"))));
+    assertThat(read("")).containsExactly("[1, 20, [c, d]]");
+    assertThatThrownBy(() -> write("", schema, List.of()))
+        .hasMessageContaining("'id' is now called 'key'");
+  }
+
+  @Test
+  void aColumnThatIsDroppedAndAddedAgainGetsItsValues() throws IOException {
+    var schema = rowsOf(ID, column("amount", TypeName.INT));
+    write("", schema, List.of(List.of(1L, 10)));
+    long first = table().currentSnapshot().snapshotId();
+    table().manageSnapshots().createTag("2026", first).createBranch("old", first).commit();
+    table().updateSchema().deleteColumn("amount").commit();
+    table().updateSchema().addColumn("amount", Types.LongType.get()).commit();
+    publish(schema, List.of(List.of(2L, 20)));
+    assertThat(read("")).containsExactly("[1, null]", "[2, 20]");
+    assertThat(read("&snapshot=old")).containsExactly("[1, null]");
+    assertThat(read("&snapshot=" + first)).containsExactly("[1, 10]");
+    assertThat(read("&snapshot=2026")).containsExactly("[1, 10]");
+  }
+
+  @Test
+  void aColumnOfNoTypeShiftsNoValue() throws IOException {
+    write("&table.format-version=3", rowsOf(ID), List.of());
+    table().updateSchema().addColumn("note", Types.UnknownType.get()).commit();
+    write(
+        "",
+        rowsOf(ID, column("payer", TypeName.STRING), column("payee", TypeName.STRING)),
+        List.of(List.of(1L, "a", "b")));
+    assertThat(read("")).containsExactly("[1, null, a, b]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRollbackTakesEpochsAwayButMaintenanceDoesNot(int version) throws IOException {
+    write("&table.format-version=" + version, rowsOf(ID), List.of(List.of(1L)));
+    long first = table().currentSnapshot().snapshotId();
+    publish(rowsOf(ID), List.of(List.of(2L)));
+    try (var sink = (BatchSink) connectors.sink("out", url)) {
+      var second = sink.lastPublished("p");
+      table().manageSnapshots().rollbackTo(first).commit();
+      table().newAppend().commit();
+      assertThat(sink.lastPublished("p")).isEqualTo(new PublishedEpoch(1, Instant.EPOCH));
+      assertThatThrownBy(() ->
+              sink.publishAll(second, List.of(new Sink.Output("p", 3, Instant.EPOCH, List.of()))))
+          .hasMessageContaining("rolled back");
+
+      publish(rowsOf(ID), List.of(List.of(3L)));
+      table().newAppend().commit();
+      table().newAppend().commit();
+      table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+      assertThat(sink.lastPublished("p")).isEqualTo(new PublishedEpoch(3, Instant.EPOCH));
+
+      var replacement =
+          server
+              .catalog
+              .buildTable(TableIdentifier.of("shop", "items"), table().schema())
+              .replaceTransaction();
+      replacement.newAppend().commit();
+      replacement.commitTransaction();
+      assertThat(sink.lastPublished("p")).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "write.upsert.enabled, true, have no key",
+    "write.parquet.compression-codec, brotli, brotli"
+  })
+  void aPropertyThatCannotBeHonouredIsRefusedAtOnce(String property, String value, String why)
+      throws IOException {
+    write("", rowsOf(ID), List.of());
+    table().updateProperties().set(property, value).commit();
+    assertThatThrownBy(() -> write("", rowsOf(ID), List.of())).hasMessageContaining(why);
+  }
+
+  @Test
+  void anInputMayNameAnyFieldThatTheTableHas() throws IOException {
+    var pair = new RowSchema.Type(TypeName.ROW, 0, 0, List.of(ID, column("b", TypeName.INT)));
+    write(
+        "",
+        rowsOf(column("a,b", TypeName.INT), prices(pair)),
+        List.of(List.of(1, List.of(List.of(2L, 3)))));
+    assertThat(read("&columns=a\\,b,net prices.element.b")).containsExactly("[1, [[3]]]");
+    assertThatThrownBy(() -> read("&columns=net prices.element.B"))
+        .hasMessageContaining("has no column");
+  }
+
+  private static RowSchema rowsOf(Field... columns) {
+    return new RowSchema(List.of(columns), List.of());
+  }
+
+  private List<String> read(String options) throws IOException {
+    var rows = new Rows();
+    try (Source source = connectors.source("in", url + options)) {
+      for (Source.Partition partition : source.plan()) {
+        Source.Reader reader = source.open(partition, partition.start());
+        while (reader.read(100, rows) != Source.Status.ENDED) {}
+      }
+    }
+    return rows.all.stream().map(it -> Arrays.deepToString(it.toArray())).sorted().toList();
+  }
+
   private static Field column(String name, TypeName type) {
     return new Field(name, RowSchema.Type.of(type), false);
   }
@@ -179,6 +368,13 @@ class IcebergTableTest {
   private void write(String options, RowSchema schema, List<List<Object>> rows) throws IOException {
     try (Sink sink = connectors.sink("out", url + options)) {
       sink.check(schema);
+    }
+    publish(schema, rows);
+  }
+
+  /** As a pipeline does that runs on, with no upgrade. */
+  private void publish(RowSchema schema, List<List<Object>> rows) throws IOException {
+    try (Sink sink = connectors.sink("out", url)) {
       sink.publish(
           new Sink.Output(
               "p",
@@ -210,11 +406,15 @@ class IcebergTableTest {
   }
 
   private static final class Rows implements Source.Receiver {
+    final List<List<?>> all = new ArrayList<>();
     final List<Object> names = new ArrayList<>();
 
     @Override
     public void row(RowSchema schema, List<?> values) {
-      names.add(values.get(schema.indexOf("first name")));
+      all.add(values);
+      if (schema.indexOf("first name") >= 0) {
+        names.add(values.get(schema.indexOf("first name")));
+      }
     }
 
     @Override

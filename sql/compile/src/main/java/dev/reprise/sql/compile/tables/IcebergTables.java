@@ -1,11 +1,16 @@
 package dev.reprise.sql.compile.tables;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.type.RelDataType;
 
 /** The connector {@code iceberg}, with the options that Iceberg's connector for Flink has. */
 final class IcebergTables implements TableConnector {
@@ -30,6 +35,14 @@ final class IcebergTables implements TableConnector {
       }
       TableUrls.pass(options, option, query, "snapshot");
     }
+    // The source refuses any that its table lacks, which would otherwise be null in every row.
+    query.put(
+        "columns",
+        table.stored().stream()
+            .filter(it -> it.metadataKey() == null)
+            .flatMap(it -> fields(it.name().text(), it.type()))
+            .map(it -> it.replace(",", "\\,"))
+            .collect(joining(",")));
     return url(table, options, query);
   }
 
@@ -37,12 +50,30 @@ final class IcebergTables implements TableConnector {
   public String output(Table table, TableOptions options, boolean updates) {
     options.ignore("scan.", "streaming");
     options.oneOf("write.format.default", "parquet");
+    if (options.flag("write.upsert.enabled") && table.primaryKey().isEmpty()) {
+      throw options.refusal(
+          "write.upsert.enabled",
+          "needs the table's key; declare it with PRIMARY KEY (…) NOT ENFORCED");
+    }
     Map<String, String> query = TableUrls.rolling(table, options);
     TableUrls.pass(options, "format-version", query, "table.format-version");
     for (String prefix : List.of("write.", "history.")) {
       options.under(prefix).forEach((key, value) -> query.put("table." + prefix + key, value));
     }
     return url(table, options, query);
+  }
+
+  /** The scalars in a column, as Iceberg names them. */
+  private static Stream<String> fields(String name, RelDataType type) {
+    if (type.isStruct()) {
+      return type.getFieldList().stream()
+          .flatMap(it -> fields(name + "." + it.getName(), it.getType()));
+    }
+    return switch (type.getSqlTypeName()) {
+      case ARRAY -> fields(name + ".element", requireNonNull(type.getComponentType()));
+      case MAP -> fields(name + ".value", requireNonNull(type.getValueType()));
+      default -> Stream.of(name);
+    };
   }
 
   private static String url(Table table, TableOptions options, Map<String, String> query) {
