@@ -14,6 +14,7 @@ import dev.reprise.formats.decoding.UnreadableLine;
 import dev.reprise.formats.framing.Framing;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one read gives, as lines or as frames. */
@@ -30,7 +31,18 @@ final class Chunk implements Source.Receiver {
   private long recordsBefore;
   private boolean hasRows;
   private @Nullable RowSchema rowSchema;
-  private RowLines rowLines = new RowLines(List.of());
+  private RowLines rowLines = new RowLines(List.of(), List.of());
+  private @Nullable List<RowSchema.Field> wanted;
+  private final Supplier<List<RowSchema.Field>> columns;
+
+  Chunk() {
+    this(List::of);
+  }
+
+  /** {@code columns} gives those of the type that reads any rows. */
+  Chunk(Supplier<List<RowSchema.Field>> columns) {
+    this.columns = columns;
+  }
 
   Chunk reset(long records) {
     messages.clear();
@@ -94,7 +106,8 @@ final class Chunk implements Source.Receiver {
     }
     if (schema != rowSchema) {
       rowSchema = schema;
-      rowLines = new RowLines(schema.columns());
+      wanted = wanted != null ? wanted : columns.get();
+      rowLines = new RowLines(schema.columns(), wanted);
     }
     hasRows = true;
     rowLines.write(values, messages);

@@ -2,10 +2,13 @@ package dev.reprise.connect.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.JsonOutput;
+import dev.reprise.store.Json;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -40,9 +43,20 @@ final class RowLines {
   private final byte[][] names;
   private final Printer[] printers;
 
-  RowLines(List<Field> fields) {
+  /** {@code wanted} are the fields of the type that reads the lines, as far as they are known. */
+  RowLines(List<Field> fields, List<Field> wanted) {
     names = new byte[fields.size()][];
-    printers = fields.stream().map(it -> printer(it.type())).toArray(Printer[]::new);
+    printers =
+        fields.stream()
+            .map(it ->
+                printer(
+                    it.type(),
+                    wanted.stream()
+                        .filter(own -> own.name().equals(it.name()))
+                        .findFirst()
+                        .orElse(it)
+                        .type()))
+            .toArray(Printer[]::new);
     for (int i = 0; i < names.length; i++) {
       var name = new ByteWriter();
       if (i > 0) {
@@ -68,7 +82,7 @@ final class RowLines {
     out.writeByte('}');
   }
 
-  private static Printer printer(RowSchema.Type type) {
+  private static Printer printer(RowSchema.Type type, RowSchema.Type wanted) {
     return switch (type.name()) {
       case BOOLEAN ->
           (it, out) -> out.size(JsonOutput.putBoolean((Boolean) it, room(out), out.size()));
@@ -78,7 +92,11 @@ final class RowLines {
       case DOUBLE ->
           (it, out) -> out.size(JsonOutput.putDouble((Double) it, room(out), out.size()));
       case DECIMAL -> (it, out) -> decimal((BigDecimal) it, out);
-      case STRING -> (it, out) -> JsonOutput.writeString((String) it, out);
+      // A place that has no type for JSON keeps it as text.
+      case STRING ->
+          wanted.name() == RowSchema.TypeName.JSON
+              ? RowLines::json
+              : (it, out) -> JsonOutput.writeString((String) it, out);
       case BYTES, UUID, DATE, TIME -> (it, out) -> JsonOutput.writeString(text(it), out);
       case INSTANT -> (it, out) -> instant((Instant) it, out);
       case TIMESTAMP ->
@@ -87,15 +105,32 @@ final class RowLines {
             out.size(out.size() - "Z\"".length());
             out.writeByte('"');
           };
-      // JSON has a line feed only where it is white space.
-      case JSON -> (it, out) -> out.write(((String) it).replace('\n', ' ').getBytes(UTF_8));
-      case LIST -> list(printer(type.parts().getLast().type()));
-      case MAP -> map(printer(type.parts().getLast().type()));
+      case JSON -> RowLines::json;
+      case LIST -> list(ofLastPart(type, wanted));
+      case MAP -> map(ofLastPart(type, wanted));
       case ROW -> {
-        var fields = new RowLines(type.parts());
+        var fields = new RowLines(type.parts(), wanted.parts());
         yield (it, out) -> fields.write((List<?>) it, out);
       }
     };
+  }
+
+  private static Printer ofLastPart(RowSchema.Type type, RowSchema.Type wanted) {
+    return printer(
+        type.parts().getLast().type(),
+        (wanted.name() == type.name() ? wanted : type).parts().getLast().type());
+  }
+
+  /** Text that is not one value could pose as other columns, so it stays text. */
+  private static void json(Object value, ByteWriter out) {
+    String text = (String) value;
+    try {
+      var _ = Json.MAPPER.readValue(text, JsonNode.class);
+      // JSON has a line feed only where it is white space.
+      out.write(text.replace('\n', ' ').getBytes(UTF_8));
+    } catch (JsonProcessingException _) {
+      JsonOutput.writeString(text, out);
+    }
   }
 
   private static byte[] room(ByteWriter out) {

@@ -8,6 +8,7 @@ import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.connect.ledger.Share;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Plan;
@@ -86,7 +87,7 @@ public final class SourceIntake {
   private final Map<Integer, Lane> lanes = new TreeMap<>();
   private final Map<String, Integer> own = new HashMap<>();
   private final List<Position> start = new ArrayList<>();
-  private final Chunk chunk = new Chunk();
+  private final Chunk chunk;
   private final @Nullable FolderWatch watch;
   private final Map<String, Cursor> restoredCursors = new HashMap<>();
 
@@ -121,6 +122,7 @@ public final class SourceIntake {
     this.bounded = source.bounded();
     this.idleNanos = idle == null || bounded ? NEVER : idle.toNanos();
     this.causes = causes;
+    chunk = new Chunk(() -> StagedRows.columnsOf(self.operator().inputSchema()));
     List<Plan.Partition> plan = self.operator().partitions();
     serial = source instanceof FolderSource files && files.choices.serial();
     names = serial ? new Share(self, 1) : new Share(self);

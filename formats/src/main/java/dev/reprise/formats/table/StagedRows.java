@@ -9,11 +9,13 @@ import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
 import dev.reprise.store.manifest.OutputRows;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,14 @@ public final class StagedRows {
 
   public static @Nullable RowSchema schemaOf(@Nullable OutputRows rows) {
     return rows == null ? null : new StagedRows(rows).schema;
+  }
+
+  /** The columns that a type with this schema of Avro's has. Only a record has any. */
+  public static List<RowSchema.Field> columnsOf(String avro) {
+    Shape shape = Shape.of(new Schema.Parser().parse(avro));
+    return shape.kind() == Kind.RECORD
+        ? new StagedRows(new OutputRows(avro, List.of(), Map.of())).schema.columns()
+        : List.of();
   }
 
   public RowSchema schema() {
