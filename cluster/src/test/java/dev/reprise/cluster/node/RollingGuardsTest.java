@@ -109,6 +109,13 @@ class RollingGuardsTest {
   }
 
   @Test
+  void recordsThatCannotNameAPartitionAreRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> table.submitEmpty(client, rolling + "&partition-by=n", "layouts"))
+        .withMessageContaining("Format.envelope");
+  }
+
+  @Test
   void aRecordOfTextMayHaveNoLineFeed() throws Exception {
     table.submitEmpty(client, rolling, "text");
     table.send();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public record RollingOptions(
   private static final Pattern OWN =
       Pattern.compile(
           "(?<=[?&])(format|partition-by|roll|file-size|compression|id-column|lost-until)=[^&]*&?");
+  private static final Pattern PARTITIONS = Pattern.compile("[?&]partition-by=([^&]*)");
   private static final Duration LONGEST_ROLL = Duration.ofMinutes(10);
 
   /** An output folder's URL, with the scheme of a rolling folder if its options ask for one. */
@@ -55,6 +57,12 @@ public record RollingOptions(
     return parts.scheme().equals(SCHEME)
         ? parts.place()
         : OWN.matcher(url.substring(SCHEME.length() + 1)).replaceAll("").replaceFirst("[?&]$", "");
+  }
+
+  /** The value of {@code partition-by}, if it is a rolling folder's URL that has one. */
+  public static @Nullable String partitionsIn(String url) {
+    Matcher option = PARTITIONS.matcher(url);
+    return (option.find() && !folderIn(url).equals(url)) ? option.group(1) : null;
   }
 
   public static boolean isScheme(String scheme) {

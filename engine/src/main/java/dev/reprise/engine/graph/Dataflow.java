@@ -91,6 +91,11 @@ public final class Dataflow {
     }
   }
 
+  /** Whether some of an output's records have neither the columns of a row nor headers. */
+  public boolean writesBareValues(String output) {
+    return stages.stream().anyMatch(it -> it.writesBareValues(output));
+  }
+
   /** What an untimed record writes has the time 0, and would expire never or at once. */
   private void checkTimed(String operator, List<String> sources) {
     List<String> untimed = sources.stream().filter(this::isUntimedSource).toList();

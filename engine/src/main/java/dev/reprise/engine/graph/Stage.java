@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.Format;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
@@ -122,6 +123,13 @@ public final class Stage {
     DataflowBuilder.checkName(port.target());
     ports.add(port);
     return ports.size() - 1;
+  }
+
+  boolean writesBareValues(String output) {
+    return sinks().stream()
+        .filter(it -> !(it.format() instanceof Format.Enveloped))
+        .map(it -> ports.get(it.port()))
+        .anyMatch(it -> it.target().equals(output) && it.rows() == null);
   }
 
   /** The output or operator that a port leads to. */

@@ -4,6 +4,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.InputOrder;
+import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
@@ -71,11 +72,21 @@ public final class Planner {
     checkBound("--in", reads, inputs.keySet());
     checkBound("--out", writes, outputs.keySet());
     InputOrder.check(inputs);
+    outputs.forEach((output, url) -> checkPartitions(dataflow, output, url));
     Map<String, List<Plan.Partition>> partitions = new HashMap<>();
     for (var input : inputs.entrySet()) {
       partitions.put(input.getKey(), surveyor.partitions(input.getKey(), input.getValue()));
     }
     return dataflow.plan(parallelism, partitions);
+  }
+
+  private static void checkPartitions(Dataflow dataflow, String output, String url) {
+    String columns = RollingOptions.partitionsIn(url);
+    if (columns != null && dataflow.writesBareValues(output)) {
+      throw new IllegalArgumentException(
+          "output '%s' can't be partitioned by %s, since its format has no rows; give the values as headers with Format.envelope"
+              .formatted(output, columns));
+    }
   }
 
   private static void checkBound(String option, Set<String> needed, Set<String> given) {
