@@ -113,6 +113,7 @@ final class PostgresSink implements BatchSink, Sink.Marks {
   /** The table may have been altered since the last call. */
   private RowLoader loader(OwnTables own, @Nullable RowSchema schema) throws SQLException {
     var table = PostgresTable.read(own.connection(), own.table().quoted());
+    table.refuseIfUnlogged(own.connection());
     return new RowLoader(
         own.connection(), table, ColumnFit.of(table, schema, url.option("id-column")));
   }

@@ -95,6 +95,25 @@ record PostgresTable(
     return this;
   }
 
+  /** A crash or a failover empties such a table or partition, but not the note of its epochs. */
+  void refuseIfUnlogged(Connection connection) throws SQLException {
+    List<String> unlogged =
+        Sql.query(
+            connection,
+            """
+            SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r'
+              AND oid IN (SELECT ?::oid UNION SELECT relid::oid FROM pg_partition_tree(?::oid))\
+            """,
+            row -> row.getString(1),
+            oid,
+            oid);
+    if (!unlogged.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s is unlogged, so a crash of its server would lose rows that were confirmed; run ALTER TABLE %1$s SET LOGGED"
+              .formatted(unlogged.getFirst()));
+    }
+  }
+
   String quoted() {
     return beside(name);
   }

@@ -3,6 +3,7 @@ package dev.reprise.plugins.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -85,6 +86,20 @@ class PostgresSinkTest {
         .map(it -> it.split("\\|", -1))
         .map(it -> new SinkKit.Item(Long.parseLong(it[0]), Long.parseLong(it[1])))
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE UNLOGGED TABLE t (id int8, name text)",
+        "CREATE TABLE t (id int8, name text) PARTITION BY LIST (id); CREATE UNLOGGED TABLE u"
+            + " PARTITION OF t DEFAULT"
+      })
+  void aTableThatACrashWouldEmptyIsRefused(String table) throws IOException {
+    server.sql(table);
+    assertThatThrownBy(
+            () -> publish(sink("t"), Format.json(), Person.class, List.of(new Person(1, "a"))))
+        .hasMessageContaining("SET LOGGED");
   }
 
   /** Publishes one epoch by way of the lines that a task would stage, and closes the sink. */
