@@ -57,6 +57,7 @@ final class EpochDelivery {
   private final RestoreGuard guard;
   private final CommitNotes notes;
   private final OldEpochCheck oldEpochs;
+  private final QuietCheck quiet;
   private final String output;
 
   EpochDelivery(Context context, Manifest manifest, RestoreGuard guard, String output) {
@@ -66,6 +67,7 @@ final class EpochDelivery {
     this.output = output;
     notes = new CommitNotes(context.env, guard);
     oldEpochs = new OldEpochCheck(context.env);
+    quiet = new QuietCheck(context.env);
   }
 
   /** Where each of an epoch's outputs goes. */
@@ -84,7 +86,12 @@ final class EpochDelivery {
    * and otherwise the first.
    */
   Delivered run(
-      History history, List<Epoch> offered, Deliveries before, boolean farAhead, OutputSinks sinks)
+      History history,
+      List<Epoch> offered,
+      Deliveries before,
+      boolean farAhead,
+      boolean moreComes,
+      OutputSinks sinks)
       throws IOException {
     List<Target> targets = targets(history, offered.getFirst());
     Target target =
@@ -138,6 +145,10 @@ final class EpochDelivery {
               .atLevel(context.level.get());
     }
     if (given.isEmpty()) {
+      boolean ends =
+          last.number() == history.lastEpoch()
+              && (!moreComes || history.drained() || history.stopped());
+      quiet.run(history, target, last, before, ends, sinks);
       return new Delivered(after, false, null, 0);
     }
 

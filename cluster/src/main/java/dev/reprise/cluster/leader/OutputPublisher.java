@@ -97,6 +97,7 @@ final class OutputPublisher {
       List<Epoch> epochs,
       Deliveries before,
       boolean farAhead,
+      boolean moreComes,
       Consumer<Deliveries> done) {
     trying = epochs.getFirst();
     tried = EpochDelivery.targets(history, trying);
@@ -104,7 +105,7 @@ final class OutputPublisher {
     OutputSinks open = sinks;
     long begunAt = context.env.monotonicMillis();
     job.run(
-        () -> delivery.run(history, epochs, before, farAhead, open),
+        () -> delivery.run(history, epochs, before, farAhead, moreComes, open),
         result -> {
           trying = null;
           showingMillis = context.env.monotonicMillis() - begunAt - result.tidyingMillis();

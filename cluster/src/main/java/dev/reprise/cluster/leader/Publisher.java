@@ -329,6 +329,7 @@ final class Publisher {
           due,
           deliveries,
           position - published >= EPOCHS_IN_FLIGHT,
+          moreComes,
           after -> deliveries = deliveries.mergedWith(after));
     }
   }

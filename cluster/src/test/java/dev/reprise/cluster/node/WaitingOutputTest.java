@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Upgrade;
+import dev.reprise.cluster.pipelines.Batching;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
@@ -149,6 +150,25 @@ class WaitingOutputTest {
     var moved = Upgrade.of(null, Map.of(), Map.of("out", "table://" + other));
     assertThat(client.upgrade("p", moved.redirecting(List.of("out"))).problem())
         .contains("has been trying to publish");
+  }
+
+  @Test
+  void aTableThatGetsNoRecordsMayBeAwayButMayNotLoseAny() throws Exception {
+    table = new Table(dir, Batching.class);
+    table.submit(client, table.url());
+    Path epoch = table.folder.resolve("epoch");
+    eventually(() -> Files.exists(epoch));
+    client.stop("p");
+    Path fails = Files.createFile(table.folder.resolve("fails"));
+    client.resume("p");
+    client.stop("p");
+
+    client.resume("p");
+    Path copy = Files.move(epoch, dir.resolve("copy"));
+    Files.delete(fails);
+    assertThatIOException().isThrownBy(() -> client.stop("p")).withMessageContaining("lost-until");
+    Files.move(copy, epoch);
+    table.awaitPublished(client, "p");
   }
 
   @Test

@@ -143,8 +143,16 @@ public final class ConnectorSink implements PartSink {
     }
   }
 
+  @Override
+  public void checkKept(CommittedParts next) throws IOException {
+    if (!atOnce && loaded.sink() instanceof BatchSink sink) {
+      BatchSink.PublishedEpoch last = sink.lastPublished(next.publisher());
+      refuseIfBehind(next, last == null ? 0 : last.epoch());
+    }
+  }
+
   /**
-   * A place may lose what it had confirmed, as a database does that fails over to a late replica.
+   * * A place may lose what it had confirmed, as a database does that fails over to a late replica.
    */
   private static void refuseIfBehind(CommittedParts next, long has) throws IOException {
     Destination to = next.to();
@@ -154,7 +162,7 @@ public final class ConnectorSink implements PartSink {
     // A folder's claim tells a new one from a replica.
     long given = url.makesFiles() ? surely : Math.max(surely, earlier.epochPerhapsAt(to.url()));
     if (has < given && url.lostUntil() < given) {
-      throw new IOException(
+      throw new LostEpoch(
           "the output '%s' had confirmed epoch %d, but now has %s, as after a failover or a restore there%s. Bring its data back, or go on without those epochs: add lost-until=%2$d to its URL with `reprise upgrade %s --out %1$s=URL --redirect %1$s`"
               .formatted(
                   to.output(),

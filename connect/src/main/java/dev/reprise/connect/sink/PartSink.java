@@ -43,7 +43,13 @@ public interface PartSink extends Closeable {
   }
 
   /**
-   * Has a folder remember a commit that {@code output} is about to get, whether or not that has
+   * For an epoch with no records: throws {@link LostEpoch} if the place says that it lacks an
+   * earlier one.
+   */
+  default void checkKept(CommittedParts next) throws IOException {}
+
+  /**
+   * * Has a folder remember a commit that {@code output} is about to get, whether or not that has
    * records for the folder.
    */
   default void note(Footprint commit, String output) throws IOException {}
