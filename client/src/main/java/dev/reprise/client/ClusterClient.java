@@ -22,6 +22,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
@@ -503,7 +504,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   private void checkMayForget(History history) throws IOException {
-    OutputPlaces.of(store, history).refuseIfSharedWithARunningRelative(this, store);
+    new ForgetCheck(history.version().submission().name()).make(this, store);
   }
 
   private void forget(History history) throws IOException {
@@ -549,6 +550,10 @@ public final class ClusterClient implements AutoCloseable {
       throw new IOException("no node has joined the cluster yet");
     }
     return calls.query(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())), request);
+  }
+
+  List<Footprint> marks(MarkSurvey survey) throws IOException {
+    return survey.ask(this);
   }
 
   InputStream query(Member node, byte[] request) {

@@ -5,7 +5,6 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -45,52 +44,65 @@ final class ForkClaim {
       long madeMillis,
       @Nullable String origin) {}
 
-  /** Throws if the pipelines that have manifests bar the fork. */
-  interface Check {
-    void run() throws IOException;
-  }
-
-  private final Store store;
-  private final String name;
-  private final Note note;
-  private final long number;
-
-  private ForkClaim(Store store, String name, Note note, long number) {
-    this.number = number;
-    this.store = store;
-    this.name = name;
-    this.note = note;
-  }
-
-  static ForkClaim take(
-      Store store, Submission origin, Job fork, String request, boolean republish, Check check)
-      throws IOException {
-    String family = origin.family();
-    String notes = family == null ? OF_NO_FAMILY : Layout.forks(family);
-    long now = System.currentTimeMillis();
-    var own =
-        new Note(
-            fork.name(),
-            request,
-            List.copyOf(fork.outputs().values()),
-            now,
-            family == null ? origin.name() : null);
-    for (long number = 1; ; number++) {
-      String name = notes + Layout.number(number);
-      Note earlier = read(store, name);
-      if (earlier == null) {
-        check.run();
-        if (store.create(name, Json.bytes(own))) {
-          return new ForkClaim(store, name, own, number);
+  /** Its result is the number of the fork's note. */
+  record Take(
+      String pipeline, String origin, String request, List<String> outputs, boolean republish)
+      implements FamilyCall {
+    @Override
+    public long run(Store store, MarkSurvey.Reader marks) throws IOException {
+      String notes = notesOf(store, origin);
+      var own =
+          new Note(
+              pipeline,
+              request,
+              outputs,
+              System.currentTimeMillis(),
+              notes.equals(OF_NO_FAMILY) ? origin : null);
+      for (long number = 1; ; number++) {
+        String name = notes + Layout.number(number);
+        Note earlier = read(store, name);
+        if (earlier == null) {
+          earlier =
+              store.create(name, Json.bytes(own)) ? own : Objects.requireNonNull(read(store, name));
         }
-        earlier = Objects.requireNonNull(read(store, name));
-      }
-      if (!republish && bars(store, earlier, own)) {
-        throw new IllegalArgumentException(
-            "the fork %s is being started, and would write the same records to the same place. Give each output another place with --out NAME=URL, or allow that with --republish. If that command was interrupted, repeat it under the same name, or wait %d minutes"
-                .formatted(earlier.fork, LASTS.toMinutes()));
+        if (earlier.request.equals(request)) {
+          return number;
+        }
+        if (!republish && bars(store, earlier, own)) {
+          throw new IllegalArgumentException(
+              "the fork %s is being started, and would write the same records to the same place. Give each output another place with --out NAME=URL, or allow that with --republish. If that command was interrupted, repeat it under the same name, or wait %d minutes"
+                  .formatted(earlier.fork, LASTS.toMinutes()));
+        }
       }
     }
+  }
+
+  record Release(String pipeline, String origin, String request, long number)
+      implements FamilyCall {
+    @Override
+    public long run(Store store, MarkSurvey.Reader marks) throws IOException {
+      String name = notesOf(store, origin) + Layout.number(number);
+      Note own = read(store, name);
+      if (own != null && own.fork.equals(pipeline) && own.request.equals(request)) {
+        store.put(
+            name, ByteBuffer.wrap(Json.bytes(new Note(pipeline, request, List.of(), 0, null))));
+      }
+      return 0;
+    }
+  }
+
+  private final Take taken;
+  private final long number;
+
+  /** A fork that has a manifest does not bar it, so the caller must look for those afterwards. */
+  ForkClaim(ClusterClient client, Store store, Take wanted) throws IOException {
+    taken = wanted;
+    number = wanted.make(client, store);
+  }
+
+  private static String notesOf(Store store, String origin) throws IOException {
+    String family = new Manifest(store, origin).read().version().submission().family();
+    return family == null ? OF_NO_FAMILY : Layout.forks(family);
   }
 
   private static @Nullable Note read(Store store, String name) throws IOException {
@@ -121,8 +133,7 @@ final class ForkClaim {
     return ((number - 1) % FORKS + 1) * ATTEMPTS_A_FORK + offset;
   }
 
-  void release() throws IOException {
-    store.put(
-        name, ByteBuffer.wrap(Json.bytes(new Note(note.fork, note.request, List.of(), 0, null))));
+  void release(ClusterClient client, Store store) throws IOException {
+    new Release(taken.pipeline, taken.origin, taken.request, number).make(client, store);
   }
 }

@@ -8,6 +8,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.util.Map;
 
 /** Asks connectors whether a step back or a fork may have the inputs that it takes over. */
 final class InputHandover {
@@ -24,29 +25,42 @@ final class InputHandover {
         : rules.inherited(url, false);
   }
 
-  static void check(Store store, History origin, StartingPoint start, Job job) throws IOException {
+  static void check(ClusterClient client, Store store, History origin, StartingPoint start, Job job)
+      throws IOException {
     Submission current = origin.version().submission();
     if (start.epoch() <= origin.lastEpoch()) {
-      checkSharedInputs(current, job, InputRules::checkRewind);
-      checkSharedInputs(start.version().submission(), job, InputRules::checkRewind);
+      checkSharedInputs(current, job.name(), job.inputs(), InputRules::checkRewind);
+      checkSharedInputs(
+          start.version().submission(), job.name(), job.inputs(), InputRules::checkRewind);
     }
     if (!job.name().equals(current.name())) {
-      for (History other : OutputPlaces.everyPipeline(store)) {
-        if (!other.ended()) {
-          checkSharedInputs(other.version().submission(), job, InputRules::checkSharing);
-        }
-      }
+      new Sharing(job.name(), job.inputs()).make(client, store);
     }
   }
 
-  private static void checkSharedInputs(Submission other, Job job, Check check) {
+  /** Refuses inputs that can't be shared with a pipeline that still needs them. */
+  record Sharing(String pipeline, Map<String, String> inputs) implements FamilyCall {
+    @Override
+    public long run(Store store, MarkSurvey.Reader marks) throws IOException {
+      for (History other : OutputPlaces.everyPipeline(store)) {
+        if (!other.ended()) {
+          checkSharedInputs(
+              other.version().submission(), pipeline, inputs, InputRules::checkSharing);
+        }
+      }
+      return 0;
+    }
+  }
+
+  private static void checkSharedInputs(
+      Submission other, String pipeline, Map<String, String> inputs, Check check) {
     for (var theirs : other.inputs().entrySet()) {
-      for (var ours : job.inputs().entrySet()) {
+      for (var ours : inputs.entrySet()) {
         if (UpgradeCheck.isSameInput(theirs.getValue(), ours.getValue())) {
           check.of(
               Connectors.inputRules(ours.getValue()),
               new Connectors(other.name()).written(theirs.getKey(), theirs.getValue()),
-              new Connectors(job.name()).written(ours.getKey(), ours.getValue()));
+              new Connectors(pipeline).written(ours.getKey(), ours.getValue()));
         }
       }
     }

@@ -14,7 +14,7 @@ record KafkaRedirect(String output, String was, String is) {
         && Location.of(was).mayBe(Location.of(is))
         && !prefix(was).equals(prefix(is))) {
       throw new IllegalArgumentException(
-          "under another prefix, output '%s' can't tell how much of its unpublished epochs is already in %s. Leave out --redirect, so that they are finished under the prefix '%s', or allow repeats with --republish"
+          "under another prefix, output '%s' can't tell how much of its unpublished epochs is already in %s. Leave out --redirect, and wait for any that were redirected before, so that they are finished under the prefix '%s', or allow repeats with --republish"
               .formatted(output, topic(is), prefix(was)));
     }
   }

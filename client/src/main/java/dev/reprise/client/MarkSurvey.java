@@ -19,6 +19,11 @@ public record MarkSurvey(
 
   public record Answer(List<Footprint> marks) {}
 
+  /** A node, or a command that asks one. */
+  public interface Reader {
+    List<Footprint> marks(MarkSurvey survey) throws IOException;
+  }
+
   /** The survey that a query is, or null. */
   public static @Nullable MarkSurvey in(byte[] query) throws IOException {
     return query.length > 0 && query[0] == MARK

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -53,12 +52,13 @@ record OutputPlaces(History history, Set<String> urls) {
    * Those of the other pipelines that may write what a job from this origin will. One that ended
    * before it ran an epoch of its own has written nothing.
    */
-  static List<OutputPlaces> ofRelatives(Store store, Job job, History origin) throws IOException {
+  static List<OutputPlaces> ofRelatives(Store store, Map<String, String> inputs, History origin)
+      throws IOException {
     List<OutputPlaces> found = new ArrayList<>();
     for (History other : everyPipeline(store)) {
       if (!other.version().submission().name().equals(origin.version().submission().name())
           && (!other.ended() || other.published() > 1 || hasOutput(other))
-          && isRelative(other, origin, job)) {
+          && isRelative(other, origin, inputs)) {
         found.add(of(store, other));
       }
     }
@@ -89,7 +89,7 @@ record OutputPlaces(History history, Set<String> urls) {
    * One of its family is, if it shares an input. Any that may be, since their families are not
    * known, must read the same records to count, and so must a second submission of the same code.
    */
-  private static boolean isRelative(History other, History origin, Job job) {
+  private static boolean isRelative(History other, History origin, Map<String, String> inputs) {
     Submission its = other.version().submission();
     Submission own = origin.version().submission();
     boolean mayBeFamily = Objects.equals(its.family(), own.family());
@@ -99,7 +99,7 @@ record OutputPlaces(History history, Set<String> urls) {
             && its.parameters().equals(own.parameters());
     for (Version version : mayBeFamily || sameCode ? other.versions() : List.<Version>of()) {
       for (String url : version.submission().inputs().values()) {
-        for (String read : job.inputs().values()) {
+        for (String read : inputs.values()) {
           if (locate(url).mayBe(locate(read))
               && ((mayBeFamily && own.family() != null) || shareFiles(url, read, other, origin))) {
             return true;
@@ -156,33 +156,5 @@ record OutputPlaces(History history, Set<String> urls) {
   /** With its links resolved, as far as this machine has them. */
   static Location locate(String url) {
     return Location.of(url, PATHS::of);
-  }
-
-  /**
-   * Without a fork's history, its relatives would take its marks for those of a store that was
-   * restored.
-   */
-  void refuseIfSharedWithARunningRelative(ClusterClient client, Store store) throws IOException {
-    Submission own = history.version().submission();
-    for (String name :
-        pipeline().equals(own.family()) ? List.<String>of() : Manifest.pipelines(store)) {
-      History other = read(store, name);
-      if (other.state() != History.State.ACTIVE || name.equals(pipeline())) {
-        continue;
-      }
-      Submission its = other.version().submission();
-      boolean descends = its.ancestry() != null && its.ancestry().ancestors().contains(pipeline());
-      if (!Objects.equals(its.family(), own.family()) || descends) {
-        continue;
-      }
-      Map<String, String> alike = new TreeMap<>(its.outputs());
-      alike.values().removeIf(url -> !mayInclude(url));
-      List<PlaceSurvey> surveys = PlaceSurvey.ofConnectors(client, store, other, alike);
-      if (alike.values().stream().anyMatch(url -> mayInclude(url, surveys))) {
-        throw new IllegalArgumentException(
-            "%s has written where its relative %s does, so its name stays taken until that has ended"
-                .formatted(pipeline(), name));
-      }
-    }
   }
 }

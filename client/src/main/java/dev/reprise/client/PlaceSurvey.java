@@ -73,12 +73,13 @@ record PlaceSurvey(
   }
 
   static List<PlaceSurvey> of(
-      ClusterClient client, Store store, History history, List<Place> places) throws IOException {
+      MarkSurvey.Reader reader, Store store, History history, List<Place> places)
+      throws IOException {
     return Parallel.map(
         Thread::startVirtualThread,
         places,
         place -> {
-          var reading = new FutureTask<>(() -> read(client, store, history, place));
+          var reading = new FutureTask<>(() -> read(reader, store, history, place));
           Thread.ofPlatform().daemon().start(reading);
           try {
             return reading.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
@@ -95,11 +96,11 @@ record PlaceSurvey(
 
   /** Those of these outputs that a node must read. */
   static List<PlaceSurvey> ofConnectors(
-      ClusterClient client, Store store, History history, Map<String, String> outputs)
+      MarkSurvey.Reader reader, Store store, History history, Map<String, String> outputs)
       throws IOException {
     StoredObject code = history.version().submission().code();
     return of(
-        client,
+        reader,
         store,
         history,
         outputs.entrySet().stream()
@@ -128,8 +129,8 @@ record PlaceSurvey(
         : own.mayBeOnItsServer(other);
   }
 
-  private static PlaceSurvey read(ClusterClient client, Store store, History history, Place place)
-      throws IOException {
+  private static PlaceSurvey read(
+      MarkSurvey.Reader reader, Store store, History history, Place place) throws IOException {
     Submission submission = history.version().submission();
     String family = Ancestry.familyOf(store, submission);
     OutputUrl url = OutputUrl.parse(place.url);
@@ -144,7 +145,8 @@ record PlaceSurvey(
       return unmarked(place, "at-least-once output leaves no marks");
     }
     List<Footprint> marks =
-        new MarkSurvey(submission.name(), place.code, place.output, place.url, family).ask(client);
+        reader.marks(
+            new MarkSurvey(submission.name(), place.code, place.output, place.url, family));
     return marks.isEmpty()
         ? unmarked(place, "it has no mark of this pipeline")
         : new PlaceSurvey(

@@ -61,7 +61,7 @@ final class RestoreCheck {
             new PlaceSurvey.Place(Stamp.NO_OUTPUT, url, history.version().submission().code()));
       }
     }
-    List<PlaceSurvey> surveys = PlaceSurvey.of(client, store, history, places);
+    List<PlaceSurvey> surveys = PlaceSurvey.of(client::marks, store, history, places);
     ahead = surveys.subList(0, count);
     lost =
         Stream.concat(
@@ -82,7 +82,7 @@ final class RestoreCheck {
     String name = history.version().submission().name();
     var places =
         PlaceSurvey.placesAhead(history).stream().filter(it -> urls.test(it.url())).toList();
-    for (PlaceSurvey survey : PlaceSurvey.of(client, store, history, places)) {
+    for (PlaceSurvey survey : PlaceSurvey.of(client::marks, store, history, places)) {
       for (Footprint footprint : survey.foreign()) {
         if (footprint.awaitsRestore(history)) {
           footprint.report(store, name);

@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.protocol.Member;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,9 +20,15 @@ final class Surveys {
 
   static <A> A ask(ClusterClient cluster, byte mark, Object survey, Class<A> answer)
       throws IOException {
+    return ask(cluster, cluster.nodes(), mark, survey, answer);
+  }
+
+  static <A> A ask(
+      ClusterClient cluster, List<Member> able, byte mark, Object survey, Class<A> answer)
+      throws IOException {
     byte[] json = Json.bytes(survey);
     byte[] query = ByteBuffer.allocate(1 + json.length).put(mark).put(json).array();
-    var nodes = new ArrayList<>(cluster.nodes());
+    var nodes = new ArrayList<>(able);
     Collections.shuffle(nodes);
     return Json.parse(firstReply(nodes, node -> cluster.query(node, query)), answer);
   }

@@ -30,7 +30,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,7 +154,7 @@ final class Upgrader {
         .refuseMisspelt((change.jar() == null ? change.parameters() : parameters).keySet());
     OutputPlaces own = OutputPlaces.of(store, history);
     checkRepublishing(job, start, own);
-    if (!change.redirected().isEmpty() && !change.republish()) {
+    if (!change.republish()) {
       checkRedirects(job);
     }
     FolderCheck.checkPlaces(job, store);
@@ -164,7 +163,7 @@ final class Upgrader {
         || !job.outputs().equals(current.submission().outputs())) {
       checkRestored(job);
     }
-    InputHandover.check(store, history, start, job);
+    InputHandover.check(client, store, history, start, job);
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
     // What an earlier release allowed must not bar the ways out of trouble that keep its code.
@@ -242,6 +241,7 @@ final class Upgrader {
       }
       throw e;
     }
+    boolean asked = !forks;
     try {
       if (!forks) {
         onceChecked.run();
@@ -249,13 +249,17 @@ final class Upgrader {
         return client.ask(new Request.Upgrade(id, seen, submission, plan, dropped(start), origin));
       }
       claim =
-          ForkClaim.take(
+          new ForkClaim(
+              client,
               store,
-              current.submission(),
-              job,
-              id,
-              change.republish(),
-              () -> checkRepublishing(job, start, own));
+              new ForkClaim.Take(
+                  name,
+                  own.pipeline(),
+                  id,
+                  List.copyOf(job.outputs().values()),
+                  change.republish()));
+      checkRepublishing(job, start, own);
+      asked = true;
 
       return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
     } catch (IllegalArgumentException refused) {
@@ -263,11 +267,10 @@ final class Upgrader {
         store.delete(code.name());
       }
       if (claim != null) {
-        claim.release();
+        claim.release(client, store);
       }
       // Any other refusal may be that of a late repeat, whose copies the pipeline now runs on.
-      if (origin != null
-          && (refused instanceof ClusterClient.Outdated || (forks && claim == null))) {
+      if (origin != null && (refused instanceof ClusterClient.Outdated || !asked)) {
         for (StoredObject copy : TaskSnapshot.runs(origin.snapshots())) {
           store.delete(copy.name());
         }
@@ -521,10 +524,25 @@ final class Upgrader {
   private void checkRedirects(Job job) {
     for (PlaceSurvey.Place was : PlaceSurvey.placesAhead(history)) {
       String is = job.outputs().get(was.output());
-      if (is != null && change.redirected().contains(was.output())) {
+      if (is != null
+          && (change.redirected().contains(was.output())
+              || (!forks && getsRedirectedEpochs(was)))) {
         new KafkaRedirect(was.output(), was.url(), is).refuseRepeats();
       }
     }
+  }
+
+  /** Epochs that have once been redirected follow their output through every later upgrade. */
+  private boolean getsRedirectedEpochs(PlaceSurvey.Place place) {
+    long upTo =
+        Objects.requireNonNullElse(current.submission().redirected(), Map.<String, Long>of())
+            .getOrDefault(place.output(), 0L);
+    return history
+        .epoch(history.published(place.output()) + 1)
+        .filter(it ->
+            history.version(it.attempt()).firstAttempt() <= upTo
+                && history.placeOf(it, place.output()).equals(place.url()))
+        .isPresent();
   }
 
   private void checkRepublishing(Job job, StartingPoint start, OutputPlaces own)
@@ -533,43 +551,16 @@ final class Upgrader {
     if (!forks && carriesOn) {
       return;
     }
-    List<PlaceSurvey> surveys = PlaceSurvey.ofConnectors(client, store, history, job.outputs());
+    List<PlaceSurvey> surveys =
+        PlaceSurvey.ofConnectors(client::marks, store, history, job.outputs());
     if (carriesOn) {
       checkNotOvertaking(job, own, surveys);
     }
     if (change.republish()) {
       return;
     }
-    List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
-    writers.addAll(OutputPlaces.ofRelatives(store, job, history));
-    for (OutputPlaces writer : writers) {
-      // The pipelines that the origin itself carried on from had ended before it began.
-      boolean earlier =
-          carriesOn
-              && writer.history().ended()
-              && history.epochs().stream()
-                  .limit(1)
-                  .anyMatch(first -> writer.history().endMillis() <= first.startMillis());
-      List<String> shared =
-          job.outputs().entrySet().stream()
-              .filter(it -> writer.mayInclude(it.getValue(), surveys))
-              .filter(it -> !earlier || !own.mayInclude(it.getValue(), surveys))
-              .map(Map.Entry::getKey)
-              .toList();
-      for (PlaceSurvey survey : surveys) {
-        if (survey.failed()
-            && shared.contains(survey.place().output())
-            && !writer.surelyInclude(survey.place().url())) {
-          throw new IllegalArgumentException(
-              "output '%s' may go where %s writes, since %s. Try again once it answers, or allow repeats with --republish"
-                  .formatted(survey.place().output(), writer.pipeline(), survey.doubt()));
-        }
-      }
-      if (!shared.isEmpty()) {
-        throw new IllegalArgumentException(
-            "%s would get again what %s writes there from epoch %d of %s on. Give each another place with --out NAME=URL, or allow that with --republish"
-                .formatted(shared, writer.pipeline(), start.epoch(), own.pipeline()));
-      }
-    }
+    new RepeatCheck(
+            name, own.pipeline(), start.epoch(), carriesOn, job.inputs(), job.outputs(), surveys)
+        .make(client, store);
   }
 }

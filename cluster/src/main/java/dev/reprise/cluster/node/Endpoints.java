@@ -22,6 +22,7 @@ import dev.reprise.protocol.access.Right;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -112,15 +113,15 @@ final class Endpoints {
     }
     MarkSurvey marks = MarkSurvey.in(query);
     if (marks != null) {
-      reply.write(Json.bytes(answer(marks)));
+      reply.write(Json.bytes(new MarkSurvey.Answer(marks(marks))));
     }
     return survey != null || zones != null || marks != null;
   }
 
-  private MarkSurvey.Answer answer(MarkSurvey survey) throws IOException {
+  List<Footprint> marks(MarkSurvey survey) throws IOException {
     try (var loan = new LoanedCode(jars, survey.jar());
         Sink sink = connectors(loan, survey.pipeline()).sink(survey.output(), survey.url())) {
-      return new MarkSurvey.Answer(ConnectorSink.footprints(sink.marks(), survey.family()));
+      return ConnectorSink.footprints(sink.marks(), survey.family());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.node;
 
 import dev.reprise.api.connect.CursorWriter;
+import dev.reprise.client.FamilyCall;
 import dev.reprise.client.ReadNote;
 import dev.reprise.client.StoreCall;
 import dev.reprise.cluster.control.ControlPlane;
@@ -29,6 +30,7 @@ import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
+import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.StoredObject;
@@ -238,6 +240,12 @@ final class LiveEnvironment implements Environment, Transport.Listener {
     StoreCall call = StoreCall.in(request);
     if (call != null) {
       call.answer(store, gatekeeper.admit(client, call.needs()), request, reply);
+      return;
+    }
+    FamilyCall family = FamilyCall.in(request);
+    if (family != null) {
+      var _ = gatekeeper.admit(client, family.needs());
+      reply.write(Json.bytes(family.answer(store, endpoints::marks)));
       return;
     }
     Caller caller =
