@@ -130,3 +130,26 @@ CREATE TABLE t (id BIGINT, paid TIMESTAMP_LTZ(3), ts AS CAST(paid AS TIMESTAMP(3
 SELECT o.id FROM orders o JOIN t ON t.id = o.id AND t.ts BETWEEN o.ts AND o.ts + INTERVAL '2' MINUTE;
 -- in: {"id":1,"paid":"2026-12-31 23:01:00Z"}
 --> [1]
+
+CREATE TABLE t (s STRING NOT NULL) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+CREATE TABLE o (a VARCHAR(3), b CHAR(4), c ARRAY<VARCHAR(1)>) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json');
+INSERT INTO o SELECT s, 'ab', ARRAY[s] FROM t;
+-- in: abcdef
+--> {"a":"abc","b":"ab  ","c":["a"]}
+
+CREATE TABLE t (s STRING NOT NULL) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+CREATE TABLE o (a VARCHAR(3) PRIMARY KEY NOT ENFORCED) WITH ('connector' = 'url', 'url' = 'own://o');
+INSERT INTO o SELECT s FROM t;
+-- in: abcdef
+--> fails: o.a is given a longer value than its type holds, and is in the primary key
+
+SELECT FROM_BASE64(s) FROM (VALUES '/9j/') AS v (s);
+--> fails: FROM_BASE64 gives bytes that are not UTF-8; put CAST(... AS BYTES) directly around it
+
+SELECT MAP[x'01', 7][x'02'], MAP[ENCODE('a', 'UTF-8'), 7][ENCODE('a', 'UTF-8')];
+--> [null, 7]
+
+CREATE TABLE t (s STRING NOT NULL, d DECIMAL(5, 0) NOT NULL) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+SELECT COUNT(SUBSTRING(s, 1, -1)), COUNT(CAST(d AS DECIMAL(2, 0))), COUNT(x) FROM (SELECT *, CAST(d AS DECIMAL(1, 0)) AS x FROM t);
+-- in: abc,12345
+--> [0, 0, 0]

@@ -14,13 +14,13 @@ SELECT 'open FROM orders;
 --> line 2, column 8: did not expect ' here
 
 SELECT id /* open
---> line 2, column 10: the text from here on can't be read; a comment may not be closed
+--> line 2, column 10: the text from here on can't be read; a comment or a quote may not be closed
 
 SELECT NO_SUCH(id) FROM orders;
 --> line 2, column 8: No match found for function signature NO_SUCH(<NUMERIC>)
 
 SELECT SPLIT_INDEX(id, 1) FROM orders;
---> line 2, column 8: SPLIT_INDEX does not take (BIGINT, INT); there is SPLIT_INDEX(STRING, STRING, INT)
+--> line 2, column 8: SPLIT_INDEX does not take (BIGINT, INT); there is SPLIT_INDEX(STRING, INT, INT) and SPLIT_INDEX(STRING, STRING, INT)
 
 SELECT CAST(id AS MULTISET<INT>) FROM orders;
 --> line 2, column 19: the type MULTISET is not supported
@@ -164,3 +164,6 @@ CREATE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED, active BOOLEAN, ts TIMESTAMP
 CREATE VIEW v AS SELECT * FROM t WHERE active;
 SELECT o.id FROM orders o JOIN v FOR SYSTEM_TIME AS OF o.ts ON v.id = o.id;
 --> line 4, column 64: a filter on a versioned table, other than in the join's ON, is not supported
+
+SELECT ‘a’;
+--> line 2, column 8: the character U+2018 (LEFT SINGLE QUOTATION MARK) can stand only in text or a comment

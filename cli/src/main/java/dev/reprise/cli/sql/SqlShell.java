@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import sun.misc.Signal;
@@ -94,12 +95,18 @@ final class SqlShell implements AutoCloseable {
       run("", new String(System.in.readAllBytes(), UTF_8));
       return;
     }
-    Signal.handle(new Signal("INT"), _ -> node.cancel());
+    var interrupted = new AtomicBoolean();
+    Signal.handle(
+        new Signal("INT"),
+        _ -> {
+          interrupted.set(true);
+          node.cancel();
+        });
     Terminal.note(
         "End each statement with a semicolon. Ctrl-C ends a query, and Ctrl-D the session.");
     String typed = "";
     for (String line; (line = console.readLine(typed.isEmpty() ? "sql> " : "...> ")) != null; ) {
-      typed += line + "\n";
+      typed = (interrupted.getAndSet(false) ? "" : typed) + line + "\n";
       if (typed.strip().matches("(?i)(quit|exit);?")) {
         return;
       } else if (ScriptParser.isComplete(typed)) {

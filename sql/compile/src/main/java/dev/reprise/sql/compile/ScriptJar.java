@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScriptJar {
   private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
+  private static final long STACK_BYTES = 256L << 20;
   private static final String SERVICES = "META-INF/services/";
 
   /** What a user's jar says of itself, and would be wrong in this one. */
@@ -70,12 +72,15 @@ final class ScriptJar {
     Stream.of(Weighted.class, Pipeline.class, Nullable.class)
         .map(ScriptJar::locationOf)
         .forEach(classPath::add);
-    String java = translator.java();
+    // A class in no package can be named only from another.
+    boolean bare =
+        translator.source().userClasses().stream().anyMatch(it -> it.getPackageName().isEmpty());
+    String java = translator.java().replaceFirst("^package script;", bare ? "" : "$0");
+    String name = bare ? "Script" : Translator.CLASS_NAME;
     contents.compile(java, classPath);
     contents.entries.put(Translator.CLASS_NAME.replace('.', '/') + ".java", java.getBytes(UTF_8));
     contents.entries.put("script/plan.txt", (translator.outline + "\n").getBytes(UTF_8));
-    contents.entries.put(
-        SERVICES + PipelineDefinition.class.getName(), Translator.CLASS_NAME.getBytes(UTF_8));
+    contents.entries.put(SERVICES + PipelineDefinition.class.getName(), name.getBytes(UTF_8));
     contents.add(
         SERVICES + Connector.class.getName(),
         (PrintConnector.class.getName() + "\n" + SequenceConnector.class.getName())
@@ -153,15 +158,18 @@ final class ScriptJar {
               "-XDstringConcat=inline",
               "-cp",
               classPath.stream().map(Path::toString).collect(joining(File.pathSeparator)));
-      if (!compiler
-          .getTask(
+      var task =
+          compiler.getTask(
               messages,
               files,
               null,
               options,
               null,
-              List.of(SimpleJavaFileObject.forSource(URI.create("Script.java"), java)))
-          .call()) {
+              List.of(SimpleJavaFileObject.forSource(URI.create("Script.java"), java)));
+      // Each operator of a long expression is one more nested call.
+      if (!CompletableFuture.supplyAsync(
+              task::call, Thread.ofPlatform().daemon().stackSize(STACK_BYTES)::start)
+          .join()) {
         if (Pattern.compile(
                 "code too large|too many constants|constant string too long|StackOverflowError")
             .matcher(messages.toString())

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -39,8 +40,11 @@ public record SqlScript(Class<? extends PipelineDefinition> type)
       SqlCompiler.compile(text, jar);
       var loader =
           new URLClassLoader(new URL[] {jar.toUri().toURL()}, SqlScript.class.getClassLoader());
-      return new SqlScript(
-          loader.loadClass(Translator.CLASS_NAME).asSubclass(PipelineDefinition.class));
+      try (var zip = FileSystems.newFileSystem(jar)) {
+        String name =
+            Files.readString(zip.getPath("META-INF/services", PipelineDefinition.class.getName()));
+        return new SqlScript(loader.loadClass(name).asSubclass(PipelineDefinition.class));
+      }
     } catch (IOException | ClassNotFoundException e) {
       throw new IllegalStateException("can't compile the script: " + e, e);
     }

@@ -126,7 +126,9 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
   /** {@code sign} is Java's. */
   JavaValue compare(String sign, List<JavaValue> operands) {
     return source.strict(
-        alike(operands.get(0), operands.get(1)),
+        alike(
+            casts.comparedWith(operands.get(0), operands.get(1).type()),
+            casts.comparedWith(operands.get(1), operands.get(0).type())),
         values -> {
           JavaValue a = values.get(0);
           JavaValue b = values.get(1);

@@ -19,6 +19,7 @@ import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -56,6 +57,9 @@ record CallCode(JavaSource source, CastCode casts) {
     if (SqlTypeUtil.isDecimal(result.type()) && SqlTypeUtil.isDecimal(type)) {
       return CastCode.fitted(result, type);
     }
+    if (name.startsWith("TO_TIMESTAMP")) {
+      return source.strict(result, it -> CastCode.limit(it, type));
+    }
     // Calcite's lengths of text are only estimates, so nothing is cut or padded to them.
     return ImplicitCasts.changeNothing(result.type(), type)
             || (SqlTypeUtil.isDatetime(type)
@@ -84,6 +88,9 @@ record CallCode(JavaSource source, CastCode casts) {
           if (Stream.of(method.getParameterTypes()).anyMatch(ZoneRules.class::equals)) {
             passed.add(casts.zoneRules());
           }
+          if (Stream.of(method.getParameterTypes()).anyMatch(TimeZone.class::equals)) {
+            passed.add(casts.namedZone());
+          }
           return new JavaValue(
               "%s.%s(%s)"
                   .formatted(
@@ -102,7 +109,7 @@ record CallCode(JavaSource source, CastCode casts) {
             .map(i ->
                 JavaTimes.convert(
                     source,
-                    casts.cast(arguments.get(i), fit.arguments().get(i)),
+                    NestedCode.copied(source, casts.cast(arguments.get(i), fit.arguments().get(i))),
                     JavaTimes.typeFor(fit.arguments().get(i))))
             .toList();
     String call =
@@ -131,7 +138,7 @@ record CallCode(JavaSource source, CastCode casts) {
                     values, SqlTypes.nullable(JavaTimes.typeFor(fit.result())), statements));
     return SqlTypeUtil.isDecimal(fit.result())
         ? CastCode.fitted(result, fit.result())
-        : JavaTimes.convert(source, result, fit.result());
+        : JavaTimes.convert(source, NestedCode.copied(source, result), fit.result());
   }
 
   private static AnnotatedType parameter(Method method, int index) {

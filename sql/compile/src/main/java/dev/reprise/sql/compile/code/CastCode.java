@@ -37,6 +37,11 @@ public final class CastCode {
         "StoredZone.read(" + JavaSource.quote(StoredZone.write(zone.getRules())) + ")");
   }
 
+  /** The same zone as the JDK knows it, for its names. */
+  String namedZone() {
+    return "TimeZone.getTimeZone(" + JavaSource.quote(zone.getId()) + ")";
+  }
+
   /** The result may be NULL if the value may, or if it is a decimal that may overflow. */
   public JavaValue cast(JavaValue value, RelDataType to) {
     RelDataType from = value.type();
@@ -50,13 +55,23 @@ public final class CastCode {
     return source.strict(value, it -> limit(convert(it, to), to));
   }
 
+  /** A time with a zone is compared with one that has none by what the zone's clocks show. */
+  public JavaValue comparedWith(JavaValue value, RelDataType other) {
+    return value.type().getSqlTypeName() == SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE
+            && (other.getSqlTypeName() == SqlTypeName.TIMESTAMP
+                || other.getSqlTypeName() == SqlTypeName.DATE)
+        ? cast(value, SqlTypes.of(SqlTypeName.TIMESTAMP, value.type().getPrecision()))
+        : value;
+  }
+
   /** The value as CAST to STRING gives it, with this word for NULL. */
   public String text(JavaValue value, String forNull) {
     return "Objects.requireNonNullElse(%s, %s)"
         .formatted(cast(value, STRING), JavaSource.quote(forNull));
   }
 
-  private boolean fitsAsItIs(RelDataType from, RelDataType to) {
+  /** Whether a cast would change no value. */
+  public boolean fitsAsItIs(RelDataType from, RelDataType to) {
     List<RelDataType> a = SqlTypes.parts(from);
     List<RelDataType> b = SqlTypes.parts(to);
     if (!source.boxedType(from).equals(source.boxedType(to))) {

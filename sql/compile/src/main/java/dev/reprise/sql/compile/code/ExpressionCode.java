@@ -19,6 +19,7 @@ import org.apache.calcite.rex.RexFieldAccess;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -30,6 +31,7 @@ public final class ExpressionCode {
   private final CallCode calls;
   private final ArithmeticCode arithmetic;
   private final JsonCode json;
+  private final RepeatedCalls repeated;
   private final List<JavaValue> columns;
 
   public ExpressionCode(JavaSource source, ZoneId zone, List<JavaValue> columns) {
@@ -39,6 +41,7 @@ public final class ExpressionCode {
     this.arithmetic = new ArithmeticCode(source, casts);
     this.json = new JsonCode(source, casts, calls);
     this.columns = columns;
+    this.repeated = new RepeatedCalls(source, it -> Place.of(it).blame(() -> call(it)));
   }
 
   public CastCode casts() {
@@ -55,14 +58,14 @@ public final class ExpressionCode {
       case RexFieldAccess access ->
           NestedCode.field(source, value(access.getReferenceExpr()), access.getField().getIndex());
 
-      case RexCall call -> Place.of(call).blame(() -> call(call));
+      case RexCall call -> repeated.value(call);
       default -> throw SqlRefused.unsupported(Place.UNKNOWN, "the expression " + node);
     };
   }
 
   /** A Java boolean that is true just if the condition is TRUE. */
   public String isTrue(RexNode condition) {
-    return is(condition, true);
+    return repeated.around(condition, () -> JavaValue.ofBoolean(is(condition, true))).code();
   }
 
   private String is(RexNode condition, boolean truth) {
@@ -118,8 +121,28 @@ public final class ExpressionCode {
       case IS_NOT_TRUE, IS_NOT_FALSE ->
           JavaValue.ofBoolean("(!" + is(operands.getFirst(), call.isA(SqlKind.IS_NOT_TRUE)) + ")");
       case CASE -> choice(operands, type);
+      case CAST, SAFE_CAST ->
+          eager(
+              call,
+              SqlTypeUtil.isBinary(type)
+                  ? operands.stream().map(this::asBytes).toList()
+                  : values(operands),
+              type);
       default -> eager(call, values(operands), type);
     };
+  }
+
+  /** What FROM_BASE64 gives need not be text, if it is cast to bytes. */
+  private JavaValue asBytes(RexNode node) {
+    return node instanceof RexCall call
+            && !(call.getOperator() instanceof UserFunction)
+            && call.getOperator().getName().equals("FROM_BASE64")
+        ? source.strict(
+            value(call.getOperands().getFirst()),
+            it ->
+                JavaValue.notNull(
+                    "Base64.getDecoder().decode(" + it + ")", SqlTypes.of(SqlTypeName.VARBINARY)))
+        : value(node);
   }
 
   private JavaValue choice(List<RexNode> operands, RelDataType type) {
@@ -187,6 +210,7 @@ public final class ExpressionCode {
     return switch (name) {
       case FlinkOperators.CURRENT_WATERMARK ->
           throw SqlRefused.unsupported(Place.UNKNOWN, name + " outside a SELECT list or a WHERE");
+      case "$TEXT" -> casts.cast(values.getFirst(), type);
       case "SIMILAR TO" -> calls.builtIn("SIMILAR_TO", values, type);
       case "JSON_VALUE" -> json.value(values, type);
       case "JSON_QUERY" -> json.query(values, type);
@@ -196,17 +220,17 @@ public final class ExpressionCode {
       case "IS NOT JSON VALUE", "IS NOT JSON OBJECT", "IS NOT JSON ARRAY", "IS NOT JSON SCALAR" ->
           JavaValue.ofBoolean("(!" + calls.builtIn(name.replace("NOT ", ""), values, type) + ")");
       case "COALESCE" -> firstPresent(values, type);
+      case "GREATEST" -> extreme(">", values, type);
+      case "LEAST" -> extreme("<", values, type);
       case "||" -> calls.builtIn("CONCAT", values, type);
       case "CARDINALITY" ->
           source.strict(values.getFirst(), it -> JavaValue.notNull(it + ".size()", type));
       case "ELEMENT" ->
           source.strict(
               values.getFirst(), it -> JavaValue.nullable("NestedValues.only(" + it + ")", type));
-      case "RAND" -> JavaValue.notNull("Math.random()", type);
-      case "RAND_INTEGER" ->
-          source.strict(
-              casts.cast(values.getFirst(), type),
-              it -> JavaValue.notNull("new Random().nextInt(" + it + ")", type));
+      case "RAND" ->
+          values.isEmpty() ? JavaValue.notNull("Math.random()", type) : random(call, values, 0);
+      case "RAND_INTEGER" -> random(call, values, 1);
       case "UUID" -> JavaValue.notNull("UUID.randomUUID().toString()", type);
       case "UNIX_TIMESTAMP" ->
           values.isEmpty()
@@ -234,6 +258,32 @@ public final class ExpressionCode {
         "((%s) Truths.<%s>orElse(%s, () -> %s))"
             .formatted(source.type(rest.type()), source.boxedType(type), first, rest),
         rest.type());
+  }
+
+  private JavaValue extreme(String sign, List<JavaValue> values, RelDataType type) {
+    return values.stream()
+        .map(it -> casts.cast(it, type))
+        .reduce((a, b) ->
+            source.strict(
+                List.of(a, b),
+                it ->
+                    JavaValue.notNull(
+                        "%s ? %s : %s"
+                            .formatted(arithmetic.compare(sign, it), it.get(0), it.get(1)),
+                        type)))
+        .orElseThrow();
+  }
+
+  /** A constant seed would start a sequence, whose position no replay has, so it is not used. */
+  private JavaValue random(RexCall call, List<JavaValue> values, int bounds) {
+    boolean seeded = values.size() > bounds && !RexUtil.isConstant(call.getOperands().getFirst());
+    return source.strict(
+        values,
+        it ->
+            JavaValue.notNull(
+                (seeded ? "new Random(" + it.getFirst() + ")" : "new Random()")
+                    + (bounds == 0 ? ".nextDouble()" : ".nextInt((int) " + it.getLast() + ")"),
+                call.getType()));
   }
 
   private JavaValue same(List<JavaValue> values) {
@@ -285,7 +335,7 @@ public final class ExpressionCode {
                 : casts.cast(index, array ? SqlTypes.of(SqlTypeName.BIGINT) : parts.getFirst())),
         it ->
             JavaValue.nullable(
-                (array ? "NestedValues.item(%s, %s)" : "%s.get(%s)")
+                (array ? "NestedValues.item(%s, %s)" : "NestedValues.get(%s, %s)")
                     .formatted(it.get(0), it.get(1)),
                 parts.getLast()));
   }

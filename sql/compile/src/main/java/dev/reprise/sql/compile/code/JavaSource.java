@@ -31,6 +31,9 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 public final class JavaSource {
   private static final int LONGEST_LITERAL = 16_000;
 
+  /** The JVM allows a method 255 words, and a parameter may take two. */
+  private static final int MOST_PARAMETERS = 120;
+
   /** Each member's name, by its text, in which # stands for that name. */
   private final Map<String, String> members = new LinkedHashMap<>();
 
@@ -231,6 +234,22 @@ public final class JavaSource {
 
   /** Calls a new method, whose statements know the arguments as a0, a1 and so on. */
   JavaValue method(List<JavaValue> arguments, RelDataType result, String statements) {
+    if (arguments.size() > MOST_PARAMETERS) {
+      String locals =
+          IntStream.range(0, arguments.size())
+              .mapToObj(
+                  i -> "%s a%d = (%1$s) all[%2$d]; ".formatted(type(arguments.get(i).type()), i))
+              .collect(joining());
+      return new JavaValue(
+          "%s(new Object[] {%s})"
+              .formatted(
+                  member(
+                      "f",
+                      "private %s #(Object[] all) { %s%s }"
+                          .formatted(type(result), locals, statements)),
+                  list(arguments.stream().map(this::boxed).toList())),
+          result);
+    }
     String parameters =
         list(
             IntStream.range(0, arguments.size())

@@ -62,4 +62,18 @@ public final class NestedCode {
                                     .toList())),
                 to));
   }
+
+  /** A copy of what a user's function could change. Its collections hold only fixed values. */
+  public static JavaValue copied(JavaSource source, JavaValue value) {
+    String copy =
+        switch (value.type().getSqlTypeName()) {
+          case ARRAY -> "new ArrayList<>(%s)";
+          case MAP -> "new LinkedHashMap<>(%s)";
+          case BINARY, VARBINARY -> "%s.clone()";
+          default -> null;
+        };
+    return copy == null
+        ? value
+        : source.strict(value, it -> new JavaValue(copy.formatted(it), it.type()));
+  }
 }

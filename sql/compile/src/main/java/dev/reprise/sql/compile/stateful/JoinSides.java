@@ -150,7 +150,10 @@ record JoinSides(Translation t, RowFlow left, RowFlow right, RexNode condition) 
                 t.source(),
                 t.casts()
                     .cast(
-                        expressions().value(isLeft ? it.left : it.right),
+                        t.casts()
+                            .comparedWith(
+                                expressions().value(isLeft ? it.left : it.right),
+                                (isLeft ? it.right : it.left).getType()),
                         Objects.requireNonNull(commonType(it.left, it.right)))))
         .toList();
   }

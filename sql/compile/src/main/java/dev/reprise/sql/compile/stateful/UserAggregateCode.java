@@ -4,6 +4,7 @@ import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.functions.Overload;
@@ -60,7 +61,9 @@ final class UserAggregateCode {
       RelDataType type = fit.arguments().get(passed.size());
       passed.add(
           JavaTimes.convert(
-              source, translation.casts().cast(argument, type), JavaTimes.typeFor(type)));
+              source,
+              NestedCode.copied(source, translation.casts().cast(argument, type)),
+              JavaTimes.typeFor(type)));
       if (argument.isNullable()
           && fit.method()
               .getParameterTypes()[Math.min(passed.size(), fit.method().getParameterCount() - 1)]
@@ -90,7 +93,7 @@ final class UserAggregateCode {
               object);
       return SqlTypeUtil.isDecimal(object)
           ? CastCode.fitted(value, object)
-          : JavaTimes.convert(source, value, fit.result());
+          : JavaTimes.convert(source, NestedCode.copied(source, value), fit.result());
     };
   }
 }

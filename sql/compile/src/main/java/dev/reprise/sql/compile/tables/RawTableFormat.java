@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile.tables;
 
 import dev.reprise.sql.compile.code.CastCode;
+import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.steps.Field;
@@ -13,7 +14,7 @@ import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** The format {@code raw}, for one column of text or bytes. */
-record RawTableFormat(CastCode casts) implements TableFormat {
+record RawTableFormat(JavaSource source, CastCode casts) implements TableFormat {
   private static final RelDataType BYTES = SqlTypes.of(SqlTypeName.VARBINARY);
 
   @Override
@@ -31,7 +32,15 @@ record RawTableFormat(CastCode casts) implements TableFormat {
 
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
-    return SqlTypeUtil.isCharacter(scalar) ? casts.cast(wire, TextValues.STRING) : wire;
+    return SqlTypeUtil.isCharacter(scalar)
+        ? source.strict(
+            wire,
+            it ->
+                JavaValue.notNull(
+                    "Casts.exactText(%s, \"a raw value is not UTF-8; declare its column as BYTES\")"
+                        .formatted(it),
+                    TextValues.STRING))
+        : wire;
   }
 
   @Override

@@ -26,7 +26,7 @@ final class TableFormats {
         option, "json", "debezium-json", "csv", "avro", "avro-confluent", "raw")) {
       case "csv" -> new CsvTableFormat(options, prefix, translation);
       case "avro", "avro-confluent" -> new AvroTableFormat(options, prefix, translation.source());
-      case "raw" -> new RawTableFormat(translation.casts());
+      case "raw" -> new RawTableFormat(translation.source(), translation.casts());
       default -> new JsonTableFormat(options, prefix, translation);
     };
   }

@@ -13,6 +13,7 @@ import dev.reprise.sql.plan.syntax.Statement;
 import dev.reprise.sql.plan.syntax.TypeParser;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of one INSERT to its table. */
@@ -55,7 +56,7 @@ public final class TableWriter {
    * Returns the output's URL, or null if it needs no output. An upsert table must be given upserts.
    */
   public @Nullable String write(RowFlow given) {
-    RowFlow rows = withoutNulls(given);
+    RowFlow rows = fitted(withoutNulls(given));
     String url =
         switch (TableConnectors.nameOf(options)) {
           case "blackhole" -> {
@@ -105,6 +106,39 @@ public final class TableWriter {
         ? rows
         : translation.flow(
             rows.row(), "%s.filter(r -> %s)".formatted(rows, String.join(" && ", tests)));
+  }
+
+  /** Cuts and pads text and bytes to their columns. A key is never cut, since two might merge. */
+  private RowFlow fitted(RowFlow rows) {
+    List<JavaValue> values = new ArrayList<>();
+    List<Field> fields = new ArrayList<>();
+    for (Statement.Stored column : table.written()) {
+      JavaValue value = rows.row().get("r", values.size());
+      if (SqlTypeUtil.isString(column.type())
+          && !translation.casts().fitsAsItIs(value.type(), column.type())) {
+        if (table.primaryKey().contains(table.stored().indexOf(column))) {
+          String complaint =
+              "%s.%s is given a longer value than its type holds, and is in the primary key"
+                  .formatted(table.name(), column.name().text());
+          value =
+              new JavaValue(
+                  "TableChecks.noLonger(%s, %s, %s)"
+                      .formatted(value, column.type().getPrecision(), JavaSource.quote(complaint)),
+                  value.type());
+        }
+        value = translation.casts().cast(value, column.type());
+      }
+      values.add(value);
+      fields.add(new Field(column.name().text(), value.type()));
+    }
+    if (values.equals(rows.row().values("r"))) {
+      return rows;
+    }
+    RowClass row = translation.source().record(fields, rows.updates());
+    return translation.flow(
+        row,
+        "%s.map(%s, r -> %s)"
+            .formatted(rows, row.token(), row.create(values, rows.row().weight("r"))));
   }
 
   private String print(RowFlow rows) {

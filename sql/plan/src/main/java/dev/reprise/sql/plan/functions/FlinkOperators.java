@@ -27,6 +27,7 @@ import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlOperandTypeChecker;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeFamily;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeTransforms;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -60,10 +61,16 @@ public final class FlinkOperators implements SqlOperatorTable {
           SqlBasicFunction.create(
                   CURRENT_WATERMARK, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.TIMESTAMP)
               .withDeterministic(false),
-          SqlBasicFunction.create("RAND", ReturnTypes.DOUBLE, OperandTypes.NILADIC)
+          SqlBasicFunction.create(
+                  "RAND",
+                  ReturnTypes.DOUBLE_NULLABLE,
+                  OperandTypes.NILADIC.or(OperandTypes.INTEGER))
               .withDeterministic(false),
           SqlBasicFunction.create(
-                  "RAND_INTEGER", ReturnTypes.INTEGER_NULLABLE, OperandTypes.INTEGER)
+                  "RAND_INTEGER",
+                  ReturnTypes.INTEGER_NULLABLE,
+                  OperandTypes.INTEGER.or(
+                      OperandTypes.family(SqlTypeFamily.INTEGER, SqlTypeFamily.INTEGER)))
               .withDeterministic(false),
           SqlBasicFunction.create(
               "ROUND", FlinkOperators::rounded, OperandTypes.NUMERIC_OPTIONAL_INTEGER),
@@ -89,14 +96,26 @@ public final class FlinkOperators implements SqlOperatorTable {
           SqlLibraryOperators.NVL,
           SqlLibraryOperators.TRY_CAST);
 
+  /** A value as a cast to STRING gives it. */
+  public static final SqlOperator AS_TEXT =
+      SqlBasicFunction.create(
+          "$TEXT", ReturnTypes.explicit(SqlTypes.nullable(STRING)), OperandTypes.ANY);
+
   private static final SqlOperator UNIX_NOW =
       new ClockFunction("UNIX_TIMESTAMP", SqlTypes.of(SqlTypeName.BIGINT), SqlSyntax.FUNCTION);
+
+  /**
+   * GREATEST as a CASE grows with the square of its arguments, but upgrades know it by that form.
+   */
+  private static final int MOST_RESTATED = 32;
 
   /** Calcite's own, except that these calls are not restated in terms of others. */
   public static final SqlRexConvertletTable CONVERTLETS =
       call ->
           call.getOperator().isAggregator()
                   || call.getOperator().getName().startsWith("REGEXP")
+                  || (call.isA(Set.of(SqlKind.GREATEST, SqlKind.LEAST))
+                      && call.operandCount() > MOST_RESTATED)
                   || call.isA(
                       Set.of(
                           SqlKind.TIMESTAMP_DIFF,
@@ -150,7 +169,9 @@ public final class FlinkOperators implements SqlOperatorTable {
     if (own.isEmpty()) {
       Stream.ofNullable(FunctionCatalog.builtInOperator(name)).forEach(own::add);
     }
-    if (name.equals(UNIX_NOW.getName())) {
+    if (name.equals(AS_TEXT.getName())) {
+      own.add(AS_TEXT);
+    } else if (name.equals(UNIX_NOW.getName())) {
       own.addFirst(UNIX_NOW);
     }
     found.addAll(own);
@@ -183,6 +204,8 @@ public final class FlinkOperators implements SqlOperatorTable {
               ? type
               : SqlTypes.decimal(
                   Math.min(38, 1 + type.getPrecision() - type.getScale() + scale), scale);
+    } else if (SqlTypeUtil.isDecimal(type) && call.getOperator().getName().equals("ROUND")) {
+      type = SqlTypes.decimal(Math.min(38, type.getPrecision() + 1), type.getScale());
     }
     return SqlTypes.nullable(type);
   }

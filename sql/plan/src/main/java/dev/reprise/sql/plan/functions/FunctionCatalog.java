@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.functions;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.plan.syntax.Place;
@@ -28,8 +29,10 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlCallBinding;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The runtime's scalar functions and a script's own, by name in any case. */
@@ -92,7 +95,32 @@ public final class FunctionCatalog implements Closeable {
     List<Overload> overloads = BUILT_IN.get(name);
     return overloads == null
         ? null
-        : SqlBasicFunction.create(name, resultOf(overloads), OperandTypes.VARIADIC);
+        : SqlBasicFunction.create(
+            name,
+            name.startsWith("TO_TIMESTAMP")
+                ? resultOf(overloads).andThen(FunctionCatalog::withDigits)
+                : resultOf(overloads),
+            OperandTypes.VARIADIC);
+  }
+
+  /**
+   * A timestamp has as many digits as a literal precision or pattern gives it, and at least three.
+   */
+  private static RelDataType withDigits(SqlOperatorBinding call, RelDataType type) {
+    if (call.getOperandCount() < 2
+        || !call.isOperandLiteral(1, false)
+        || call.isOperandNull(1, false)) {
+      return type;
+    }
+    long digits =
+        SqlTypeUtil.isCharacter(call.getOperandType(1))
+            ? requireNonNull(call.getOperandLiteralValue(1, String.class))
+                .replaceAll("'[^']*'|[^S]", "")
+                .length()
+            : requireNonNull(call.getOperandLiteralValue(1, Long.class));
+    return SqlTypes.nullable(
+        SqlTypes.of(
+            type.getSqlTypeName(), Math.clamp(digits, 3, SqlTypes.MAX_TIMESTAMP_PRECISION)));
   }
 
   @Nullable SqlOperator created(String name) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.sql.plan.syntax.TypeParser;
 import dev.reprise.sql.plan.types.ImplicitCasts;
 import dev.reprise.sql.plan.types.SqlTypes;
+import dev.reprise.sql.runtime.functions.Library;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,7 +59,8 @@ public record Overload(String name, List<String> parameters, String result, Meth
   /** Null if it does not take such arguments. */
   @Nullable Fit fit(List<RelDataType> arguments) {
     if (method.isVarArgs()
-        ? arguments.size() < parameters.size()
+        ? arguments.size()
+            < parameters.size() - (Library.CLASSES.contains(method.getDeclaringClass()) ? 0 : 1)
         : arguments.size() != parameters.size()) {
       return null;
     }
@@ -112,7 +114,10 @@ public record Overload(String name, List<String> parameters, String result, Meth
     int steps =
         ImplicitCasts.widening(
             argument.getSqlTypeName(), TypeParser.parse(parameter).getSqlTypeName());
-    return steps > 0 ? steps : argument.getSqlTypeName() == SqlTypeName.NULL ? 1 : UNFIT;
+    // A DOUBLE keeps more digits than a FLOAT, so it is the nearer.
+    return steps > 0
+        ? steps + (parameter.equals("FLOAT") ? 2 : 0)
+        : argument.getSqlTypeName() == SqlTypeName.NULL ? 1 : UNFIT;
   }
 
   /** A type's name in a signature. */

@@ -3,11 +3,11 @@ package dev.reprise.sql.plan.query;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.EmptyTotals;
 import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.PlainCounts;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Repeatable;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepOrigin;
-import dev.reprise.sql.plan.steps.WindowGrouping;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -171,7 +171,7 @@ final class Lowering {
               call.filterArg,
               fields.get(node.getGroupCount() + calls.size())));
     }
-    return WindowGrouping.of(
+    return PlainCounts.of(
         new PlanStep.Aggregate(origin, input, node.getGroupSet().asList(), calls));
   }
 

@@ -1,18 +1,35 @@
 package dev.reprise.sql.plan.query;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.syntax.QueryParser;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.config.NullCollation;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeCoercionRule;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.util.NlsString;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calcite's validator with Flink's settings, which convert no type that a query does not ask to.
@@ -27,7 +44,7 @@ final class QueryValidator extends SqlValidatorImpl {
             .withIdentifierExpansion(true)
             .withDefaultNullCollation(NullCollation.LOW)
             .withTypeCoercionEnabled(false)
-            .withTypeCoercionRules(SqlTypeCoercionRule.lenientInstance())
+            .withTypeCoercionRules(casts())
             .withConformance(QueryParser.DIALECT));
   }
 
@@ -38,6 +55,67 @@ final class QueryValidator extends SqlValidatorImpl {
       setValidatedNodeType(node, SqlTypes.of(SqlTypeName.NULL));
     } else {
       super.inferUnknownTypes(inferred, scope, node);
+    }
+  }
+
+  private static SqlTypeCoercionRule casts() {
+    Map<SqlTypeName, ImmutableSet<SqlTypeName>> sources =
+        new HashMap<>(SqlTypeCoercionRule.lenientInstance().getTypeMapping());
+    sources.replaceAll((to, from) ->
+        SqlTypeName.NUMERIC_TYPES.contains(to)
+            ? Sets.union(from, Set.of(SqlTypeName.BOOLEAN)).immutableCopy()
+            : from);
+    return SqlTypeCoercionRule.instance(sources);
+  }
+
+  /** All text has one character set, even if it is written with Unicode's escapes. */
+  @Override
+  protected @Nullable SqlNode performUnconditionalRewrites(
+      @Nullable SqlNode node, boolean underFrom) {
+    return node instanceof SqlCharStringLiteral text
+            && text.getValueAs(NlsString.class).getCharsetName() != null
+        ? SqlLiteral.createCharString(text.getValueAs(String.class), text.getParserPosition())
+        : super.performUnconditionalRewrites(node, underFrom);
+  }
+
+  @Override
+  public RelDataType deriveType(SqlValidatorScope scope, SqlNode node) {
+    narrowList(scope, node);
+    spellNested(scope, node);
+    return super.deriveType(scope, node);
+  }
+
+  /** Calcite can't type a cast of an array, a map or a row to text. */
+  private void spellNested(SqlValidatorScope scope, SqlNode node) {
+    if (node instanceof SqlCall call
+        && call.getOperator().getName().matches("(?i)(TRY_)?CAST")
+        && call.operandCount() == 2
+        && call.operand(1) instanceof SqlDataTypeSpec to
+        && SqlTypeUtil.isCharacter(to.deriveType(this))
+        && !SqlTypes.parts(deriveType(scope, call.operand(0))).isEmpty()) {
+      call.setOperand(
+          0,
+          FlinkOperators.AS_TEXT.createCall(
+              call.getParserPosition(), call.getOperandList().getFirst()));
+    }
+  }
+
+  /** The numbers among which IN looks for a FLOAT are FLOATs too. */
+  private void narrowList(SqlValidatorScope scope, SqlNode node) {
+    if (node.isA(Set.of(SqlKind.IN, SqlKind.NOT_IN))
+        && node instanceof SqlCall call
+        && call.getOperandList().getLast() instanceof SqlNodeList list
+        && deriveType(scope, call.operand(0)).getSqlTypeName() == SqlTypeName.REAL) {
+      for (int i = 0; i < list.size(); i++) {
+        if (list.get(i) instanceof SqlNumericLiteral number) {
+          list.set(
+              i,
+              SqlStdOperatorTable.CAST.createCall(
+                  number.getParserPosition(),
+                  number,
+                  SqlTypeUtil.convertTypeToSpec(SqlTypes.of(SqlTypeName.REAL))));
+        }
+      }
     }
   }
 }

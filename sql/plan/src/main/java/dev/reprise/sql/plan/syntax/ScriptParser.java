@@ -35,8 +35,8 @@ public final class ScriptParser {
     TokenCursor in;
     try {
       in = TokenCursor.of(text);
-    } catch (SqlRefused _) {
-      return false;
+    } catch (SqlRefused e) {
+      return !String.valueOf(e.getMessage()).contains(TokenCursor.OPEN_COMMENT);
     }
     boolean inSet = false;
     boolean ended = true;

@@ -6,6 +6,8 @@ import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.parser.SqlAbstractParserImpl;
 import org.apache.calcite.sql.parser.impl.SqlParserImpl;
@@ -15,6 +17,12 @@ import org.apache.calcite.sql.parser.impl.TokenMgrError;
 
 /** A position in the tokens that Calcite's lexer has cut a script into. */
 final class TokenCursor {
+  static final String OPEN_COMMENT =
+      "the text from here on can't be read; a comment or a quote may not be closed";
+
+  private static final Pattern ODD_CHARACTER =
+      Pattern.compile("line (\\d+), column (\\d+)\\. +Encountered: \".+?\" \\((\\d+)\\)");
+
   private final List<Token> tokens;
   private int next;
 
@@ -33,12 +41,19 @@ final class TokenCursor {
         tokens.add(lexer.token_source.getNextToken());
       } while (tokens.getLast().kind != SqlParserImplConstants.EOF);
     } catch (TokenMgrError e) {
+      Matcher odd = ODD_CHARACTER.matcher(String.valueOf(e.getMessage()));
+      if (odd.find() && tokens.stream().noneMatch(it -> it.image.equals("'"))) {
+        int character = Integer.parseInt(odd.group(3));
+        throw new SqlRefused(
+            new Place(Integer.parseInt(odd.group(1)), Integer.parseInt(odd.group(2))),
+            "the character U+%04X (%s) can stand only in text or a comment"
+                .formatted(character, Character.getName(character)));
+      }
       Place last =
           tokens.isEmpty()
               ? new Place(1, 1)
               : new Place(tokens.getLast().endLine, tokens.getLast().endColumn + 1);
-      throw new SqlRefused(
-          last, "the text from here on can't be read; a comment may not be closed", e);
+      throw new SqlRefused(last, OPEN_COMMENT, e);
     }
     return new TokenCursor(tokens);
   }

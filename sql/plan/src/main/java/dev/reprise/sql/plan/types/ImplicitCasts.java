@@ -42,7 +42,7 @@ public final class ImplicitCasts {
         || (SqlTypes.isTimestamp(from) && SqlTypes.isTimestamp(to));
   }
 
-  /** Text and bytes are neither cut nor padded to fit a column. */
+  /** Whether both are text, or both bytes. Only a CAST or a table's writer changes their length. */
   public static boolean changeNothing(RelDataType from, RelDataType to) {
     return SqlTypeUtil.isString(from) && from.getFamily().equals(to.getFamily());
   }

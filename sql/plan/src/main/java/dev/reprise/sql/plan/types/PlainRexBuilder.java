@@ -2,6 +2,9 @@ package dev.reprise.sql.plan.types;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
@@ -70,5 +73,16 @@ final class PlainRexBuilder extends RexBuilder {
         false,
         distinct,
         ignoreNulls);
+  }
+
+  /** A COUNT keeps its argument, since a call of a type that is NOT NULL may still give NULL. */
+  @Override
+  public RexNode addAggCall(
+      AggregateCall call,
+      int groupCount,
+      List<AggregateCall> calls,
+      Map<AggregateCall, RexNode> known,
+      IntPredicate isNullable) {
+    return super.addAggCall(call, groupCount, calls, known, _ -> true);
   }
 }

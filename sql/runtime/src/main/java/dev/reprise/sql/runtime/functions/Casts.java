@@ -3,6 +3,8 @@ package dev.reprise.sql.runtime.functions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +109,15 @@ public final class Casts {
   @SqlFunction("CAST(BYTES) STRING")
   public static String toText(byte[] value) {
     return new String(value, UTF_8);
+  }
+
+  /** Text from which the same bytes can be had again. */
+  public static String exactText(byte[] bytes, String complaint) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw new IllegalArgumentException(complaint);
+    }
   }
 
   /** Cuts text to the length of a VARCHAR. */

@@ -25,37 +25,72 @@ public final class EncodingFunctions {
 
   @SqlFunction("MD5(STRING) STRING")
   public static String md5(String text) {
-    return digest("MD5", text);
+    return md5(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("MD5(BYTES) STRING")
+  public static String md5(byte[] bytes) {
+    return digest("MD5", bytes);
   }
 
   @SqlFunction("SHA1(STRING) STRING")
   public static String sha1(String text) {
-    return digest("SHA-1", text);
+    return sha1(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("SHA1(BYTES) STRING")
+  public static String sha1(byte[] bytes) {
+    return digest("SHA-1", bytes);
   }
 
   @SqlFunction("SHA224(STRING) STRING")
   public static String sha224(String text) {
-    return digest("SHA-224", text);
+    return sha224(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("SHA224(BYTES) STRING")
+  public static String sha224(byte[] bytes) {
+    return digest("SHA-224", bytes);
   }
 
   @SqlFunction("SHA256(STRING) STRING")
   public static String sha256(String text) {
-    return digest("SHA-256", text);
+    return sha256(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("SHA256(BYTES) STRING")
+  public static String sha256(byte[] bytes) {
+    return digest("SHA-256", bytes);
   }
 
   @SqlFunction("SHA384(STRING) STRING")
   public static String sha384(String text) {
-    return digest("SHA-384", text);
+    return sha384(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("SHA384(BYTES) STRING")
+  public static String sha384(byte[] bytes) {
+    return digest("SHA-384", bytes);
   }
 
   @SqlFunction("SHA512(STRING) STRING")
   public static String sha512(String text) {
-    return digest("SHA-512", text);
+    return sha512(text.getBytes(UTF_8));
+  }
+
+  @SqlFunction("SHA512(BYTES) STRING")
+  public static String sha512(byte[] bytes) {
+    return digest("SHA-512", bytes);
   }
 
   @SqlFunction("SHA2(STRING, INT) STRING")
   public static String sha2(String text, int bits) {
-    return digest("SHA-" + bits, text);
+    return sha2(text.getBytes(UTF_8), bits);
+  }
+
+  @SqlFunction("SHA2(BYTES, INT) STRING")
+  public static String sha2(byte[] bytes, int bits) {
+    return digest("SHA-" + bits, bytes);
   }
 
   @SqlFunction("BIN(BIGINT) STRING")
@@ -85,7 +120,9 @@ public final class EncodingFunctions {
 
   @SqlFunction("FROM_BASE64(STRING) STRING")
   public static String fromBase64(String text) {
-    return new String(Base64.getDecoder().decode(text), UTF_8);
+    return Casts.exactText(
+        Base64.getDecoder().decode(text),
+        "FROM_BASE64 gives bytes that are not UTF-8; put CAST(... AS BYTES) directly around it");
   }
 
   @SqlFunction("ENCODE(STRING, STRING) BYTES")
@@ -137,10 +174,9 @@ public final class EncodingFunctions {
     return null;
   }
 
-  private static String digest(String algorithm, String text) {
+  private static String digest(String algorithm, byte[] bytes) {
     try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance(algorithm).digest(text.getBytes(UTF_8)));
+      return HexFormat.of().formatHex(MessageDigest.getInstance(algorithm).digest(bytes));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalArgumentException("there is no digest called " + algorithm, e);
     }

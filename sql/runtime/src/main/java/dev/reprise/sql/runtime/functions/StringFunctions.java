@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -226,6 +227,31 @@ public final class StringFunctions {
     return position(sought, text);
   }
 
+  @SqlFunction("INSTR(STRING, STRING, INT) INT")
+  public static int instr(String text, String sought, int start) {
+    return instr(text, sought, start, 1);
+  }
+
+  /** A negative start counts from the end, and the search then goes backwards. */
+  @SqlFunction("INSTR(STRING, STRING, INT, INT) INT")
+  public static int instr(String text, String sought, int start, int occurrence) {
+    if (occurrence < 1) {
+      throw new IllegalArgumentException("INSTR counts occurrences from 1, not " + occurrence);
+    }
+    int[] all = text.codePoints().toArray();
+    int[] part = sought.codePoints().toArray();
+    int last = all.length - part.length;
+    return IntStream.iterate(
+                start < 0 ? last + start + 1 : start - 1,
+                at -> at >= 0 && at <= last,
+                at -> at + Integer.signum(start))
+            .filter(at -> Arrays.equals(all, at, at + part.length, part, 0, part.length))
+            .skip(occurrence - 1L)
+            .findFirst()
+            .orElse(-1)
+        + 1;
+  }
+
   @SqlFunction("STARTSWITH(STRING, STRING) BOOLEAN")
   public static boolean startsWith(String text, String start) {
     return text.startsWith(start);
@@ -245,6 +271,13 @@ public final class StringFunctions {
   @SqlFunction("CHR(BIGINT) STRING")
   public static String chr(long code) {
     return code < 0 ? "" : Character.toString((int) (code % 256));
+  }
+
+  @SqlFunction("SPLIT_INDEX(STRING, INT, INT) STRING")
+  public static @Nullable String splitIndex(String text, int separator, int index) {
+    return separator < 1 || separator > 255
+        ? null
+        : splitIndex(text, Character.toString(separator), index);
   }
 
   /** Counts from 0. An empty separator stands for any white space. */

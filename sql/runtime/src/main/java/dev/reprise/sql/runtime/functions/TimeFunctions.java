@@ -63,6 +63,9 @@ public final class TimeFunctions {
   /** Null outside the years 0 to 9999. */
   @SqlFunction("TO_TIMESTAMP_LTZ(BIGINT, INT) TIMESTAMP_LTZ")
   public static @Nullable Long fromEpoch(long ticks, int precision) {
+    if (precision > 6 && precision <= 9) {
+      return fromEpoch(Math.floorDiv(ticks, 10), precision - 1);
+    }
     long tick = epochTick(precision);
     return ticks < FIRST / tick || ticks >= END / tick ? null : ticks * tick;
   }
@@ -74,7 +77,9 @@ public final class TimeFunctions {
 
   @SqlFunction("TO_TIMESTAMP_LTZ(DOUBLE, INT) TIMESTAMP_LTZ")
   public static @Nullable Long fromEpoch(double ticks, int precision) {
-    return fromEpoch((long) Math.floor(ticks * epochTick(precision)), 6);
+    return precision > 6
+        ? fromEpoch((long) Math.floor(ticks), precision)
+        : fromEpoch((long) Math.floor(ticks * epochTick(precision)), 6);
   }
 
   @SqlFunction("EXTRACT(SYMBOL, TIMESTAMP) BIGINT")
@@ -206,7 +211,7 @@ public final class TimeFunctions {
   private static long epochTick(int precision) {
     if (precision < 0 || precision > 6) {
       throw new IllegalArgumentException(
-          "TO_TIMESTAMP_LTZ takes a precision from 0 to 6, not " + precision);
+          "TO_TIMESTAMP_LTZ takes a precision from 0 to 9, not " + precision);
     }
     return Micros.tick(precision);
   }

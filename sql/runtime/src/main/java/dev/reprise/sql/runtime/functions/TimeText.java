@@ -148,13 +148,15 @@ public final class TimeText {
 
   @SqlFunction("FROM_UNIXTIME(BIGINT) STRING")
   public static String fromUnixTime(long seconds, ZoneRules zone) {
-    return fromUnixTime(seconds, SECONDS, zone);
+    return fromUnixTime(seconds, SECONDS, zone, TimeZone.getTimeZone(ZoneOffset.UTC));
   }
 
   @SqlFunction("FROM_UNIXTIME(BIGINT, STRING) STRING")
-  public static String fromUnixTime(long seconds, String pattern, ZoneRules zone) {
+  public static String fromUnixTime(long seconds, String pattern, ZoneRules zone, TimeZone named) {
     long millis = seconds * 1000;
-    return lenient(pattern, TimeZone.getTimeZone(zone.getOffset(Instant.ofEpochMilli(millis))))
+    TimeZone stored = TimeZone.getTimeZone(zone.getOffset(Instant.ofEpochMilli(millis)));
+    // The JDK's zone has the names, but the stored rules decide the time.
+    return lenient(pattern, named.getOffset(millis) == stored.getRawOffset() ? named : stored)
         .format(millis);
   }
 
@@ -189,7 +191,7 @@ public final class TimeText {
 
   private static @Nullable Long strictly(String text) {
     Matcher fields = TIMESTAMP.matcher(text);
-    if (!fields.matches() || !isTimeOfDay(fields, 4)) {
+    if (!fields.matches() || !(isTimeOfDay(fields, 4) || text.matches(".* 24:0+:0+(\\.0*)?"))) {
       return null;
     }
     LocalDate first = firstOfMonth(fields);

@@ -13,6 +13,16 @@ public final class TableChecks {
     return value;
   }
 
+  /** {@code value} is text or bytes. */
+  public static <T> @Nullable T noLonger(@Nullable T value, int length, String complaint) {
+    if (value instanceof String text
+        ? text.codePointCount(0, text.length()) > length
+        : value instanceof byte[] bytes && bytes.length > length) {
+      throw new IllegalArgumentException(complaint);
+    }
+    return value;
+  }
+
   /** Whether Debezium's record of this operation retracts its row {@code before}. */
   public static boolean retracts(
       @Nullable String operation, @Nullable Object before, @Nullable Object after) {

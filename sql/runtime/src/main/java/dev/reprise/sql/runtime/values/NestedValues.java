@@ -18,6 +18,17 @@ public final class NestedValues {
     return index < 1 || index > array.size() ? null : array.get((int) index - 1);
   }
 
+  public static <V> @Nullable V get(Map<?, V> map, Object key) {
+    if (key instanceof Comparable) {
+      return map.get(key);
+    }
+    return map.entrySet().stream()
+        .filter(it -> equal(it.getKey(), key))
+        .reduce((_, last) -> last)
+        .map(Map.Entry::getValue)
+        .orElse(null);
+  }
+
   public static <E> @Nullable E only(List<@Nullable E> array) {
     if (array.size() > 1) {
       throw new IllegalArgumentException(
