@@ -47,6 +47,7 @@ public final class Keeper {
    * @param test the name of its class
    * @param bytes of all the files
    * @param failure how it fails on production's code
+   * @param byParameters whether the parameters that it sets are the whole fix
    * @param failsOnSilence whether it fails on code that emits nothing, as all but a crash's must
    * @param causes the events just after which the state is approved
    * @param productionData what committing the files puts into the project's history
@@ -59,7 +60,7 @@ public final class Keeper {
       long bytes,
       String scope,
       String failure,
-      boolean failsOnSilence,
+      boolean byParameters, boolean failsOnSilence,
       List<String> causes,
       List<String> productionData,
       List<String> disguised,
@@ -70,7 +71,7 @@ public final class Keeper {
       List<String> lines = new ArrayList<>();
       lines.add(String.format(Locale.ROOT, "kept %s as %s (%,d bytes):", scope, test, bytes));
       files.forEach(file -> lines.add("  " + file));
-      lines.add("The test passes on the fix, and fails on production's code:");
+      lines.add(byParameters ? "The test passes with the parameters that it sets, and fails on production's code without them:" : "The test passes on the fix, and fails on production's code:");
       failure.lines().forEach(line -> lines.add("  " + line));
       lines.add(
           failsOnSilence
@@ -164,7 +165,7 @@ public final class Keeper {
       try (Bundle exact = Bundle.open(WholeHashes.copy(bundle, buggy, scratch).file())) {
         shrunk = shrinker.shrink(exact);
         if (buggy.hasOlder()) {
-          shrinker.checkFailsOn(Answers.of(options.answers).givenTo(buggy.newest()), shrunk, exact);
+          shrinker.checkFailsOn(Answers.of(options.answers).set(fixedJar == null ? Map.of() : options.parameters).givenTo(buggy.newest()), shrunk, exact);
         }
       }
       List<String> textsLeft = List.of();
@@ -179,6 +180,9 @@ public final class Keeper {
         shrunk = disguise(shrinker, shrunk, pseudonymiser);
         textsLeft = pseudonymiser.textsLeft();
       }
+      if (fixedJar != null && !options.parameters.isEmpty()) {
+        shrunk = shrinker.failingOn(Answers.of(options.answers).set(options.parameters).givenTo(buggy), shrunk);
+      }
       try (Bundle small = Bundle.open(shrunk.file())) {
         var test =
             new TestSource(
@@ -192,7 +196,7 @@ public final class Keeper {
                 options.answers,
                 options.parameters);
         return write(
-            test, shrunk, bundle.contents(), small, options.disguised, textsLeft, project, scratch);
+            test, shrunk, fixedJar == null, bundle.contents(), small, options.disguised, textsLeft, project, scratch);
       }
     } catch (IllegalArgumentException e) {
       throw e;
@@ -240,8 +244,7 @@ public final class Keeper {
 
   private static Kept write(
       TestSource test,
-      Shrinker.Shrunk shrunk,
-      Contents fetched,
+      Shrinker.Shrunk shrunk, boolean byParameters, Contents fetched,
       Bundle small,
       List<String> disguised,
       List<String> textsLeft,
@@ -286,7 +289,7 @@ public final class Keeper {
         before.thrown() != null
             ? "it throws " + before.thrown()
             : before.differenceFrom(approved, shrunk.byState()).orElseThrow(),
-        shrunk.failsOnSilence(),
+        byParameters, shrunk.failsOnSilence(),
         shrunk.causes(),
         productionData(small, approved.size(), second, scratch),
         disguised,

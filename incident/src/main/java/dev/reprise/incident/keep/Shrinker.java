@@ -172,6 +172,22 @@ record Shrinker(
     }
   }
 
+  /** The same test, with how it fails on production's code once that has the test's parameters. */
+  Shrunk failingOn(Answers.Supplied production, Shrunk test) throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(test.file)) {
+      Transcript before = Transcript.of(bundle, production, scratch);
+      if (before.thrown() == null) {
+        before = before.asTested(test.causes, bundle, production, scratch);
+        List<String> approved = Approval.asReadBack(test.after.lines(test.byState));
+        if (before.differenceFrom(approved, test.byState).isEmpty()) {
+          throw new CannotVerify(
+              "the test would pass on production's code, since it gives the new parameters to any code that it runs, and they alone correct these events. To test the code, leave out each --set that the fix can run without. To test the parameters, leave out --code");
+        }
+      }
+      return new Shrunk(test.file, before, test.after, test.causes, test.byState, test.failsOnSilence, test.second);
+    }
+  }
+
   static void checkRepeats(Transcript first, Transcript again) throws CannotVerify {
     if (!Approval.asReadBack(first.lines(true)).equals(again.lines(true))) {
       throw new CannotVerify(
