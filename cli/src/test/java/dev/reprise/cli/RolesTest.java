@@ -296,7 +296,8 @@ class RolesTest {
                         null,
                         Map.of(),
                         new EpochRange(null, null, null, null, null).in(history),
-                        false),
+                        false,
+                        null),
                     null,
                     Progress.NONE)));
   }

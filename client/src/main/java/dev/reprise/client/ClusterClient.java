@@ -264,6 +264,11 @@ public final class ClusterClient implements AutoCloseable {
         () -> new Upgrader(this, store, history(name), name, change).runRepaired(folder, apply));
   }
 
+  /** What an upgrade that applied the repair in this folder has written, and what it has left. */
+  public LastValues.Count countCorrections(String name, Path folder) throws IOException {
+    return LastValues.count(folder, history(name).version());
+  }
+
   /** Starts a pipeline called {@code fork} from the state of another. */
   public PipelineStatus fork(String name, String fork, Upgrade change) throws IOException {
     return fork(name, fork, change, false);
@@ -643,9 +648,10 @@ public final class ClusterClient implements AutoCloseable {
                               .ask(this)
                               .partitions());
       Map<String, String> limits = new TreeMap<>();
+      Map<String, Plan.@Nullable Tenancy> tenancies = new TreeMap<>();
       for (var output : job.outputs().entrySet()) {
         if (!Connectors.isFolder(output.getValue())) {
-          String own =
+          EndpointSurvey.Answer own =
               new EndpointSurvey(
                       job.name(),
                       jar.get(),
@@ -654,14 +660,16 @@ public final class ClusterClient implements AutoCloseable {
                       output.getValue(),
                       plan.rowsOf(output.getKey()),
                       false)
-                  .ask(this)
-                  .limits();
-          if (own != null) {
-            limits.put(output.getKey(), own);
+                  .ask(this);
+          if (own.limits() != null) {
+            limits.put(output.getKey(), own.limits());
           }
+          tenancies.put(output.getKey(), own.tenancy());
         }
       }
-      return plan.withLimits(limits);
+      return tenancies.isEmpty() || overview().level() < Plan.Tenancy.FIRST_LEVEL
+          ? plan.withLimits(limits)
+          : plan.withLimits(limits).withTenancies(tenancies::get);
     }
   }
 

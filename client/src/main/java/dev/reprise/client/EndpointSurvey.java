@@ -27,9 +27,14 @@ public record EndpointSurvey(
   /** No other kind of query starts with it. */
   private static final byte MARK = '?';
 
-  /** An input's partitions, an output's {@link Plan.Port#limits}, or why the URL can't be used. */
+  /**
+   * An input's partitions, what an output's {@link Plan.Port} needs, or why the URL can't be used.
+   */
   public record Answer(
-      List<Plan.Partition> partitions, @Nullable String limits, @Nullable String refusal) {}
+      List<Plan.Partition> partitions,
+      @Nullable String limits,
+      @Nullable String refusal,
+      Plan.@Nullable Tenancy tenancy) {}
 
   static EndpointSurvey ofInput(
       String pipeline, StoredObject jar, String name, String url, boolean awaited) {

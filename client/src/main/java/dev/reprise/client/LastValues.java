@@ -10,6 +10,7 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.OutgoingValues;
 import dev.reprise.formats.table.LimitCheck;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
@@ -19,6 +20,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -42,6 +44,12 @@ public final class LastValues {
 
   private final Store store;
   private final RepairedState repair;
+  private final long epoch;
+  private final Path folder;
+
+  /** Unlike the repair's own, it has what the sinks say now. */
+  private final Plan surveyed;
+
   private final Map<String, String> urls;
   private final Map<String, Route> routes = new TreeMap<>();
 
@@ -49,27 +57,39 @@ public final class LastValues {
    * How many of a repair's corrections each output has.
    *
    * @param keys those that get their last values
-   * @param left the lines that only a reader can correct: those with no key, and those in folders
+   * @param left the lines that only a reader can correct: those that replace nothing, and those in
+   *     folders
+   * @param unknown the lines of the keys whose right last values are not known
    */
-  public record Count(Map<String, Long> keys, Map<String, Long> left) {}
+  public record Count(Map<String, Long> keys, Map<String, Long> left, Map<String, Long> unknown) {}
 
   private interface Taker {
     void take(String output, Message message) throws IOException;
   }
 
-  LastValues(Store store, RepairedState repair, Map<String, String> urls) {
+  LastValues(
+      Store store,
+      RepairedState repair,
+      long epoch,
+      Path folder,
+      Plan surveyed,
+      Map<String, String> urls) {
+    this.epoch = epoch;
+    this.folder = folder;
+    this.surveyed = surveyed;
     this.store = store;
     this.repair = repair;
     this.urls = urls;
   }
 
-  /** {@code urls} says where each output goes. */
-  public static Count count(Path folder, Map<String, String> urls) throws IOException {
-    return read(folder, urls, (_, _) -> {});
+  /** {@code version} is the one that carried on from the repair. */
+  public static Count count(Path folder, Version version) throws IOException {
+    return read(folder, version.plan(), version.submission().outputs(), (_, _) -> {});
   }
 
-  private static Count read(Path folder, Map<String, String> urls, Taker taker) throws IOException {
-    var count = new Count(new TreeMap<>(), new TreeMap<>());
+  private static Count read(Path folder, Plan surveyed, Map<String, String> urls, Taker taker)
+      throws IOException {
+    var count = new Count(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     Set<String> files = new HashSet<>();
     urls.forEach((output, url) -> {
       if (OutputUrl.parse(url).makesFiles()) {
@@ -83,8 +103,11 @@ public final class LastValues {
       while (all.hasNextValue()) {
         JsonNode next = all.nextValue();
         String output = next.path("output").asText();
-        if (!next.has("key") || files.contains(output)) {
+        if (!next.has("key") || next.has("appended") || files.contains(output)) {
           count.left.merge(output, 1L, Long::sum);
+        } else if (next.has("lastValueUnknown")
+            || (undoesARow(next) && surveyed.tenancyOf(output) == Plan.Tenancy.SHARED_ROWS)) {
+          count.unknown.merge(output, 1L, Long::sum);
         } else if (next.path("action").asText().equals("add") && !next.has("superseded")) {
           count.keys.merge(output, 1L, Long::sum);
           taker.take(output, message(next));
@@ -92,6 +115,13 @@ public final class LastValues {
       }
     }
     return count;
+  }
+
+  /** Whether it is a deletion that no code wrote. The table may have gained columns since. */
+  private static boolean undoesARow(JsonNode correction) {
+    return correction.path("line").isNull()
+        && correction.path("id").asText().endsWith("c")
+        && !correction.has("replaces");
   }
 
   private static Message message(JsonNode correction) throws IOException {
@@ -110,27 +140,46 @@ public final class LastValues {
     return value.isTextual() ? value.asText().getBytes(UTF_8) : value.path("base64").binaryValue();
   }
 
-  /** Stores the parts, and returns the snapshots with them. */
-  List<TaskSnapshot> stage(Path folder, List<TaskSnapshot> snapshots) throws IOException {
+  /**
+   * Stores the parts. {@code marksAppends} says whether the corrections tell events from values.
+   */
+  void stage(boolean marksAppends) throws IOException {
     read(
         folder,
+        surveyed,
         urls,
-        (output, message) -> routes.computeIfAbsent(output, this::routeTo).add(message));
+        (output, message) ->
+            routes.computeIfAbsent(output, _ -> routeTo(output, marksAppends)).add(message));
     for (Route route : routes.values()) {
       route.cut();
     }
-    return snapshots.stream()
-        .map(task ->
-            task.withStaged(
-                routes.values().stream()
-                    .filter(it -> task.index() == 0 && it.operator.equals(task.operator()))
-                    .flatMap(it -> it.parts.stream())
-                    .toList()))
-        .toList();
+  }
+
+  /** Deletes what has been staged, for an upgrade that was never asked for. */
+  void discard() throws IOException {
+    for (Route route : routes.values()) {
+      for (StagedPart part : route.parts) {
+        store.delete(part.object().name());
+      }
+    }
+  }
+
+  /** The same origin, whose epoch also publishes what has been staged. */
+  Request.Origin addedTo(Request.Origin origin) {
+    List<TaskSnapshot> staged =
+        origin.snapshots().stream()
+            .map(task ->
+                task.withStaged(
+                    routes.values().stream()
+                        .filter(it -> task.index() == 0 && it.operator.equals(task.operator()))
+                        .flatMap(it -> it.parts.stream())
+                        .toList()))
+            .toList();
+    return new Request.Origin(origin.name(), origin.plan(), staged, origin.afterEpoch());
   }
 
   /** A correction does not say which of an output's routes it is from, so they must be alike. */
-  private Route routeTo(String output) {
+  private Route routeTo(String output, boolean marksAppends) {
     Plan plan = repair.plan();
     List<Route> found = new ArrayList<>();
     for (Plan.Operator operator : plan.operators()) {
@@ -147,6 +196,11 @@ public final class LastValues {
           output, "the fix no longer has that output. Rename or remove it in a later upgrade");
     } else if (found.stream().map(it -> it.port.encoding()).distinct().count() > 1) {
       throw refusal(output, "it is written in several formats. Apply the corrections by hand");
+    } else if (!marksAppends && found.getFirst().port.rows() == null) {
+      throw refusal(
+          output,
+          "release 0.5.0 compiled the script, and did not note whether its keys replace earlier"
+              + " records. Repair again, with --code SCRIPT");
     }
     return found.getFirst();
   }
@@ -172,8 +226,8 @@ public final class LastValues {
       this.number = number;
       this.port = port;
       trial = OutgoingValues.trial(port);
-      limits =
-          port.limits() == null ? null : new LimitCheck(port.target(), port.rows(), port.limits());
+      String stored = surveyed.limitsOf(port.target());
+      limits = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
     }
 
     void add(Message message) throws IOException {
@@ -201,11 +255,7 @@ public final class LastValues {
       }
       String name =
           Layout.data(
-              repair.pipeline(),
-              0,
-              repair.lastEpoch() + 1,
-              Layout.Kind.OUTPUT,
-              UUID.randomUUID().toString());
+              repair.pipeline(), 0, epoch, Layout.Kind.OUTPUT, UUID.randomUUID().toString());
       StoredObject object = Checked.describe(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
       store.put(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
       parts.add(new StagedPart(port.target(), number, object, count).inShare(0));

@@ -4,7 +4,10 @@ import dev.reprise.protocol.Request;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.Submission;
@@ -40,8 +43,37 @@ record RepairFolder(Path path, Store files, RepairedState state) {
     return path.resolve(state.code().name());
   }
 
-  /** The corrected state, which must be of the pipeline's last epoch. */
+  GivenUrls urls() {
+    return Objects.requireNonNullElse(state.urls(), GivenUrls.NONE);
+  }
+
+  /** Whether an upgrade has already carried on from it, and written the last values if asked to. */
+  boolean isDone(History history, boolean apply) throws IOException {
+    List<Epoch> own = state.epochsIn(history);
+    return !own.isEmpty()
+        && (!apply
+            || own.stream().anyMatch(it -> it.sizes().outputBytes() > 0)
+            || LastValues.count(path, history.version()).keys().isEmpty());
+  }
+
+  /** The corrected state, which must be of the pipeline's last epoch with events. */
   StartingPoint start(History history) {
+    List<Epoch> own = state.epochsIn(history);
+    if (own.isEmpty()) {
+      checkIsOfLastEpoch(history);
+    } else if (own.getLast().number() != history.lastEpoch()) {
+      throw new IllegalArgumentException(
+          "%s carried on from this repair without --apply, and has committed epoch %d since, so its last values could overwrite newer ones. Apply by hand those of the keys that have not been written since"
+              .formatted(state.pipeline(), history.lastEpoch()));
+    }
+    Version last = history.committed();
+    return new StartingPoint(
+        history.lastEpoch() + 1,
+        new Version(last.firstAttempt(), last.request(), last.submission(), state.plan()),
+        state.snapshots());
+  }
+
+  private void checkIsOfLastEpoch(History history) {
     if (history.lastEpoch() != state.lastEpoch() || history.committedAttempt() != state.attempt()) {
       throw new IllegalArgumentException(
           RepairedState.outdated(state.pipeline(), state.lastEpoch(), history.lastEpoch()));
@@ -51,11 +83,6 @@ record RepairFolder(Path path, Store files, RepairedState state) {
           "the repair was made from another epoch %d than the one that %s has, as when a store is restored from a backup. Discard its corrections, and repair again"
               .formatted(state.lastEpoch(), state.pipeline()));
     }
-    Version last = history.committed();
-    return new StartingPoint(
-        state.lastEpoch() + 1,
-        new Version(last.firstAttempt(), last.request(), last.submission(), state.plan()),
-        state.snapshots());
   }
 
   /** One of release 0.3.0 has no time of commit, but has the inputs' positions. */
@@ -95,13 +122,11 @@ record RepairFolder(Path path, Store files, RepairedState state) {
             },
             "the start of epoch %s has expired since the repair was made from it; repair again, from a later epoch"
                 .formatted(state.firstEpoch()));
-    return new Request.Origin(state.name(), state.plan(), copies, state.lastEpoch());
+    return new Request.Origin(state.name(), state.plan(), copies, start.epoch() - 1);
   }
 
-  /** The same origin, whose epoch also publishes each key's right last value. */
-  Request.Origin withLastValues(Request.Origin origin, Store store, Map<String, String> urls)
-      throws IOException {
-    List<TaskSnapshot> staged = new LastValues(store, state, urls).stage(path, origin.snapshots());
-    return new Request.Origin(origin.name(), origin.plan(), staged, origin.afterEpoch());
+  /** {@code plan} and {@code urls} are those of the version that is to publish them. */
+  LastValues lastValues(Store store, long epoch, Plan plan, Map<String, String> urls) {
+    return new LastValues(store, state, epoch, path, plan, urls);
   }
 }

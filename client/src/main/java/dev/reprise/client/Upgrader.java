@@ -11,6 +11,7 @@ import dev.reprise.protocol.Request;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Checked;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Location;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
@@ -20,6 +21,7 @@ import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
@@ -100,7 +102,7 @@ final class Upgrader {
     try (Store files = new DirectoryStore(folder)) {
       applies = apply;
       repair = RepairFolder.open(folder, files, history);
-      return repair.state().wasAppliedTo(history) ? client.status(name) : run(repair.jar());
+      return repair.isDone(history, apply) ? client.status(name) : run(repair.jar());
     }
   }
 
@@ -175,6 +177,7 @@ final class Upgrader {
     Plan plan;
     Submission submission;
     Request.Origin origin;
+    LastValues lastValues = null;
     try {
       plan =
           client
@@ -186,6 +189,7 @@ final class Upgrader {
                   isNew,
                   removed)
               .withKeyGroupsOf((repaired != null ? repaired : start).version().plan());
+      plan = withEarlierTenancies(plan, job);
       if (job.parallelism() > plan.mostParallelism()) {
         throw new IllegalArgumentException(
             "this state can be divided among at most %d tasks".formatted(plan.mostParallelism()));
@@ -226,16 +230,23 @@ final class Upgrader {
                     0,
                     List.of(new Entry.Upgraded(id, submission, plan)))));
       }
+      if (applies) {
+        lastValues =
+            requireNonNull(repair).lastValues(store, history.lastEpoch() + 1, plan, job.outputs());
+        lastValues.stage(dataflow.saysWhereItAppends());
+      }
       FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
       origin =
           other == null
               ? null
               : repair == null ? other.copy(store, name, id, job) : repair.copy(other, store, id);
-      if (applies) {
-        origin =
-            requireNonNull(repair).withLastValues(requireNonNull(origin), store, job.outputs());
+      if (lastValues != null) {
+        origin = lastValues.addedTo(requireNonNull(origin));
       }
     } catch (IOException | IllegalArgumentException e) {
+      if (lastValues != null) {
+        lastValues.discard();
+      }
       if (!sameJar) {
         store.delete(code.name());
       }
@@ -279,9 +290,29 @@ final class Upgrader {
     }
   }
 
+  /** A place that the pipeline already writes holds its own records by now. */
+  private Plan withEarlierTenancies(Plan plan, Job job) {
+    return plan.withTenancies(output -> {
+      Plan.Tenancy found = plan.tenancyOf(output);
+      if (forks || found == Plan.Tenancy.SHARED_ROWS) {
+        return found;
+      }
+      Location place = Location.of(requireNonNull(job.outputs().get(output)));
+      for (var was : current.submission().outputs().entrySet()) {
+        if (Location.of(was.getValue()).isSurely(place)) {
+          return current.plan().tenancyOf(was.getKey());
+        }
+      }
+      return found;
+    });
+  }
+
   /** The trials take up to a minute, for which the pipeline would be stopped. */
   private boolean wasTriedByRepair() {
-    return repair != null && repair.state().tried() && change.parameters().isEmpty();
+    return repair != null
+        && repair.state().tried()
+        && change.parameters().isEmpty()
+        && change.unset().isEmpty();
   }
 
   /** New places must not let a store that has lost history skip input, or repeat output. */
@@ -382,6 +413,10 @@ final class Upgrader {
     Map<String, String> inputs = new TreeMap<>(start.submission().inputs());
     inputs.putAll(was.inputs());
     inputs.replaceAll((input, url) -> InputHandover.inherited(was.name(), input, url, forks));
+    GivenUrls repaired = repair == null ? GivenUrls.NONE : repair.urls();
+    inputs.putAll(repaired.inputs());
+    Map<String, String> places = new TreeMap<>(was.outputs());
+    places.putAll(repaired.outputs());
     List<String> captured =
         was.capture().size() == current.plan().operators().size()
             ? Job.EVERY_OPERATOR
@@ -391,7 +426,7 @@ final class Upgrader {
         jar,
         parameters,
         bind(inputs, operators, change.inputs()),
-        bind(was.outputs(), List.copyOf(outputs), change.outputs()),
+        bind(places, List.copyOf(outputs), change.outputs()),
         change.parallelism() != 0 ? change.parallelism() : current.width(),
         Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
         change.capture().apply(captured),

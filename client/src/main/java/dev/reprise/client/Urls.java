@@ -3,10 +3,14 @@ package dev.reprise.client;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.host.Secrets;
+import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Url;
+import dev.reprise.store.manifest.GivenUrls;
+import dev.reprise.store.manifest.Submission;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 
 /**
@@ -53,6 +57,29 @@ public final class Urls {
                 .formatted(name, inUrl ? "" : ". If it is no credential, give it another name"));
       }
     });
+  }
+
+  /** The URLs as a pipeline would store them. */
+  public static GivenUrls given(Map<String, String> inputs, Map<String, String> outputs) {
+    return new GivenUrls(forNodes("input", inputs), forNodes("output", outputs));
+  }
+
+  /** Without those that lead to other places than a version has under their names. */
+  public static GivenUrls withoutMoves(GivenUrls urls, Submission version) {
+    return new GivenUrls(
+        staying(urls.inputs(), version.inputs(), UpgradeCheck::isSameInput),
+        staying(
+            urls.outputs(),
+            version.outputs(),
+            (was, is) -> OutputPlaces.locate(was).isSurely(OutputPlaces.locate(is))));
+  }
+
+  private static Map<String, String> staying(
+      Map<String, String> urls, Map<String, String> had, BiPredicate<String, String> same) {
+    Map<String, String> left = new TreeMap<>(urls);
+    left.entrySet()
+        .removeIf(it -> !same.test(had.getOrDefault(it.getKey(), it.getValue()), it.getValue()));
+    return left;
   }
 
   static Map<String, String> forNodes(String role, Map<String, String> urls) {

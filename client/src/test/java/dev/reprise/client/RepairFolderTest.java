@@ -11,6 +11,7 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
@@ -39,7 +40,7 @@ class RepairFolderTest {
   void aRepairOfAnotherHistoryWithTheSameNumbersIsRefused() {
     var state =
         new RepairedState(
-            "id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true, null);
+            "id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true, null, null);
     var repair = new RepairFolder(Path.of("mended"), new MemoryStore(), state);
 
     assertThat(repair.start(committedAt(100)).epoch()).isEqualTo(2);
@@ -52,7 +53,7 @@ class RepairFolderTest {
   void aDamagedFolderIsRefusedWithAReasonOrIsApplied() {
     var state =
         new RepairedState(
-            "id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true, null);
+            "id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS, true, null, null);
     History history = committedAt(100);
     Fuzz.run(
         500,
@@ -82,5 +83,18 @@ class RepairFolderTest {
     return History.EMPTY
         .after(new Change(1, Fence.NONE, 0, start))
         .after(new Change(2, Fence.NONE, millis, commit));
+  }
+
+  @Test
+  void aRepairsEpochIsStillKnownOnceItHasExpired() {
+    List<Entry> purged =
+        List.of(
+            new Entry.Gap(1, Map.of("in", Epoch.RESTORED + "a repair" + Epoch.NO_EVENTS)),
+            new Entry.Expired(1, 1, 0));
+    Epoch epoch =
+        committedAt(100).after(new Change(3, Fence.NONE, 200, purged)).epochs().getFirst();
+
+    assertThat(epoch.status()).isEqualTo(Epoch.Status.EXPIRED);
+    assertThat(epoch.isRestored()).as("so that its output is not taken for sent").isTrue();
   }
 }

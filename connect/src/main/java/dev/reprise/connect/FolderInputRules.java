@@ -2,6 +2,8 @@ package dev.reprise.connect;
 
 import dev.reprise.api.connect.InputRules;
 import dev.reprise.connect.source.FileChoices;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an upgrade may change in an input folder's URL. */
 final class FolderInputRules implements InputRules {
@@ -24,5 +26,10 @@ final class FolderInputRules implements InputRules {
   @Override
   public String inherited(String url, boolean byAFork) {
     return FolderUrl.withoutLapsed(url);
+  }
+
+  @Override
+  public boolean changesRecords(String option, @Nullable String value) {
+    return !List.of("lost", "put-back", "answered", "repeats").contains(option);
   }
 }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  * too, so the code gets from a client exactly what it will get from a log.
  */
 public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
-  /** A lookup's declaration, up to its client. */
+  /**
+   * A lookup's declaration, up to its client.
+   *
+   * @param onTable hears the URL of its table, if it is given one
+   */
   public record Settings<Q, A>(
       String name,
       Class<Q> questionType,
@@ -35,7 +40,8 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
       int retries,
       int concurrency,
       int cached,
-      Duration cacheLifetime)
+      Duration cacheLifetime,
+      Consumer<String> onTable)
       implements Builder<Q, A> {
 
     public Settings {
@@ -48,8 +54,9 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
           "a cache of " + cached + " answers for " + cacheLifetime);
     }
 
-    public Settings(String name, Class<Q> questionType, Class<A> answerType) {
-      this(name, questionType, answerType, Duration.ofSeconds(5), 2, 64, 0, Duration.ZERO);
+    public Settings(
+        String name, Class<Q> questionType, Class<A> answerType, Consumer<String> onTable) {
+      this(name, questionType, answerType, Duration.ofSeconds(5), 2, 64, 0, Duration.ZERO, onTable);
     }
 
     private static void require(String name, boolean valid, String what) {
@@ -61,25 +68,49 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
     @Override
     public Builder<Q, A> timeout(Duration each) {
       return new Settings<>(
-          name, questionType, answerType, each, retries, concurrency, cached, cacheLifetime);
+          name,
+          questionType,
+          answerType,
+          each,
+          retries,
+          concurrency,
+          cached,
+          cacheLifetime,
+          onTable);
     }
 
     @Override
     public Builder<Q, A> retries(int more) {
       return new Settings<>(
-          name, questionType, answerType, timeout, more, concurrency, cached, cacheLifetime);
+          name,
+          questionType,
+          answerType,
+          timeout,
+          more,
+          concurrency,
+          cached,
+          cacheLifetime,
+          onTable);
     }
 
     @Override
     public Builder<Q, A> concurrency(int calls) {
       return new Settings<>(
-          name, questionType, answerType, timeout, retries, calls, cached, cacheLifetime);
+          name, questionType, answerType, timeout, retries, calls, cached, cacheLifetime, onTable);
     }
 
     @Override
     public Builder<Q, A> cache(int answers, Duration lifetime) {
       return new Settings<>(
-          name, questionType, answerType, timeout, retries, concurrency, answers, lifetime);
+          name,
+          questionType,
+          answerType,
+          timeout,
+          retries,
+          concurrency,
+          answers,
+          lifetime,
+          onTable);
     }
 
     @Override
@@ -98,6 +129,7 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
                 + type.getSimpleName()
                 + " for a table; use a record whose fields name its columns");
       }
+      onTable.accept(url);
       return opening(new TableClient.At<>(url));
     }
 

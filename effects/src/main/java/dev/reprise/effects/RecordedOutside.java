@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class RecordedOutside extends Outside {
   private final Map<String, OutsideReadings.Default> earlierDefaults = new HashMap<>();
   private @Nullable Supply supplied;
   private Function<Question, @Nullable Answer> inPlaceOfFailures = _ -> null;
+  private Set<String> withheld = Set.of();
   private boolean takesOlderAnswers;
   private LongSupplier events = () -> -1;
   private OutsideReadings readings = OutsideReadings.NONE;
@@ -64,6 +66,11 @@ public final class RecordedOutside extends Outside {
   /** The same, from one that may have only recorded answers itself. */
   public void supply(Supply more) {
     supplied = more;
+  }
+
+  /** Treats these lookups' questions as ones that production did not ask. */
+  public void withholdAnswersTo(Set<String> lookups) {
+    withheld = lookups;
   }
 
   /** Takes answers for questions whose lookups failed in production. */
@@ -189,7 +196,8 @@ public final class RecordedOutside extends Outside {
   @Override
   protected Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
     long event = event();
-    Answer recorded = answers.get(new Place(event, question));
+    Answer recorded =
+        withheld.contains(question.lookup()) ? null : answers.get(new Place(event, question));
     if (recorded != null && recorded.outcome() != OutsideReadings.Outcome.ANSWERED) {
       recorded = Objects.requireNonNullElse(inPlaceOfFailures.apply(question), recorded);
     }

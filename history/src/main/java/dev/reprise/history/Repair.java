@@ -17,7 +17,6 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -180,9 +179,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
       Submission submission = history.committed().submission();
       ByteBuffer jar =
           ByteBuffer.wrap(
-              subject.jar() == null
-                  ? Checked.read(archive.store(), submission.code())
-                  : Files.readAllBytes(subject.jar()));
+              run.jar == null ? Checked.read(archive.store(), submission.code()) : run.jar);
       StoredObject code = Checked.describe(RepairedState.CODE, jar);
       folder.put(code.name(), jar);
 
@@ -214,7 +211,8 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
                               .toList()))
                   .toList(),
               true,
-              subject.jar() == null ? submission.file() : subject.file())
+              subject.jar() == null ? submission.file() : subject.file(),
+              subject.urls().newTo(history.version().submission()))
           .write(folder);
     }
   }

@@ -9,6 +9,7 @@ import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,10 +39,12 @@ public record Trial(
    * @param jar null for the one that each epoch ran
    * @param answers has the parameters that replace each epoch's own
    * @param file the jar or script that the user gave, which a repair hands on to its upgrade
+   * @param urls where the code is to read and write, if it says so itself
    */
-  public record Subject(@Nullable Path jar, Answers answers, @Nullable CodeFile file) {
+  public record Subject(
+      @Nullable Path jar, Answers answers, @Nullable CodeFile file, GivenUrls urls) {
     public Subject(@Nullable Path jar, Answers answers) {
-      this(jar, answers, null);
+      this(jar, answers, null, GivenUrls.NONE);
     }
 
     public static Subject of(@Nullable Path jar) {

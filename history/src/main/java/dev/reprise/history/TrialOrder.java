@@ -6,6 +6,7 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.GivenUrls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param jar null for the one that each epoch ran
  * @param answers as in a file of {@link Answers}
  * @param corrections whether they are wanted
+ * @param urls null up to release 0.5.0
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record TrialOrder(
@@ -26,7 +28,8 @@ public record TrialOrder(
     @Nullable String answers,
     Map<String, String> parameters,
     EpochRange.Chosen range,
-    boolean corrections) {
+    boolean corrections,
+    @Nullable GivenUrls urls) {
   public Trial run(Store store, Path correctionsFile, Scratch scratch, Progress progress)
       throws CannotVerify {
     try {
@@ -35,7 +38,9 @@ public record TrialOrder(
               jar == null ? null : Files.write(scratch.file(".jar"), jar),
               Answers.of(
                       answers == null ? null : Files.writeString(scratch.file(".jsonl"), answers))
-                  .set(parameters));
+                  .set(parameters),
+              null,
+              urls == null ? GivenUrls.NONE : urls);
       return Trial.run(
           Archive.open(store, pipeline),
           subject,

@@ -1,5 +1,6 @@
 package dev.reprise.history;
 
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.history.flow.CodeStopped;
 import dev.reprise.history.flow.PipelineRun;
@@ -16,6 +17,7 @@ import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Checked;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
 import java.io.Closeable;
 import java.io.IOException;
@@ -35,6 +37,11 @@ final class TrialRun implements Closeable {
   private final @Nullable Path corrections;
   private final Progress progress;
   private final @Nullable PipelineCode code;
+  private final GivenUrls urls;
+
+  /** The jar that is run, unless each epoch has its own. */
+  final byte @Nullable [] jar;
+
   final Scratch scratch;
   private final LineChanges lines;
   final PipelineRun flow;
@@ -59,19 +66,20 @@ final class TrialRun implements Closeable {
       PipelineCode.load(subject.jar()).close(); // So that a refusal names the user's file.
     }
     // Each attempt loads it anew, and meanwhile the user may build another.
-    byte[] bytes = subject.jar() == null ? null : Files.readAllBytes(subject.jar());
+    this.jar = subject.jar() == null ? null : Files.readAllBytes(subject.jar());
+    this.urls = subject.urls();
     this.scratch = new Scratch(archive.store());
-    this.code = bytes == null ? null : Code.of(bytes, scratch);
+    this.code = jar == null ? null : Code.of(jar, scratch);
     this.lines = new LineChanges(scratch, corrections);
-    StoredObject jar = bytes == null ? null : Checked.describe("code", ByteBuffer.wrap(bytes));
-    var candidate = new PipelineRun.Candidate(code, jar, subject.answers());
+    StoredObject described = jar == null ? null : Checked.describe("code", ByteBuffer.wrap(jar));
+    var candidate = new PipelineRun.Candidate(code, described, subject.answers(), urls.inputs());
     this.flow = new PipelineRun(candidate, scratch, lines, progress);
   }
 
   /** Runs those of some epochs that are listed, which must come after any that it has run. */
   void add(Archive archive, long from, long to) throws IOException, CannotVerify {
     this.archive = archive;
-    lines.learnOutputs(archive.history());
+    lines.learnOutputs(archive.history(), urls.outputs());
     first = Math.min(first, from);
     last = to;
     List<Epoch> more = between(from, to).stream().filter(it -> !it.operators().isEmpty()).toList();
@@ -143,6 +151,7 @@ final class TrialRun implements Closeable {
       unverified.add(EarlierCopies.REASON);
     }
     unverified.addAll(findings.unverified());
+    unverified.addAll(otherOutputs());
     flow.missedInputs()
         .forEach((input, epoch) ->
             unverified.add(
@@ -153,10 +162,12 @@ final class TrialRun implements Closeable {
       if (keys.unknown() > 0) {
         lacksLastValues = true;
         unverified.add(
-            "this code writes no line for %s of %s in these epochs, and the captures don't go back far enough to show an earlier one. The corrections are otherwise whole, and mark those keys with lastValueUnknown. Give each the value that it had before epoch %s, or delete it if it had none"
+            "the right last value is not known for %s of %s. This code writes no line for such a key, and nothing shows what it had before epoch %s; or else another output has deleted or overwritten its row. The corrections are otherwise whole, and mark those keys with lastValueUnknown. Mend each by hand"
                 .formatted(Plurals.of(keys.unknown(), "key"), keys.output(), first));
       }
     }
+    unverified.addAll(sum.uncorrected());
+    lacksLastValues |= !sum.uncorrected().isEmpty();
     Epoch start = listed.getFirst();
     if (!trusting && !diverged && dependsOnEarlierEvents(start)) {
       unverified.add(
@@ -173,6 +184,21 @@ final class TrialRun implements Closeable {
         differences,
         unverified,
         notes(findings, diverged, sum));
+  }
+
+  /** A recording has an output's lines, but not what another place or option makes of them. */
+  private List<String> otherOutputs() {
+    List<String> found = new ArrayList<>();
+    new TreeMap<>(archive.history().version().submission().outputs())
+        .forEach((output, was) -> {
+          String is = urls.outputs().getOrDefault(output, was);
+          if (!OutputUrl.parse(was).url().equals(OutputUrl.parse(is).url())) {
+            found.add(
+                "%s is written to %s, but this code would write it to %s. To try it as it is, give --out %1$s=URL"
+                    .formatted(output, was, is));
+          }
+        });
+    return found;
   }
 
   private static String why(CodeStopped stopped) {

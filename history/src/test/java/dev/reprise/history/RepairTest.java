@@ -16,6 +16,7 @@ import dev.reprise.replay.sample.Reworks;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -106,7 +107,7 @@ class RepairTest {
       Repair.run(
           run.store,
           Recording.NAME,
-          new Trial.Subject(jar, new Answers(), script),
+          new Trial.Subject(jar, new Answers(), script, GivenUrls.NONE),
           EpochRange.fromEpoch(1),
           folder,
           null,
@@ -160,6 +161,31 @@ class RepairTest {
           .hasMessageContaining("no recorded input reaches refunds");
       assertThat(repair(run, Reworks.Throwing.class, 3, never).toString())
           .contains("can't post 10", "Nothing was repaired");
+    }
+  }
+
+  @Test
+  void theFolderHasTheJarThatWasRunThoughAnotherIsBuiltMeanwhile() throws Exception {
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
+      run.feed(List.of(new Payment(1, "a", "b", 1, Fixes.FEE))).commit();
+      Path jar = Recording.jar(dir, Fixes.Waived.class);
+      byte[] ran = Files.readAllBytes(jar);
+      Path folder = Files.createTempDirectory(dir, "repair");
+      Repair.Stopper rebuilding =
+          () -> {
+            Files.write(jar, Files.readAllBytes(Recording.jar(dir, Reworks.Throwing.class)));
+            run.stop().append(new Entry.Stopped());
+          };
+
+      Repair.run(
+          run.store,
+          Recording.NAME,
+          Trial.Subject.of(jar),
+          EpochRange.fromEpoch(1),
+          folder,
+          rebuilding,
+          Progress.NONE);
+      assertThat(folder.resolve(RepairedState.CODE)).hasBinaryContent(ran);
     }
   }
 }

@@ -199,6 +199,9 @@ public final class Recording implements AutoCloseable {
       if (Mailed.class.isAssignableFrom(definition)) {
         out.putNextEntry(new JarEntry("META-INF/services/" + Connector.class.getName()));
         out.write(Mailed.Post.class.getName().getBytes(UTF_8));
+      } else if (Connector.class.isAssignableFrom(definition)) {
+        out.putNextEntry(new JarEntry("META-INF/services/" + Connector.class.getName()));
+        out.write(definition.getName().getBytes(UTF_8));
       }
     }
     return jar;

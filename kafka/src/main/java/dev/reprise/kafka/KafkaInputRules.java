@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What an upgrade may change in a Kafka input's URL. */
 final class KafkaInputRules implements InputRules {
@@ -61,5 +62,15 @@ final class KafkaInputRules implements InputRules {
         .map(it -> it.start().note().split(" ", -1)[0])
         .filter(id -> !id.isEmpty())
         .collect(Collectors.toSet());
+  }
+
+  @Override
+  public boolean changesRecords(String option, @Nullable String value) {
+    return switch (option) {
+      case "place" -> "header".equals(value);
+      case "start" -> true;
+      case "isolation.level" -> true;
+      default -> false;
+    };
   }
 }

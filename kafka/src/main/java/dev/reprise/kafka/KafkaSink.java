@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.RowSchema;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -19,10 +20,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -74,6 +77,14 @@ final class KafkaSink implements ParallelSink {
   @Override
   public void check() throws IOException {
     topics.await(topics.partitions());
+  }
+
+  @Override
+  public Contents contents(@Nullable RowSchema schema) throws IOException {
+    var partitions = topics.await(topics.partitions()).keySet();
+    var starts = topics.offsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    var ends = topics.offsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    return starts.equals(ends) ? Contents.NOTHING : Contents.OTHER_RECORDS;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.reprise.api.connect;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What becomes of an input when its pipeline is upgraded or forked. URLs are as the manifest has
@@ -20,6 +21,14 @@ public interface InputRules {
   default String identity(String url) {
     return url.replaceFirst("/*(\\?.*)?$", "")
         + (url.matches(".*[?&]follow=false(&.*)?") ? "?follow=false" : "");
+  }
+
+  /**
+   * Whether the input might give other records if this option took this value, or with null were
+   * left out. A trial can't then use those that were recorded with another.
+   */
+  default boolean changesRecords(String option, @Nullable String value) {
+    return true;
   }
 
   /** The URL that an upgrade or a fork has if it is not given one. */

@@ -231,6 +231,24 @@ public interface Sink extends Closeable {
     return List.of();
   }
 
+  /** What a place holds that an output did not write. */
+  enum Contents {
+    NOTHING,
+    OTHER_RECORDS,
+
+    /** Its rows have columns that the output does not write, even if it has no row yet. */
+    OTHER_COLUMNS
+  }
+
+  /**
+   * What the place holds now, or null if the sink can't tell. It is asked after {@link
+   * #check(RowSchema)}. A repair deletes a row that the fix would never have written only from a
+   * table that held {@link Contents#NOTHING} when the pipeline came to it.
+   */
+  default @Nullable Contents contents(@Nullable RowSchema schema) throws IOException {
+    return null;
+  }
+
   /**
    * Returns once the output is durable. Epochs come in order, but after a failure one may come
    * again, even later than its successors and while another node is publishing too. So it is

@@ -65,4 +65,12 @@ public interface Scripted {
   default Set<String> askOnlyWhetherLate() {
     return Set.of();
   }
+
+  /**
+   * The outputs in which a record replaces the last one of its key. In the others, a key only
+   * chooses a partition. It is null in a script that release 0.5.0 compiled.
+   */
+  default @Nullable Set<String> upsertedOutputs() {
+    return null;
+  }
 }

@@ -7,6 +7,7 @@ import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
+import dev.reprise.cli.terminal.RepairNotes;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.ClusterClient;
@@ -15,13 +16,12 @@ import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
 import dev.reprise.history.EpochRange;
 import dev.reprise.history.Repair;
+import dev.reprise.history.Trial;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.RepairedState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,32 +97,37 @@ public final class RepairCommand extends PipelineCommand {
               + " has ended, so it publishes nothing more; leave out --apply to get the"
               + " corrections");
     }
+    if (!history.ended()) {
+      options.refuseUnaskedMoves(history);
+    }
     if (!history.ended() && range.in(history).first() > 1) {
       CapturedMeanings.check(
           store, history, options.jar(), options.answers.read().parameters(), kept);
     }
     try (Closeable _ = () -> resume(store)) {
-      return repair(store, range);
+      return repair(store, options.subjectWithFile(history), range);
     }
   }
 
-  private int repair(Store store, EpochRange range) throws CannotVerify, IOException {
+  private int repair(Store store, Trial.Subject subject, EpochRange range)
+      throws CannotVerify, IOException {
     Repair repair =
         Repair.run(
             store,
             name,
-            options.subjectWithFile(),
+            subject,
             range,
             EmptyFolder.create(folder),
             stop || apply ? () -> stop(store) : null,
             new ProgressNotes());
     String more = kept.stream().map(it -> " --keep-state " + it).collect(joining());
+    boolean whole = !repair.lacksLastValues();
     if (apply && repair.folder() != null) {
-      apply(store, repair);
+      whole &= apply(store, repair);
     } else {
       Terminal.print(format.json ? format.of(repair) : repair.text(more));
     }
-    if (repair.lacksLastValues()) {
+    if (!whole) {
       return Verdict.Outcome.CANNOT_VERIFY.exitCode();
     }
     return repair.folder() != null ? Exit.OK : repair.trial().verdict().exitCode();
@@ -140,7 +145,8 @@ public final class RepairCommand extends PipelineCommand {
     }
   }
 
-  private void apply(Store store, Repair repair) throws CannotVerify, IOException {
+  /** Says whether every key that differs gets its right value. */
+  private boolean apply(Store store, Repair repair) throws CannotVerify, IOException {
     try (var client = ClusterClient.connect(store)) {
       client.upgradeRepaired(name, folder, Upgrade.of(null, Map.of(), Map.of()), true);
     }
@@ -148,26 +154,12 @@ public final class RepairCommand extends PipelineCommand {
     resume(store);
     // Only now, since a pager may block this, and a closed pipe ends the command.
     Terminal.print(format.json ? format.of(repair) : repair.trial().toString());
-    var count =
-        LastValues.count(
-            folder, Archive.open(store, name).history().version().submission().outputs());
-    count
-        .keys()
-        .forEach((output, keys) ->
-            Terminal.note(
-                "%s gets the right value for %s".formatted(output, Plurals.of(keys, "key"))));
-    count
-        .left()
-        .forEach((output, lines) ->
-            Terminal.note(
-                "%s is a folder or has lines with no key; apply its %s in %s by hand"
-                    .formatted(
-                        output,
-                        Plurals.of(lines, "correction"),
-                        folder.resolve(RepairedState.CORRECTIONS))));
+    var count = LastValues.count(folder, Archive.open(store, name).history().version());
+    RepairNotes.print(count, folder);
     if (!wasRunning) {
       Terminal.note("%s was stopped, and stays so until `reprise resume %1$s`".formatted(name));
     }
+    return count.unknown().isEmpty();
   }
 
   /** If the repair has failed, the pipeline goes on as it was. */

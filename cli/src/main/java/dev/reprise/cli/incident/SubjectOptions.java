@@ -2,12 +2,23 @@ package dev.reprise.cli.incident;
 
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
+import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.client.CodeFiles;
+import dev.reprise.client.Urls;
+import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.history.Trial;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +34,15 @@ final class SubjectOptions {
   @Mixin AnswersOption answers;
 
   @Option(
+      names = "--in",
+      paramLabel = "NAME=URL",
+      description = "An input's URL, in place of the script's, as for `upgrade`.")
+  List<String> inputs = new ArrayList<>();
+
+  @Option(names = "--out", paramLabel = "NAME=URL", description = "The same for an output.")
+  List<String> outputs = new ArrayList<>();
+
+  @Option(
       names = "--from",
       paramLabel = "TIME",
       description =
@@ -35,26 +55,79 @@ final class SubjectOptions {
 
   private @Nullable PipelineFile compiled;
 
-  /** A script is compiled only once. */
-  @Nullable Path jar() throws IOException {
+  /** The code is read only once, since a build may replace it while the command runs. */
+  private @Nullable PipelineFile compiled() throws IOException {
     if (compiled == null && code != null) {
-      compiled = PipelineFile.of(code);
+      compiled = PipelineFile.of(PipelineFile.isScript(code) ? code : copyOf(code));
     }
-    return compiled == null ? null : compiled.jar();
+    return compiled;
   }
 
-  Trial.Subject subject() throws IOException {
-    return new Trial.Subject(jar(), answers.read());
+  private static Path copyOf(Path jar) throws IOException {
+    PipelineCode.load(jar).close(); // So that a refusal names the user's file.
+    Path folder = Files.createTempDirectory("reprise-code-");
+    Path copy = folder.resolve(jar.getFileName());
+    folder.toFile().deleteOnExit();
+    copy.toFile().deleteOnExit();
+    return Files.copy(jar, copy);
+  }
+
+  @Nullable Path jar() throws IOException {
+    PipelineFile file = compiled();
+    return file == null ? null : file.jar();
+  }
+
+  Trial.Subject subject(History history) throws IOException {
+    return new Trial.Subject(jar(), answers.read(), null, urls(history));
   }
 
   /** The same, with the name and digest of the jar or script that was given. */
-  Trial.Subject subjectWithFile() throws IOException {
-    Path jar = jar();
-    if (compiled == null) {
-      return subject();
+  Trial.Subject subjectWithFile(History history) throws IOException {
+    PipelineFile file = compiled();
+    if (file == null) {
+      return subject(history);
     }
-    CodeFile script = compiled.script();
+    CodeFile script = file.script();
     return new Trial.Subject(
-        jar, answers.read(), script != null ? script : CodeFiles.ofJar(compiled.jar()));
+        file.jar(),
+        answers.read(),
+        script != null ? script : CodeFiles.ofJar(file.jar()),
+        urls(history));
+  }
+
+  GivenUrls urls(History history) throws IOException {
+    GivenUrls own = scriptsUrls(history);
+    return Urls.given(
+        PipelineFile.overridden(own.inputs(), Pairs.of("--in", inputs)),
+        PipelineFile.overridden(own.outputs(), Pairs.of("--out", outputs)));
+  }
+
+  /** The very script that the pipeline runs keeps the other places that it was started with. */
+  private GivenUrls scriptsUrls(History history) throws IOException {
+    PipelineFile file = compiled();
+    CodeFile script = file == null ? null : file.script();
+    if (file == null || script == null) {
+      return GivenUrls.NONE;
+    }
+    Submission running = history.version().submission();
+    GivenUrls own = Urls.given(file.inputs(), file.outputs());
+    CodeFile ran = running.file();
+    return ran != null && ran.digest().equals(script.digest())
+        ? Urls.withoutMoves(own, running)
+        : own;
+  }
+
+  void refuseUnaskedMoves(History history) throws IOException {
+    Submission running = history.version().submission();
+    GivenUrls own = scriptsUrls(history);
+    Set<String> moved = new TreeSet<>(own.outputs().keySet());
+    moved.removeAll(Urls.withoutMoves(own, running).outputs().keySet());
+    moved.removeAll(Pairs.of("--out", outputs).keySet());
+    if (!moved.isEmpty()) {
+      String output = moved.iterator().next();
+      throw new IllegalArgumentException(
+          "%s is written to %s, but the script says %s. Choose with --out %1$s=URL"
+              .formatted(output, running.outputs().get(output), own.outputs().get(output)));
+    }
   }
 }

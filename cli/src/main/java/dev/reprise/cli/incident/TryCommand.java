@@ -12,6 +12,7 @@ import dev.reprise.history.remote.Remote;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.History;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,20 +79,28 @@ public final class TryCommand extends PipelineCommand {
     Trial trial =
         onNode
             ? onNode(store, range)
-            : Trial.run(store, name, options.subject(), range, corrections, new ProgressNotes());
+            : Trial.run(
+                store,
+                name,
+                options.subject(Archive.open(store, name).history()),
+                range,
+                corrections,
+                new ProgressNotes());
     Terminal.print(format.of(trial));
     return trial.verdict().exitCode();
   }
 
   private Trial onNode(Store store, EpochRange range) throws CannotVerify, IOException {
+    History history = Archive.open(store, name).history();
     var order =
         new TrialOrder(
             name,
             options.jar() == null ? null : Files.readAllBytes(options.jar()),
             options.answers.file == null ? null : Files.readString(options.answers.file),
             options.answers.read().parameters(),
-            range.in(Archive.open(store, name).history()),
-            corrections != null);
+            range.in(history),
+            corrections != null,
+            options.urls(history));
     try (var client = ClusterClient.connect(store)) {
       return new Remote(store, name, client::query).trial(order, corrections, new ProgressNotes());
     }

@@ -13,6 +13,7 @@ import dev.reprise.client.DeclarationDiff;
 import dev.reprise.client.DeclarationDiff.Remedy;
 import dev.reprise.client.Job;
 import dev.reprise.client.Upgrade;
+import dev.reprise.client.Urls;
 import dev.reprise.history.EpochRange;
 import dev.reprise.history.Trial;
 import dev.reprise.replay.Answers;
@@ -20,6 +21,7 @@ import dev.reprise.replay.CannotVerify;
 import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Retention;
@@ -116,10 +118,17 @@ final class Applier {
     String name = wanted.name();
     try {
       Submission running = new Manifest(store, name).read().version().submission();
+      PipelineFile code = compile(wanted.code());
       var subject =
           new Trial.Subject(
-              compile(wanted.code()).jar(),
-              new Answers().set(wanted.parameters()).unset(wanted.unsetIn(running)));
+              code.jar(),
+              new Answers().set(wanted.parameters()).unset(wanted.unsetIn(running)),
+              null,
+              code.script() == null
+                  ? GivenUrls.NONE
+                  : Urls.given(
+                      PipelineFile.overridden(code.inputs(), wanted.inputs()),
+                      PipelineFile.overridden(code.outputs(), wanted.outputs())));
       Trial trial =
           Trial.run(
               store,

@@ -2,6 +2,7 @@ package dev.reprise.cli.operate;
 
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Pairs;
+import dev.reprise.cli.terminal.RepairNotes;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
@@ -88,11 +89,16 @@ public final class UpgradeCommand extends ControlCommand {
       refuseUnaskedMoves(
           client, name, code, Pairs.of("--out", options.outputs).keySet(), "--out %s=URL");
     }
-    return options.send(
-        code,
-        change ->
-            repair == null
-                ? client.upgrade(name, change.redirecting(redirected))
-                : client.upgradeRepaired(name, repair, change.redirecting(redirected), apply));
+    PipelineStatus status =
+        options.send(
+            code,
+            change ->
+                repair == null
+                    ? client.upgrade(name, change.redirecting(redirected))
+                    : client.upgradeRepaired(name, repair, change.redirecting(redirected), apply));
+    if (apply && repair != null) {
+      RepairNotes.print(client.countCorrections(name, repair), repair);
+    }
+    return status;
   }
 }

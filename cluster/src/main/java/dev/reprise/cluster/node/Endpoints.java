@@ -169,6 +169,7 @@ final class Endpoints {
         return new EndpointSurvey.Answer(
             Planner.partitions(connectors, survey.name(), survey.url(), survey.awaited()),
             null,
+            null,
             null);
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
@@ -176,11 +177,12 @@ final class Endpoints {
         if (OutputUrl.parse(survey.url()).atOnce()) {
           sink.writer();
         }
-        return new EndpointSurvey.Answer(List.of(), limits, null);
+        return new EndpointSurvey.Answer(
+            List.of(), limits, null, ConnectorSink.tenancy(sink, survey.rows()));
       }
     } catch (IOException | IllegalArgumentException e) {
       return new EndpointSurvey.Answer(
-          List.of(), null, e.getMessage() == null ? e.toString() : e.getMessage());
+          List.of(), null, e.getMessage() == null ? e.toString() : e.getMessage(), null);
     }
   }
 }

@@ -8,8 +8,12 @@ import dev.reprise.client.ClusterClient;
 import dev.reprise.client.LastValues;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Filing;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,8 +135,17 @@ class RollingGuardsTest {
     Files.writeString(
         dir.resolve(RepairedState.CORRECTIONS),
         "{\"output\":\"out\",\"action\":\"add\",\"key\":\"k\",\"line\":\"1\"}");
-    assertThat(LastValues.count(dir, Map.of("out", "rolling://" + rolling)))
-        .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L)));
+    var submission =
+        new Submission(
+            "p",
+            new StoredObject("jar", 0, 0),
+            Map.of(),
+            Map.of(),
+            Map.of("out", "rolling://" + rolling),
+            1,
+            List.of());
+    assertThat(LastValues.count(dir, new Version(1, "first", submission, new Plan(1, List.of()))))
+        .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L), Map.of()));
   }
 
   @Test

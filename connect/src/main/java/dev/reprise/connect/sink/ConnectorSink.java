@@ -16,6 +16,7 @@ import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.OutputRows;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
@@ -77,6 +78,20 @@ public final class ConnectorSink implements PartSink {
     RowSchema schema = StagedRows.schemaOf(rows);
     sink.check(schema);
     return LimitCheck.toStore(sink.limits(schema));
+  }
+
+  /** The tenancy that a pipeline would have if it came to the sink's place now. */
+  public static Plan.@Nullable Tenancy tenancy(Sink sink, @Nullable OutputRows rows) {
+    try {
+      return switch (sink.contents(StagedRows.schemaOf(rows))) {
+        case null -> null;
+        case NOTHING -> Plan.Tenancy.SOLE;
+        case OTHER_RECORDS -> Plan.Tenancy.SHARED_RECORDS;
+        case OTHER_COLUMNS -> Plan.Tenancy.SHARED_ROWS;
+      };
+    } catch (IOException _) {
+      return Plan.Tenancy.SHARED_RECORDS; // Doubt only keeps a repair from deleting.
+    }
   }
 
   /** What a connector's marks say, if it has any. */

@@ -91,6 +91,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
             encoding,
             encoding != null && format instanceof Format.Enveloped,
             Formats.rows(format, type),
+            null,
             null);
     for (Point point : points) {
       point.add(new FusedStep.ToSink<>(point.stage.addPort(port), type, format));

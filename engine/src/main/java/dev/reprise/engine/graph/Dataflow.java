@@ -17,10 +17,12 @@ public final class Dataflow {
 
   private final Class<?> definedBy;
   private final Set<String> askOnlyWhetherLate;
+  private final @Nullable Scripted script;
   private final List<Stage> stages;
   private final List<Class<?>> lookupTypes;
   private final List<Runnable> checksOfCodecs;
   private final String chosen;
+  private final Map<String, String> lookupTables;
   private final ParameterUse parameterUse;
 
   private Dataflow(
@@ -29,14 +31,17 @@ public final class Dataflow {
       List<Stage> stages,
       List<Class<?>> lookupTypes,
       List<Runnable> checksOfCodecs,
+      Map<String, String> lookupTables,
       ParameterUse parameterUse) {
     this.checksOfCodecs = checksOfCodecs;
+    this.lookupTables = lookupTables;
     this.chosen = chosen;
     this.parameterUse = parameterUse;
     this.lookupTypes = lookupTypes;
     this.definedBy = definition.getClass();
     this.askOnlyWhetherLate =
         definition instanceof Scripted it ? it.askOnlyWhetherLate() : Set.of();
+    this.script = definition instanceof Scripted it ? it : null;
     this.stages = stages;
   }
 
@@ -71,6 +76,7 @@ public final class Dataflow {
         builder.finish(),
         builder.lookupTypes(),
         builder.checksOfCodecs,
+        builder.lookupTables(),
         builder.parameterUse());
   }
 
@@ -158,8 +164,24 @@ public final class Dataflow {
     return parameterUse;
   }
 
+  /** Whether each of an output's records is an event of its own, even if it has a key. */
+  public boolean onlyAppendsTo(String output) {
+    Set<String> upserted = script == null ? null : script.upsertedOutputs();
+    return upserted != null && !upserted.contains(output);
+  }
+
+  /** False for a script of release 0.5.0, which may append to any output that has no rows. */
+  public boolean saysWhereItAppends() {
+    return script == null || script.upsertedOutputs() != null;
+  }
+
   public boolean hasLookups() {
     return !lookupTypes.isEmpty();
+  }
+
+  /** The URL of each lookup that asks a table, by the lookup's name. */
+  public Map<String, String> lookupTables() {
+    return lookupTables;
   }
 
   /** The types of its lookups' questions and answers. */

@@ -21,6 +21,7 @@ import dev.reprise.store.manifest.Plan;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +49,7 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
   private final Set<String> metrics = new HashSet<>();
   private final Set<String> lookups = new HashSet<>();
   private final List<Class<?>> lookupTypes = new ArrayList<>();
+  private final Map<String, String> lookupTables = new HashMap<>();
   private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
 
   /** The parameters that have been asked for. Null once only functions, on any thread, can ask. */
@@ -163,7 +165,12 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
       throw new IllegalArgumentException("two lookups are called '" + name + "'");
     }
     lookupTypes.addAll(List.of(question, answer));
-    return new DeclaredLookup.Settings<>(name, question, answer);
+    return new DeclaredLookup.Settings<>(
+        name, question, answer, url -> lookupTables.put(name, url));
+  }
+
+  Map<String, String> lookupTables() {
+    return Map.copyOf(lookupTables);
   }
 
   List<Class<?>> lookupTypes() {

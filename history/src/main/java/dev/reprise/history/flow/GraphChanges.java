@@ -1,6 +1,7 @@
 package dev.reprise.history.flow;
 
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.connect.InputChange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.formats.SetAside;
@@ -23,6 +24,7 @@ final class GraphChanges {
   private final Set<String> unordered = new TreeSet<>();
   private final Set<String> gone = new TreeSet<>();
   private final Map<String, Long> setAside = new TreeMap<>();
+  private final Set<String> idleSooner = new TreeSet<>();
   private boolean looksUp;
 
   /** The last epochs in which other code met a log of release 0.2.0, and one of release 0.3.0. */
@@ -47,6 +49,23 @@ final class GraphChanges {
         retyped.add(operator.name());
       }
     }
+  }
+
+  /** Stops the run at an epoch whose recording is not what the code would have read. */
+  void noteInputs(long epoch, Map<String, String> recorded, Map<String, String> wanted) {
+    new TreeMap<>(wanted)
+        .forEach((input, is) -> {
+          String was = recorded.getOrDefault(input, is);
+          switch (InputChange.between(was, is)) {
+            case NONE -> {}
+            case IDLE_SOONER -> idleSooner.add(input);
+            case UNRECORDED ->
+                throw new CodeStopped(
+                    "in epoch %s, production read %s from %s, and the recording can't show what %s would have given. To run this code on what was recorded, give that URL with --in %2$s=URL. Otherwise deploy it by `reprise upgrade`, or read the input again in a fork or a new pipeline"
+                        .formatted(epoch, input, was, is),
+                    true);
+          }
+        });
   }
 
   /** Other code runs with these parameters, which name the records that were set aside by hand. */
@@ -99,6 +118,11 @@ final class GraphChanges {
     });
     retyped.forEach(
         it -> unverified.add("the state of " + it + " has another type, so it can't be compared"));
+    idleSooner.forEach(it ->
+        unverified.add(
+            "the partitions of "
+                + it
+                + " would fall idle sooner, but were run with the idleness that was recorded"));
     unfed.forEach(it -> unverified.add(it + " is new, and no recorded input reaches it"));
     unordered.forEach(it -> unverified.add(it + " is new, so its state can't be compared"));
     gone.forEach(it -> unverified.add("the code lacks " + it + ", so its state can't be compared"));

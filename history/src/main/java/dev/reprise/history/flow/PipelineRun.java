@@ -72,9 +72,13 @@ public final class PipelineRun implements Closeable {
    * @param code null for the jar that each epoch ran
    * @param jar the length and checksum of that code
    * @param answers has the parameters that replace each epoch's own
+   * @param inputs the URLs that it gives its inputs, if any
    */
   public record Candidate(
-      @Nullable PipelineCode code, @Nullable StoredObject jar, Answers answers) {
+      @Nullable PipelineCode code,
+      @Nullable StoredObject jar,
+      Answers answers,
+      Map<String, String> inputs) {
     private boolean hasJar(StoredObject ran) {
       return jar == null || (jar.length() == ran.length() && jar.crc32c() == ran.crc32c());
     }
@@ -155,7 +159,7 @@ public final class PipelineRun implements Closeable {
     this.jars = new Jars(scratch);
     this.lines = lines;
     this.progress = progress;
-    this.answers = new RecordedAnswers(candidate.answers);
+    this.answers = new RecordedAnswers(candidate.answers, this::tablesOf);
   }
 
   /**
@@ -211,6 +215,8 @@ public final class PipelineRun implements Closeable {
     wiring = wires;
     attemptsDataflow = dataflow;
     graphs.note(wires, dataflow);
+    graphs.noteInputs(capture.epoch().number(), ran.inputs(), candidate.inputs);
+    answers.lookIn(dataflow.lookupTables());
     hadEarlierCopies |=
         !isOtherCode
             && wires.is.operators().stream()
@@ -227,6 +233,7 @@ public final class PipelineRun implements Closeable {
     }
 
     Dataflow production = isOtherCode ? define(jars.of(capture), ran.parameters(), log) : null;
+    lines.learnCode(wires.is, dataflow, wires.was, production == null ? dataflow : production);
     Epoch before = archive.history().epoch(capture.epoch().number() - 1).orElse(null);
     boolean resumes =
         own == null
@@ -294,6 +301,13 @@ public final class PipelineRun implements Closeable {
     if (attemptsCode != null) {
       attemptsCode.close();
       attemptsCode = null;
+    }
+  }
+
+  private Map<String, String> tablesOf(Capture capture) throws IOException {
+    try (PipelineCode code = jars.of(capture).again()) {
+      return define(code, capture.version().submission().parameters(), TaskRun.anyHeader(capture))
+          .lookupTables();
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordedAnswers {
   private final Answers given;
+  private final LookupTables tables;
   private final NavigableMap<Long, Epoch> epochs = new ConcurrentSkipListMap<>();
   private final AtomicLong borrowed = new AtomicLong();
 
@@ -58,14 +60,27 @@ final class RecordedAnswers {
 
   private @Nullable Archive archive;
 
-  RecordedAnswers(Answers given) {
+  RecordedAnswers(Answers given, LookupTables.Finder finder) {
+    this.tables = new LookupTables(finder);
     this.given = given;
   }
 
   /** {@code from} must also have the epochs that were included before. */
-  synchronized void include(Archive from, List<Epoch> more) {
+  synchronized void include(Archive from, List<Epoch> more) throws IOException {
     archive = from;
     more.forEach(it -> epochs.put(it.number(), it));
+    tables.compare(from, more);
+  }
+
+  /** From now on, takes only the answers that came from these tables, by their lookups. */
+  synchronized void lookIn(Map<String, String> urls) throws IOException {
+    tables.lookIn(urls);
+    tables.compare(requireNonNull(archive), epochs.values());
+  }
+
+  /** As {@link LookupTables#movedSince}. */
+  Set<String> movedSince(long epoch) {
+    return tables.movedSince(requireNonNull(epochs.get(epoch)));
   }
 
   /**
@@ -129,7 +144,10 @@ final class RecordedAnswers {
       whyNone.accept(changed(before, after));
       return null;
     } else if (nearest == null) {
-      whyNone.accept("production got no answer to that in these epochs");
+      whyNone.accept(
+          movedSince(epoch).contains(question.lookup())
+              ? "production did not ask that table"
+              : "production got no answer to that in these epochs");
       return null;
     }
     borrowed.incrementAndGet();
@@ -145,7 +163,9 @@ final class RecordedAnswers {
       Function<NavigableMap<Long, Answer>, Map.@Nullable Entry<Long, Answer>> pick) {
     for (Epoch epoch : inOrder) {
       NavigableMap<Long, Answer> answers =
-          mayHave(epoch, question) ? answersIn(epoch, question) : null;
+          mayHave(epoch, question) && !tables.movedSince(epoch).contains(question.lookup())
+              ? answersIn(epoch, question)
+              : null;
       Map.Entry<Long, Answer> found = answers == null ? null : pick.apply(answers);
       if (found != null) {
         return found.getValue();

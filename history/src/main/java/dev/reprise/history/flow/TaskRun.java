@@ -133,6 +133,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     player =
         new Player(setting.code.of(production), opening(run, production, start), state(), player);
     player.supply(this::answer);
+    player.withholdAnswersTo(setting.answers.movedSince(epoch));
     player.drawAsIn(production);
     if (self.operator().kind() == Plan.Kind.SOURCE && !production.follows(Rule.DECODING)) {
       // That release made a dead letter of a record whose format's lookup had failed.

@@ -137,7 +137,7 @@ public final class ChangedLines implements Closeable {
   }
 
   private @Nullable OutputKey keyOf(@Nullable Bytes line) {
-    return line == null ? null : OutputKey.of(ids.table(), line);
+    return line == null ? null : OutputKey.of(ids.space(), line);
   }
 
   private void add(long number, long ownNumber, @Nullable Bytes was, @Nullable Bytes is)

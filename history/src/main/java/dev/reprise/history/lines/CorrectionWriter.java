@@ -21,6 +21,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes corrections as lines of JSON. The file appears under its name whole, or not at all. */
 final class CorrectionWriter implements Closeable {
+  /** Why a line with a key is not to be upserted. */
+  enum Mark {
+    /** A later correction has the last value of its key. */
+    SUPERSEDED("superseded"),
+    LAST_VALUE_UNKNOWN("lastValueUnknown"),
+
+    /** Its key only chooses a partition. */
+    APPENDED("appended");
+
+    private final String field;
+
+    Mark(String field) {
+      this.field = field;
+    }
+  }
+
   private final Path file;
   private final Path unfinished;
   private final FileChannel channel;
@@ -35,16 +51,13 @@ final class CorrectionWriter implements Closeable {
     json.setRootValueSeparator(null);
   }
 
-  /** {@code lastValueUnknown} is for a key that has no line left, and no known earlier one. */
-  void withdraw(String output, ChangedLines.Line line, boolean lastValueUnknown)
-      throws IOException {
-    write("withdraw", output, line, null, lastValueUnknown ? "lastValueUnknown" : null);
+  void withdraw(String output, ChangedLines.Line line, @Nullable Mark mark) throws IOException {
+    write("withdraw", output, line, null, mark);
   }
 
-  /** {@code superseded} says that a later correction has the last value of the line's key. */
-  void add(String output, ChangedLines.Line line, @Nullable String replaces, boolean superseded)
+  void add(String output, ChangedLines.Line line, @Nullable String replaces, @Nullable Mark mark)
       throws IOException {
-    write("add", output, line, replaces, superseded ? "superseded" : null);
+    write("add", output, line, replaces, mark);
   }
 
   private void write(
@@ -52,7 +65,7 @@ final class CorrectionWriter implements Closeable {
       String output,
       ChangedLines.Line line,
       @Nullable String replaces,
-      @Nullable String mark)
+      @Nullable Mark mark)
       throws IOException {
     json.writeStartObject();
     json.writeStringField("action", action);
@@ -62,7 +75,7 @@ final class CorrectionWriter implements Closeable {
       json.writeStringField("replaces", replaces);
     }
     if (mark != null) {
-      json.writeBooleanField(mark, true);
+      json.writeBooleanField(mark.field, true);
     }
     byte[] text = requireNonNull(line.text()).toArray();
     if (text.length > 0 && MessageLines.isMessage(text, 0)) {

@@ -14,6 +14,7 @@ import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -31,27 +32,33 @@ final class EarlierLines {
   }
 
   private final Archive archive;
+  private final KeySpaces spaces;
   private final OutputTables tables;
   private final long firstOfRange;
   private final Progress progress;
   private long epoch;
   private Set<String> wanted = Set.of();
 
-  EarlierLines(Archive archive, OutputTables tables, long firstOfRange, Progress progress) {
+  /** The tables that had another kind of key, so that the search for their keys has ended. */
+  private final Set<String> rekeyed = new HashSet<>();
+
+  EarlierLines(Archive archive, KeySpaces spaces, long firstOfRange, Progress progress) {
     this.archive = archive;
     this.firstOfRange = firstOfRange;
-    this.tables = tables;
+    this.spaces = spaces;
+    this.tables = spaces.tables;
     this.progress = progress;
     this.epoch = firstOfRange;
   }
 
   /** Moves to these tables' lines of the epoch before, and says whether there is one to read. */
   boolean stepBack(Set<String> wanted) {
-    if (archive
-        .history()
-        .epoch(epoch - 1)
-        .filter(it -> it.status() == Epoch.Status.LISTED)
-        .isEmpty()) {
+    if (rekeyed.containsAll(wanted)
+        || archive
+            .history()
+            .epoch(epoch - 1)
+            .filter(it -> it.status() == Epoch.Status.LISTED)
+            .isEmpty()) {
       return false;
     }
     epoch--;
@@ -61,8 +68,9 @@ final class EarlierLines {
     return true;
   }
 
-  boolean isAtTheStart() {
-    return epoch == 1;
+  /** Whether every line has been given that the pipeline wrote to a table before the range. */
+  boolean hasGivenAll(String table) {
+    return epoch == 1 && !rekeyed.contains(table);
   }
 
   /** Gives each task's lines in the order that it wrote them. */
@@ -71,8 +79,14 @@ final class EarlierLines {
     for (TaskSnapshot task : archive.manifest().snapshots(at)) {
       for (String output : task.staged().stream().map(StagedPart::output).distinct().toList()) {
         for (String table : tables.holding(archive.history(), at, output)) {
-          if (wanted.contains(table)) {
+          if (!wanted.contains(table) || rekeyed.contains(table)) {
+            continue;
+          }
+          if (spaces.canTellKeys(
+              spaces.of(table), archive.history().version(at.attempt()), output)) {
             read(at, task, output, table, listener);
+          } else {
+            rekeyed.add(table);
           }
         }
       }
@@ -113,8 +127,8 @@ final class EarlierLines {
 
     /** Lines that an output has left behind are corrected under the name that has their place. */
     Route(String output, String table, String published) {
-      this.ids =
-          new RouteIds(tables.of(output).equals(table) ? output : table, table, published, "");
+      String name = tables.of(output).equals(table) ? output : table;
+      this.ids = new RouteIds(name, spaces.of(name), published, "");
     }
 
     boolean passOne(Listener listener) throws IOException {

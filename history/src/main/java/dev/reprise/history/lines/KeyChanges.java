@@ -3,6 +3,7 @@ package dev.reprise.history.lines;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.api.Message;
@@ -12,14 +13,18 @@ import dev.reprise.data.record.MessageLines;
 import dev.reprise.history.lines.ChangedLines.Line;
 import dev.reprise.history.lines.KeyTable.Row;
 import dev.reprise.replay.Scratch;
+import dev.reprise.store.manifest.Plan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyChanges implements Closeable {
   private interface RowAction {
-    void accept(Row row, RouteIds route) throws IOException;
+    void accept(OutputKey key, Row row, RouteIds route) throws IOException;
   }
 
   private record Routed(int route, KeyedLines.Line line) {}
@@ -43,14 +48,20 @@ final class KeyChanges implements Closeable {
 
   private long listedKeys;
 
-  /** Whether the output before the range has been read back to the pipeline's first line. */
-  private boolean knowsAllEarlierLines;
+  private final KeySpaces spaces;
+  private final SharedRows sharedRows;
+  private final Set<KeySpace> differing = new HashSet<>();
+
+  /** The tables from which production deleted a row that the corrections bring back. */
+  private final Set<String> refilled = new TreeSet<>();
 
   /** Whether the run writes no line for some key that production wrote. */
   private boolean hasUnwrittenKeys;
 
-  KeyChanges(Scratch scratch) {
+  KeyChanges(Scratch scratch, KeySpaces spaces) {
     this.table = new KeyTable(scratch);
+    this.spaces = spaces;
+    this.sharedRows = new SharedRows(table);
     this.listed = new Spool(scratch);
   }
 
@@ -92,6 +103,7 @@ final class KeyChanges implements Closeable {
 
   private void add(KeyedLines.Line line, int route, int writer, int firstOfEpoch)
       throws IOException {
+    sharedRows.note(routes.get(route).space(), line.key(), line.text());
     Row row = table.select(line.key());
     if (line.was()) {
       row.was = Hashing.xxh3_64().hashLongLongToLong(row.was, line.hash());
@@ -132,7 +144,8 @@ final class KeyChanges implements Closeable {
   /** Finds the values that the keys which have no line left had before the range. */
   void findEarlierValues(EarlierLines earlier) throws IOException {
     Map<String, Long> lacking = new HashMap<>();
-    forEachDiffering((row, route) -> {
+    forEachDiffering((_, row, route) -> {
+      differing.add(route.space());
       if (!row.hasValue) {
         lacking.merge(route.table(), 1L, Long::sum);
       }
@@ -142,7 +155,10 @@ final class KeyChanges implements Closeable {
     while (!lacking.isEmpty() && earlier.stepBack(lacking.keySet())) {
       int firstOfEpoch = routes.size();
       earlier.forEachLine((route, number, text) -> {
-        OutputKey key = OutputKey.of(route.table(), text);
+        OutputKey key = OutputKey.of(route.space(), text);
+        if (key != null) {
+          sharedRows.note(route.space(), key, text);
+        }
         Row row = key == null ? null : table.select(key);
         if (row != null && row.listed && (!row.hasValue || row.route >= firstOfEpoch)) {
           if (!row.hasValue) {
@@ -156,7 +172,25 @@ final class KeyChanges implements Closeable {
         }
       });
     }
-    knowsAllEarlierLines = earlier.isAtTheStart();
+    if (hasUnwrittenKeys || differing.stream().anyMatch(KeySpace::sharesRows)) {
+      markUnknown(earlier);
+    }
+  }
+
+  /** Where others write too, a key that the pipeline left without a value may have had theirs. */
+  private void markUnknown(EarlierLines earlier) throws IOException {
+    Set<KeySpace> own = differing.stream().filter(spaces::startedEmpty).collect(toSet());
+    forEachDiffering((key, row, route) -> {
+      boolean hadNone =
+          !row.isWritten() && (!row.hasValue || OutputKey.isDeletion(table.text(row)));
+      if ((hadNone && !own.contains(route.space()))
+          || (!row.hasValue && !earlier.hasGivenAll(route.table()))
+          || sharedRows.haveMet(route.space(), key)) {
+        Row marked = table.select(key);
+        marked.unknown = true;
+        table.put(marked);
+      }
+    });
   }
 
   /** Writes a change, but leaves a key's last line to {@link #writeLastValues}. */
@@ -164,21 +198,45 @@ final class KeyChanges implements Closeable {
       throws IOException {
     if (was != null) {
       Row row = rowOf(route, was);
-      out.withdraw(route.output(), was, row != null && isUnknown(row));
+      out.withdraw(route.output(), was, markOf(route, was, row));
+      if (row != null
+          && row.hasValue
+          && !row.unknown
+          && OutputKey.isDeletion(requireNonNull(was.text()))
+          && !OutputKey.isDeletion(table.text(row))) {
+        refilled.add(route.table());
+      }
     }
     if (is != null) {
       Row row = rowOf(route, is);
-      if (row != null && is.id().equals(idOfLast(row))) {
+      if (row != null && !row.unknown && is.id().equals(idOfLast(row))) {
         row.replaces = was != null;
         table.put(row);
       } else {
-        out.add(route.output(), is, was == null ? null : was.id(), row != null);
+        out.add(
+            route.output(),
+            is,
+            was == null ? null : was.id(),
+            row != null && !row.unknown
+                ? CorrectionWriter.Mark.SUPERSEDED
+                : markOf(route, is, row));
       }
     }
   }
 
+  private static CorrectionWriter.@Nullable Mark markOf(
+      RouteIds route, Line line, @Nullable Row row) {
+    if (row != null) {
+      return row.unknown ? CorrectionWriter.Mark.LAST_VALUE_UNKNOWN : null;
+    }
+    return route.space().form() == KeySpace.Form.APPENDED
+            && OutputKey.bytesOf(requireNonNull(line.text())) != null
+        ? CorrectionWriter.Mark.APPENDED
+        : null;
+  }
+
   private @Nullable Row rowOf(RouteIds route, Line line) {
-    OutputKey key = OutputKey.of(route.table(), requireNonNull(line.text()));
+    OutputKey key = OutputKey.of(route.space(), requireNonNull(line.text()));
     return key == null ? null : table.select(key);
   }
 
@@ -189,18 +247,14 @@ final class KeyChanges implements Closeable {
         : route.added() + row.change;
   }
 
-  private boolean isUnknown(Row row) {
-    return !row.hasValue && !knowsAllEarlierLines;
-  }
-
   /**
    * The keys that the run writes come after those that it doesn't. The code may have renamed an
    * output, whose place is not yet known, and the old name's tombstones must not undo its values.
    */
   void writeLastValues(CorrectionWriter out) throws IOException {
     for (boolean written : hasUnwrittenKeys ? List.of(false, true) : List.of(true)) {
-      forEachDiffering((row, route) -> {
-        if (row.isWritten() == written) {
+      forEachDiffering((_, row, route) -> {
+        if (row.isWritten() == written && !row.unknown) {
           writeLastValue(row, route, out);
         }
       });
@@ -212,12 +266,12 @@ final class KeyChanges implements Closeable {
     String published = route.published() + row.number;
     if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
       var line = new Line(idOfLast(row), table.text(row));
-      out.add(route.output(), line, row.replaces ? published : null, false);
+      out.add(route.output(), line, row.replaces ? published : null, null);
     } else if (row.hasValue) {
-      out.withdraw(route.output(), new Line(published, table.text(row)), false);
-      out.add(route.output(), new Line(published + "c", table.text(row)), published, false);
-    } else if (!isUnknown(row)) {
-      out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, false);
+      out.withdraw(route.output(), new Line(published, table.text(row)), null);
+      out.add(route.output(), new Line(published + "c", table.text(row)), published, null);
+    } else {
+      out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, null);
     }
   }
 
@@ -229,28 +283,48 @@ final class KeyChanges implements Closeable {
     return Bytes.of(out);
   }
 
-  /** {@code corrected} says whether corrections were written. */
-  List<LineChanges.Keys> sum(boolean corrected) throws IOException {
+  /** No key counts as unknown unless corrections were written. */
+  List<LineChanges.Keys> sum() throws IOException {
     Map<String, LineChanges.Keys> sums = new TreeMap<>();
-    forEachDiffering((row, route) ->
+    forEachDiffering((_, row, route) ->
         sums.merge(
             route.table(),
             new LineChanges.Keys(
-                route.table(),
-                1,
-                row.wasLast == row.isLast ? 0 : 1,
-                corrected && isUnknown(row) ? 1 : 0),
+                route.table(), 1, row.wasLast == row.isLast ? 0 : 1, row.unknown ? 1 : 0),
             LineChanges.Keys::plus));
     return List.copyOf(sums.values());
+  }
+
+  /**
+   * What the written corrections can't put right in columns. {@code ran} has production's plans.
+   */
+  List<String> uncorrected(List<Plan> ran) {
+    Set<String> found = new TreeSet<>();
+    for (KeySpace space : differing) {
+      Set<String> columns = spaces.abandonedColumns(space, ran);
+      if (!columns.isEmpty()) {
+        found.add(
+            "this code does not write %s of %s, so what production wrote there stays"
+                .formatted(String.join(" or ", columns), space.table()));
+      }
+    }
+    refilled.stream()
+        .filter(spaces::hasOtherColumns)
+        .forEach(it ->
+            found.add(
+                "production deleted rows of %s that this code keeps. The corrections withdraw those deletions, but bring back only the columns that the pipeline writes"
+                    .formatted(it)));
+    return List.copyOf(found);
   }
 
   private void forEachDiffering(RowAction action) throws IOException {
     listed.close();
     try (var in = listed.open()) {
       for (long i = 0; i < listedKeys; i++) {
-        Row row = table.select(OutputKey.read(in));
+        OutputKey key = OutputKey.read(in);
+        Row row = table.select(key);
         if (row.differs()) {
-          action.accept(row, routes.get(row.route));
+          action.accept(key, row, routes.get(row.route));
         }
       }
     }

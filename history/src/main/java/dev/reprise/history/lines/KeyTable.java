@@ -52,6 +52,9 @@ final class KeyTable implements AutoCloseable {
     /** Whether production's line at that place is withdrawn. */
     boolean replaces;
 
+    /** Whether the key's right last value can't be known. It is set only once the run has ended. */
+    boolean unknown;
+
     /** The last line, or null if it is so long that it has a part of its own. */
     private @Nullable Bytes text = Bytes.EMPTY;
 
@@ -118,6 +121,7 @@ final class KeyTable implements AutoCloseable {
       row.listed = in.readByte() != 0;
       row.hasValue = in.readByte() != 0;
       row.replaces = in.readByte() != 0;
+      row.unknown = in.readByte() != 0;
       row.text =
           in.readByte() == 0
               ? null
@@ -141,6 +145,7 @@ final class KeyTable implements AutoCloseable {
     out.writeByte(row.listed ? 1 : 0);
     out.writeByte(row.hasValue ? 1 : 0);
     out.writeByte(row.replaces ? 1 : 0);
+    out.writeByte(row.unknown ? 1 : 0);
     out.writeByte(row.text == null ? 0 : 1);
     if (row.text != null) {
       out.write(row.text.array(), row.text.from(), row.text.length());

@@ -1,11 +1,13 @@
 package dev.reprise.history.lines;
 
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,8 +28,10 @@ public final class LineChanges implements Closeable {
    * The sum of them.
    *
    * @param moved the lines that were published, but that another event now writes
+   * @param uncorrected what the corrections leave wrong in tables, besides the keys that they mark
    */
-  public record Sum(List<OutputChange> rows, long moved, List<Keys> keys) {}
+  public record Sum(
+      List<OutputChange> rows, long moved, List<Keys> keys, List<String> uncorrected) {}
 
   /**
    * The keys of one output whose sequences of lines differ from production's.
@@ -48,7 +52,7 @@ public final class LineChanges implements Closeable {
   private final Scratch scratch;
   private final @Nullable Path corrections;
   private final List<ChangedLines> all = new ArrayList<>();
-  private final OutputTables tables = new OutputTables();
+  private final KeySpaces spaces = new KeySpaces();
   private final Map<Epoch, Set<String>> keyedOutputs = new HashMap<>();
   private final KeyChanges keys;
 
@@ -56,18 +60,24 @@ public final class LineChanges implements Closeable {
   public LineChanges(Scratch scratch, @Nullable Path corrections) {
     this.scratch = scratch;
     this.corrections = corrections;
-    this.keys = new KeyChanges(scratch);
+    this.keys = new KeyChanges(scratch, spaces);
   }
 
-  /** Call it before any of this history's epochs is run. */
-  public void learnOutputs(History history) {
-    history.versions().reversed().forEach(it -> tables.learn(it.submission().outputs()));
+  /** Call it before any of this history's epochs is run, with the URLs that the code gives. */
+  public void learnOutputs(History history, Map<String, String> given) {
+    spaces.learn(history, given);
+  }
+
+  /** Call it before the code writes anything by a plan, in place of production's by another. */
+  public void learnCode(Plan plan, Dataflow code, Plan ran, Dataflow production) {
+    spaces.learn(plan, code);
+    spaces.learnAppends(ran, production);
   }
 
   /** Starts one route's epoch. The ids are as in {@link RouteIds}. */
   public ChangedLines open(
       String operator, int task, String output, String published, String added) {
-    var ids = new RouteIds(output, tables.of(output), published, added);
+    var ids = new RouteIds(output, spaces.of(output), published, added);
     return new ChangedLines(operator, task, ids, scratch, corrections != null);
   }
 
@@ -91,11 +101,11 @@ public final class LineChanges implements Closeable {
    */
   public void checkPlaces(History history) throws IOException, CannotVerify {
     Map<String, Long> takenOver =
-        corrections == null ? Map.of() : tables.takenOver(history, keyedOutputs);
+        corrections == null ? Map.of() : spaces.tables.takenOver(history, keyedOutputs);
     if (takenOver.isEmpty()) {
       return;
     }
-    for (Keys differing : keys.sum(false)) {
+    for (Keys differing : keys.sum()) {
       Long until = takenOver.get(differing.output);
       if (until != null) {
         throw new CannotVerify(
@@ -116,7 +126,7 @@ public final class LineChanges implements Closeable {
     Map<List<String>, OutputChange.Tally> tallies = new LinkedHashMap<>();
     try (var out = corrections == null || !whole ? null : new CorrectionWriter(corrections)) {
       if (out != null) {
-        keys.findEarlierValues(new EarlierLines(archive, tables, firstEpoch, progress));
+        keys.findEarlierValues(new EarlierLines(archive, spaces, firstEpoch, progress));
       }
       for (int i = 0; i < all.size(); i++) {
         ChangedLines some = all.get(i);
@@ -139,7 +149,14 @@ public final class LineChanges implements Closeable {
     List<OutputChange> rows = new ArrayList<>();
     tallies.forEach((names, tally) -> rows.add(tally.of(names.getFirst(), names.getLast())));
     rows.removeIf(it -> it.changed() + it.added() + it.removed() == 0);
-    return new Sum(rows, moved, keys.sum(corrections != null && whole));
+    boolean corrected = corrections != null && whole;
+    List<Plan> ran =
+        keyedOutputs.keySet().stream()
+            .map(Epoch::attempt)
+            .distinct()
+            .map(it -> archive.history().version(it).plan())
+            .toList();
+    return new Sum(rows, moved, keys.sum(), corrected ? keys.uncorrected(ran) : List.of());
   }
 
   /** A line with a key has only moved if all of that key's lines are in the order that they had. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which outputs write one table, and so share their keys. They are those that have one place,
@@ -44,6 +45,11 @@ final class OutputTables {
     return table;
   }
 
+  /** The output's newest URL, if it has one. */
+  synchronized @Nullable String urlOf(String output) {
+    return urls.get(output);
+  }
+
   /** A table has the name of one of its outputs. An output that production lacks has its own. */
   synchronized String of(String output) {
     return tables.getOrDefault(output, output);
@@ -55,6 +61,9 @@ final class OutputTables {
    * its own by then.
    */
   synchronized Set<String> holding(History history, Epoch epoch, String output) {
+    if (!history.version(epoch.attempt()).submission().outputs().containsKey(output)) {
+      return Set.of(of(output)); // Only the tried code has it there.
+    }
     String published = history.placeOf(epoch, output);
     Location then = Location.of(published);
     Location now = Location.of(urls.getOrDefault(output, published));

@@ -3,8 +3,11 @@ package dev.reprise.history.lines;
 /**
  * How the lines of one route are named in one epoch.
  *
- * @param table the same for all the outputs that share their keys
  * @param published with a line's number, the id under which production published it
  * @param added with a change's number, the id of a line that only the run has
  */
-record RouteIds(String output, String table, String published, String added) {}
+record RouteIds(String output, KeySpace space, String published, String added) {
+  String table() {
+    return space.table();
+  }
+}

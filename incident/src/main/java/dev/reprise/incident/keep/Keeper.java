@@ -60,7 +60,8 @@ public final class Keeper {
       long bytes,
       String scope,
       String failure,
-      boolean byParameters, boolean failsOnSilence,
+      boolean byParameters,
+      boolean failsOnSilence,
       List<String> causes,
       List<String> productionData,
       List<String> disguised,
@@ -71,7 +72,11 @@ public final class Keeper {
       List<String> lines = new ArrayList<>();
       lines.add(String.format(Locale.ROOT, "kept %s as %s (%,d bytes):", scope, test, bytes));
       files.forEach(file -> lines.add("  " + file));
-      lines.add(byParameters ? "The test passes with the parameters that it sets, and fails on production's code without them:" : "The test passes on the fix, and fails on production's code:");
+      lines.add(
+          byParameters
+              ? "The test passes with the parameters that it sets, and fails on production's code"
+                  + " without them:"
+              : "The test passes on the fix, and fails on production's code:");
       failure.lines().forEach(line -> lines.add("  " + line));
       lines.add(
           failsOnSilence
@@ -165,7 +170,12 @@ public final class Keeper {
       try (Bundle exact = Bundle.open(WholeHashes.copy(bundle, buggy, scratch).file())) {
         shrunk = shrinker.shrink(exact);
         if (buggy.hasOlder()) {
-          shrinker.checkFailsOn(Answers.of(options.answers).set(fixedJar == null ? Map.of() : options.parameters).givenTo(buggy.newest()), shrunk, exact);
+          shrinker.checkFailsOn(
+              Answers.of(options.answers)
+                  .set(fixedJar == null ? Map.of() : options.parameters)
+                  .givenTo(buggy.newest()),
+              shrunk,
+              exact);
         }
       }
       List<String> textsLeft = List.of();
@@ -181,7 +191,9 @@ public final class Keeper {
         textsLeft = pseudonymiser.textsLeft();
       }
       if (fixedJar != null && !options.parameters.isEmpty()) {
-        shrunk = shrinker.failingOn(Answers.of(options.answers).set(options.parameters).givenTo(buggy), shrunk);
+        shrunk =
+            shrinker.failingOn(
+                Answers.of(options.answers).set(options.parameters).givenTo(buggy), shrunk);
       }
       try (Bundle small = Bundle.open(shrunk.file())) {
         var test =
@@ -196,7 +208,15 @@ public final class Keeper {
                 options.answers,
                 options.parameters);
         return write(
-            test, shrunk, fixedJar == null, bundle.contents(), small, options.disguised, textsLeft, project, scratch);
+            test,
+            shrunk,
+            fixedJar == null,
+            bundle.contents(),
+            small,
+            options.disguised,
+            textsLeft,
+            project,
+            scratch);
       }
     } catch (IllegalArgumentException e) {
       throw e;
@@ -244,7 +264,9 @@ public final class Keeper {
 
   private static Kept write(
       TestSource test,
-      Shrinker.Shrunk shrunk, boolean byParameters, Contents fetched,
+      Shrinker.Shrunk shrunk,
+      boolean byParameters,
+      Contents fetched,
       Bundle small,
       List<String> disguised,
       List<String> textsLeft,
@@ -289,7 +311,8 @@ public final class Keeper {
         before.thrown() != null
             ? "it throws " + before.thrown()
             : before.differenceFrom(approved, shrunk.byState()).orElseThrow(),
-        byParameters, shrunk.failsOnSilence(),
+        byParameters,
+        shrunk.failsOnSilence(),
         shrunk.causes(),
         productionData(small, approved.size(), second, scratch),
         disguised,

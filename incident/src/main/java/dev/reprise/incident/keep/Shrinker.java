@@ -181,10 +181,20 @@ record Shrinker(
         List<String> approved = Approval.asReadBack(test.after.lines(test.byState));
         if (before.differenceFrom(approved, test.byState).isEmpty()) {
           throw new CannotVerify(
-              "the test would pass on production's code, since it gives the new parameters to any code that it runs, and they alone correct these events. To test the code, leave out each --set that the fix can run without. To test the parameters, leave out --code");
+              "the test would pass on production's code, since it gives the new parameters to any"
+                  + " code that it runs, and they alone correct these events. To test the code,"
+                  + " leave out each --set that the fix can run without. To test the parameters,"
+                  + " leave out --code");
         }
       }
-      return new Shrunk(test.file, before, test.after, test.causes, test.byState, test.failsOnSilence, test.second);
+      return new Shrunk(
+          test.file,
+          before,
+          test.after,
+          test.causes,
+          test.byState,
+          test.failsOnSilence,
+          test.second);
     }
   }
 

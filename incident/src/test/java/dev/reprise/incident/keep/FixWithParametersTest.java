@@ -1,19 +1,21 @@
 package dev.reprise.incident.keep;
 
-import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import dev.reprise.replay.sample.Bank;
-import dev.reprise.incident.Recording;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.reprise.api.Pipeline;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import dev.reprise.replay.Progress;
+import dev.reprise.incident.Recording;
 import dev.reprise.replay.CannotVerify;
-import org.junit.jupiter.api.io.TempDir;
+import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
+import dev.reprise.replay.sample.Bank;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A kept test gives the fix's parameters to whatever code it runs. */
 class FixWithParametersTest {
   public static class Screen extends Bank {
@@ -43,8 +45,12 @@ class FixWithParametersTest {
   private Keeper.Kept keep(Map<String, String> parameters) throws Exception {
     try (var run = new Recording(dir, 1, Screen.class).start(1, Set.of("in"))) {
       run.feed(List.of(new Bank.Payment(1, "a", "b", 1, 1000))).commitAfter(1).stop();
-      return Keeper.keep(run.fetch(new Selection.Task("in", 1, 1, 0)), Recording.jar(dir, Inclusive.class), project,
-          new Keeper.Options(null, List.of(), null, parameters), Progress.NONE);
+      return Keeper.keep(
+          run.fetch(new Selection.Task("in", 1, 1, 0)),
+          Recording.jar(dir, Inclusive.class),
+          project,
+          new Keeper.Options(null, List.of(), null, parameters),
+          Progress.NONE);
     }
   }
 

@@ -336,6 +336,11 @@ public final class Player {
     outside.supply(answers);
   }
 
+  /** As {@link RecordedOutside#withholdAnswersTo}. */
+  public void withholdAnswersTo(Set<String> lookups) {
+    outside.withholdAnswersTo(lookups);
+  }
+
   /** As {@link RecordedOutside#replaceFailures}. */
   public void replaceFailures(
       Function<OutsideReadings.Question, OutsideReadings.@Nullable Answer> answers) {

@@ -113,7 +113,10 @@ public record Epoch(
     return settled(Status.GAP, List.of(), reasons, sizes, 0, 0);
   }
 
-  /** A gap has nothing to fetch, so nothing of it waits for {@code deleteAt}. */
+  /**
+   * A gap has nothing to fetch, so nothing of it waits for {@code deleteAt}. A restored epoch stays
+   * one, since its output may still be unpublished.
+   */
   Epoch expired(long deleteAt) {
     long at =
         switch (status) {
@@ -121,7 +124,8 @@ public record Epoch(
           case EXPIRED -> Math.min(deleteAt, deleteAtMillis);
           case PENDING, GAP -> 0;
         };
-    return settled(Status.EXPIRED, List.of(), Map.of(), sizes, listChange, at);
+    return settled(
+        Status.EXPIRED, List.of(), isRestored() ? gaps : Map.of(), sizes, listChange, at);
   }
 
   Epoch collected() {

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +123,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
    * @param enveloped whether its records have keys or tombstones that files in that encoding lack
    * @param rows an output's, if its records are rows and a release after 0.4.0 planned it
    * @param limits what an output's sink said that it can write, as JSON, if it can't write all
+   * @param tenancy null unless an output's sink could tell, at feature level 6 or later
    */
   public record Port(
       boolean sink,
@@ -128,14 +131,24 @@ public record Plan(int keyGroups, List<Operator> operators) {
       @Nullable Encoding encoding,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean enveloped,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OutputRows rows,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String limits) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String limits,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tenancy tenancy) {
     public Port(boolean sink, String target) {
-      this(sink, target, null, false, null, null);
+      this(sink, target, null, false, null, null, null);
     }
+  }
 
-    private Port limitedBy(Map<String, String> byOutput) {
-      return sink ? new Port(true, target, encoding, enveloped, rows, byOutput.get(target)) : this;
-    }
+  /** Whether all that an output's place holds is the pipeline's own. */
+  public enum Tenancy {
+    /** It was empty when the pipeline came to it. */
+    SOLE,
+    SHARED_RECORDS,
+
+    /** Its rows have columns that the output does not write. */
+    SHARED_ROWS;
+
+    /** The feature level from which a plan may have one. */
+    public static final int FIRST_LEVEL = 6;
   }
 
   /**
@@ -189,25 +202,57 @@ public record Plan(int keyGroups, List<Operator> operators) {
     return found.size() == 1 ? found.iterator().next() : null;
   }
 
-  /** An output's {@link Port#limits}. */
-  public @Nullable String limitsOf(String output) {
+  /** The ports that lead to an output. */
+  public Stream<Port> portsTo(String output) {
     return operators.stream()
         .flatMap(it -> it.ports.stream())
-        .filter(port -> port.sink && port.target.equals(output))
-        .findFirst()
-        .map(Port::limits)
-        .orElse(null);
+        .filter(port -> port.sink && port.target.equals(output));
+  }
+
+  /** An output's {@link Port#limits}. */
+  public @Nullable String limitsOf(String output) {
+    return portsTo(output).findFirst().map(Port::limits).orElse(null);
+  }
+
+  /** An output's {@link Port#tenancy}. */
+  public @Nullable Tenancy tenancyOf(String output) {
+    return portsTo(output).findFirst().map(Port::tenancy).orElse(null);
   }
 
   /** The same graph, with these outputs' {@link Port#limits}. */
   public Plan withLimits(Map<String, String> byOutput) {
+    return withSinks(it ->
+        new Port(
+            true,
+            it.target,
+            it.encoding,
+            it.enveloped,
+            it.rows,
+            byOutput.get(it.target),
+            it.tenancy));
+  }
+
+  /** The same graph, with each output's {@link Port#tenancy}. */
+  public Plan withTenancies(Function<String, @Nullable Tenancy> byOutput) {
+    return withSinks(it ->
+        new Port(
+            true,
+            it.target,
+            it.encoding,
+            it.enveloped,
+            it.rows,
+            it.limits,
+            byOutput.apply(it.target)));
+  }
+
+  private Plan withSinks(UnaryOperator<Port> change) {
     return new Plan(
         keyGroups,
         operators.stream()
             .map(it ->
                 it.with(
                     it.parallelism,
-                    it.ports.stream().map(port -> port.limitedBy(byOutput)).toList(),
+                    it.ports.stream().map(port -> port.sink ? change.apply(port) : port).toList(),
                     it.partitions))
             .toList());
   }

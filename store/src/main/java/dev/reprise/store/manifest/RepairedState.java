@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan the one that took the snapshots
  * @param tried whether the repair made the trials by which an upgrade checks what the state means
  * @param file the jar or script that the code came from; null up to release 0.4.0
+ * @param urls those that the code needs in place of the pipeline's own; null up to release 0.5.0
  */
 public record RepairedState(
     String id,
@@ -42,7 +43,8 @@ public record RepairedState(
     Plan plan,
     List<TaskSnapshot> snapshots,
     boolean tried,
-    @Nullable CodeFile file) {
+    @Nullable CodeFile file,
+    @Nullable GivenUrls urls) {
   public static final String CORRECTIONS = "corrections.jsonl";
   public static final String CODE = "code.jar";
   public static final String RUNS = "state/";
@@ -66,12 +68,11 @@ public record RepairedState(
     return "the repair %s of epochs %s to %s".formatted(id, firstEpoch, lastEpoch);
   }
 
-  /** Whether an upgrade has already carried on from it. */
-  public boolean wasAppliedTo(History history) {
-    return history
-        .epoch(lastEpoch + 1)
+  /** The epochs that upgrades have restored from it, which follow its last one. */
+  public List<Epoch> epochsIn(History history) {
+    return history.epochs().stream()
         .filter(it -> it.gaps().containsValue(Epoch.RESTORED + name() + Epoch.NO_EVENTS))
-        .isPresent();
+        .toList();
   }
 
   /** Why a pipeline that has committed up to {@code committed} can't carry on from a repair. */

@@ -110,6 +110,24 @@ final class PostgresSink implements BatchSink, Sink.Marks {
                 ColumnFit.of(own.table(), schema, url.option("id-column"))));
   }
 
+  /** A user who may only insert rows with no key has no right to read them. */
+  @Override
+  public @Nullable Contents contents(@Nullable RowSchema schema) throws IOException {
+    if (schema == null || schema.key().isEmpty()) {
+      return null;
+    }
+    return use(own -> {
+      PostgresTable table = own.table();
+      var written = ColumnFit.of(table, schema, url.option("id-column")).columns();
+      if (table.columns().stream().anyMatch(it -> !it.generated() && !written.contains(it))) {
+        return Contents.OTHER_COLUMNS;
+      }
+      return Sql.texts(own.connection(), "SELECT 1 FROM " + table.quoted() + " LIMIT 1").isEmpty()
+          ? Contents.NOTHING
+          : Contents.OTHER_RECORDS;
+    });
+  }
+
   /** The table may have been altered since the last call. */
   private RowLoader loader(OwnTables own, @Nullable RowSchema schema) throws SQLException {
     var table = PostgresTable.read(own.connection(), own.table().quoted());

@@ -2,6 +2,8 @@ package dev.reprise.plugins.postgres;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.InputRules;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A slot has one reader at a time, and gives each change only until that is committed. */
 final class SlotRules implements InputRules {
@@ -37,5 +39,10 @@ final class SlotRules implements InputRules {
 
   private static boolean shareASlot(Address one, Address other) {
     return ReplicationSlot.of(one).name().equals(ReplicationSlot.of(other).name());
+  }
+
+  @Override
+  public boolean changesRecords(String option, @Nullable String value) {
+    return List.of("publication", "snapshot").contains(option);
   }
 }

@@ -56,6 +56,7 @@ final class Translator implements Translation {
   private final Deque<Frame> underWay = new ArrayDeque<>();
   private final List<String> askOnlyWhetherLate = new ArrayList<>();
   private final List<String> correctRetractions = new ArrayList<>();
+  private final Set<String> upsertedOutputs = new TreeSet<>();
   private ScriptSettings settings;
 
   private record NamedReader(String name, TableReader reader) {}
@@ -94,6 +95,9 @@ final class Translator implements Translation {
             .map(it -> table.written().indexOf(table.stored().get(it)))
             .toList();
     boolean upserts = writer.takesUpserts();
+    if (upserts) {
+      upsertedOutputs.add(JavaSource.quote(name));
+    }
     RowFlow rows =
         translate(
             query,
@@ -433,6 +437,10 @@ final class Translator implements Translation {
         return Set.of(%s);
       }
 
+      public Set<String> upsertedOutputs() {
+        return Set.of(%s);
+      }
+
     %s}
     """
         .formatted(
@@ -441,6 +449,7 @@ final class Translator implements Translation {
             outline.partsCode(),
             JavaSource.list(correctRetractions),
             JavaSource.list(askOnlyWhetherLate),
+            JavaSource.list(List.copyOf(upsertedOutputs)),
             source.members());
   }
 }

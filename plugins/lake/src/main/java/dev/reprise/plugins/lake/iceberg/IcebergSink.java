@@ -91,6 +91,11 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
         rows, ParquetSchemaUtil.convert(columns, "table"), AvroSchemaUtil::makeCompatibleName);
   }
 
+  @Override
+  public Contents contents(@Nullable RowSchema schema) {
+    return place.load().currentSnapshot() == null ? Contents.NOTHING : Contents.OTHER_RECORDS;
+  }
+
   private RowSchema withId(@Nullable RowSchema schema) {
     if (schema == null) {
       throw new IllegalArgumentException(

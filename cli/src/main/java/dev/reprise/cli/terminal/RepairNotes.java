@@ -1,0 +1,33 @@
+package dev.reprise.cli.terminal;
+
+import dev.reprise.client.LastValues;
+import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.store.manifest.RepairedState;
+import java.nio.file.Path;
+
+/** Says what an applied repair has written, and what it has left. */
+public final class RepairNotes {
+  private RepairNotes() {}
+
+  public static void print(LastValues.Count count, Path folder) {
+    Path file = folder.resolve(RepairedState.CORRECTIONS);
+    count
+        .keys()
+        .forEach((output, keys) ->
+            Terminal.note(
+                "%s gets the right value for %s".formatted(output, Plurals.of(keys, "key"))));
+    count
+        .left()
+        .forEach((output, lines) ->
+            Terminal.note(
+                "%s is a folder or has lines that replace nothing; apply its %s in %s by hand"
+                    .formatted(output, Plurals.of(lines, "correction"), file)));
+    count
+        .unknown()
+        .keySet()
+        .forEach(output ->
+            Terminal.note(
+                "%s has keys whose values are not known, which stay as they are; mend those by hand from %s"
+                    .formatted(output, file)));
+  }
+}
