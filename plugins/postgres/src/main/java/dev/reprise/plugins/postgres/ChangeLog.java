@@ -15,26 +15,19 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /** Reads one table's changes from a stream of {@code pgoutput}'s messages, version 1. */
 final class ChangeLog {
   private static final long MILLIS_BEFORE_2000 = 946_684_800_000L;
-  private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration PULSE = Duration.ofMillis(500);
 
-  /** What the user has said to go on after. */
-  record Ignored(boolean truncation, boolean alterations) {}
-
-  private final PGReplicationStream stream;
-  private final ReplicationSlot slot;
+  private final SlotStream stream;
   private final Connection control;
   private final PostgresTable table;
   private final PrimaryKey key;
   private final ChangeQueue queue;
   private final AtomicLong committed;
-  private final Ignored ignored;
+  private final TableWatch watch;
   private ChangePosition position;
   private @Nullable ChangeJson json;
 
@@ -43,6 +36,9 @@ final class ChangeLog {
 
   /** The stream starts where the slot is, and agrees with what was read up to here. */
   private long compared;
+
+  /** The catalog has been looked at since every commit before this place. */
+  private long watched;
 
   /** Whether this transaction is from before the position. */
   private boolean repeated;
@@ -54,22 +50,20 @@ final class ChangeLog {
 
   /** {@code committed} is the place up to which the server may forget its log. */
   ChangeLog(
-      PGReplicationStream stream,
-      ReplicationSlot slot,
+      SlotStream stream,
       Connection control,
       PostgresTable table,
       PrimaryKey key,
       ChangeQueue queue,
       AtomicLong committed,
-      Ignored ignored) {
+      TableWatch watch) {
     this.stream = stream;
-    this.slot = slot;
     this.control = control;
     this.table = table;
     this.key = key;
     this.queue = queue;
     this.committed = committed;
-    this.ignored = ignored;
+    this.watch = watch;
     position = queue.end();
     commit = position.last();
   }
@@ -79,13 +73,11 @@ final class ChangeLog {
     Instant askedAt = Instant.now();
     long end = ReplicationSlot.logEnd(control);
     for (Instant pulse = askedAt; ; ) {
-      ByteBuffer message = stream.readPending();
+      ByteBuffer message = stream.poll();
       if (message != null) {
         take(message);
       } else {
-        // The server's keepalives say how far it has looked, so other tables' changes pass too.
-        moveTo(stream.getLastReceiveLSN().asLong());
-        Thread.sleep(PAUSE);
+        moveTo(stream.reached());
       }
       if (position.lsn() >= end) {
         queue.caughtUpAt = askedAt;
@@ -93,7 +85,7 @@ final class ChangeLog {
       if (Instant.now().isAfter(pulse)) {
         pulse = Instant.now().plus(PULSE);
         confirm();
-        slot.checkServed(control);
+        stream.checkServed();
         checkTable();
         if (position.lsn() >= end) {
           askedAt = Instant.now();
@@ -104,18 +96,15 @@ final class ChangeLog {
   }
 
   private void confirm() throws SQLException {
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(Math.min(compared, committed.get())));
-    stream.forceUpdateStatus();
+    stream.confirm(Math.min(compared, committed.get()));
   }
 
   /** The stream says nothing of an altered table. */
   private void checkTable() throws SQLException, InterruptedException {
-    TableVersion now =
-        position
-            .table()
-            .followedBy(TableVersion.read(control, table.quoted()), ignored.alterations);
-    if (!now.equals(position.table())) {
-      add(new byte[0], position.with(now));
+    watched = ReplicationSlot.logEnd(control);
+    ChangePosition now = watch.follow(control, position);
+    if (!now.equals(position)) {
+      add(new byte[0], now);
     }
   }
 
@@ -146,6 +135,9 @@ final class ChangeLog {
       }
       case 'I', 'U', 'D' -> {
         if (isOurs(message) && countChange()) {
+          if (commit.lsn() >= watched) {
+            checkTable();
+          }
           readChange(kind, message);
         }
       }
@@ -173,15 +165,19 @@ final class ChangeLog {
     }
   }
 
-  /** The server ends a connection that is silent for long. */
+  /**
+   * The server ends a connection that is silent for long. One that is shutting down waits for the
+   * stream, but has ended the other session.
+   */
   private void add(byte[] line, ChangePosition after) throws SQLException, InterruptedException {
     while (!queue.offer(line, () -> after)) {
       confirm();
+      Sql.run(control, "SELECT");
     }
     position = after;
   }
 
-  private void readColumns(ByteBuffer message) throws SQLException, InterruptedException {
+  private void readColumns(ByteBuffer message) throws SQLException {
     readName(message);
     readName(message);
     message.get();
@@ -199,10 +195,8 @@ final class ChangeLog {
           IntStream.range(0, names.size())
               .mapToObj(i -> names.get(i) + " " + types.get(i))
               .toList();
-      if (columns.size() > position.table().columns().size()) {
-        checkTable(); // Only the catalog says whether a new column has a default.
-      }
-      position = position.with(position.table().withColumns(columns, ignored.alterations));
+      watch.checkColumns(position.table(), columns);
+      position = position.with(position.table().withColumns(columns));
     }
   }
 
@@ -273,7 +267,7 @@ final class ChangeLog {
     int count = message.getInt();
     message.get();
     for (int i = 0; i < count; i++) {
-      if (isOurs(message) && countChange() && !isAllCopied() && !ignored.truncation) {
+      if (isOurs(message) && countChange() && !isAllCopied() && !watch.ignoresTruncation()) {
         throw new IllegalArgumentException(
             "%s was truncated, and the log does not say which rows it had. To go on as if it still had them, add truncate=ignore to the input's URL"
                 .formatted(table.name()));

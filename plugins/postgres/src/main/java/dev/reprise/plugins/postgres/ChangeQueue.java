@@ -63,13 +63,17 @@ final class ChangeQueue implements Source.Reader {
     return added.get();
   }
 
-  @Override
-  public Source.Status read(int limit, Source.Receiver into) throws IOException {
-    boolean caughtUp = caughtUpAt.isAfter(Instant.now().minus(LATELY));
+  void checkFailure() throws IOException {
     Throwable failed = failure;
     if (failed != null && items.isEmpty()) {
       throw new IOException(failed.getMessage(), failed);
     }
+  }
+
+  @Override
+  public Source.Status read(int limit, Source.Receiver into) throws IOException {
+    boolean caughtUp = caughtUpAt.isAfter(Instant.now().minus(LATELY));
+    checkFailure();
     lines.reset();
     int freed = 0;
     for (int count = 0; count < limit && lines.size() < READ_BYTES && !items.isEmpty(); count++) {

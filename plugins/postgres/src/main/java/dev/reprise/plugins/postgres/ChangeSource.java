@@ -3,6 +3,8 @@ package dev.reprise.plugins.postgres;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Source;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ final class ChangeSource implements Source {
   private static final String ROWS = "rows";
   private static final String CHANGES = "changes";
   private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final String CANNOT_BEGIN =
+      "the server gives no changes until the transactions that are open have ended, so an input"
+          + " with snapshot=false can't begin yet. Their sessions have a backend_xid in"
+          + " pg_stat_activity";
   private static final Map<String, String> FOR_REPLICATION =
       Map.of(
           "replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "14");
@@ -32,7 +38,8 @@ final class ChangeSource implements Source {
   private final TableUrl url;
   private final ReplicationSlot slot;
   private final boolean copies;
-  private final ChangeLog.Ignored ignored;
+  private final TableWatch watch;
+  private final Duration patience;
   private final AtomicLong committed = new AtomicLong();
   private volatile @Nullable String holdUp;
   private final List<Thread> reading = new ArrayList<>();
@@ -41,12 +48,20 @@ final class ChangeSource implements Source {
   private final CompletableFuture<ChangePosition> handOver = new CompletableFuture<>();
 
   ChangeSource(Address address) {
+    this(address, PATIENCE);
+  }
+
+  /** {@code patience} is how long open transactions may hold it up before it says so. */
+  ChangeSource(Address address, Duration patience) {
+    this.patience = patience;
     url = new TableUrl(address, "slot", "publication", "snapshot", "truncate", "altered");
     slot = ReplicationSlot.of(address);
     slot.checkNames();
     copies = url.oneOf("snapshot", "true", "false").equals("true");
-    ignored =
-        new ChangeLog.Ignored(
+    watch =
+        new TableWatch(
+            url.table,
+            slot.publication(),
             url.oneOf("truncate", "stop", "ignore").equals("ignore"),
             url.oneOf("altered", "stop", "ignore").equals("ignore"));
   }
@@ -55,20 +70,14 @@ final class ChangeSource implements Source {
   static Connection connect(TableUrl url, Map<String, String> more) throws SQLException {
     Map<String, String> all = new HashMap<>(more);
     all.putAll(Map.of("binaryTransfer", "false", "targetServerType", "primary"));
-    Connection connection = url.connect(all);
-    try {
-      Sql.run(
-          connection,
-          """
-          SET timezone = 'UTC'; SET bytea_output = hex; SET intervalstyle = iso_8601;
-          SET extra_float_digits = 1; SET row_security = off; SET synchronous_commit = local;
-          SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0\
-          """);
-    } catch (SQLException e) {
-      connection.close();
-      throw e;
-    }
-    return connection;
+    return url.connect(
+        all,
+        """
+        SET timezone = 'UTC'; SET bytea_output = hex; SET intervalstyle = iso_8601;
+        SET extra_float_digits = 1; SET row_security = off; SET synchronous_commit = local;
+        SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+        SET lock_timeout = '20s'; SET jit = off\
+        """);
   }
 
   @Override
@@ -84,13 +93,26 @@ final class ChangeSource implements Source {
       var _ = PrimaryKey.of(connection, table);
       Sql.run(connection, "TABLE " + table.quoted() + " LIMIT 0");
       slot.check(connection, table);
+      var _ = watch.first(connection);
       connect(url, FOR_REPLICATION).close();
+      if (!copies && !OpenTransactions.now(connection).endWithin(patience)) {
+        throw new IllegalArgumentException(CANNOT_BEGIN);
+      }
     } catch (SQLException e) {
       throw url.failure(e);
+    } catch (InterruptedException _) {
+      throw interrupted();
     }
-    return Stream.of(ROWS, CHANGES)
-        .map(it -> new Partition(it, Cursor.START, Long.MAX_VALUE))
-        .toList();
+    // A cursor with no note is at the start, whatever its offset. This one's is the slot's owner.
+    var start = new Cursor(new SecureRandom().nextInt(1, Integer.MAX_VALUE), "");
+    return List.of(
+        new Partition(ROWS, start, Long.MAX_VALUE),
+        new Partition(CHANGES, Cursor.START, Long.MAX_VALUE));
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException();
   }
 
   /** Its state is the last cursor of the rows, once they have all been read. */
@@ -119,17 +141,37 @@ final class ChangeSource implements Source {
   }
 
   @Override
-  public Reader open(Partition partition, Cursor from) {
+  public Reader open(Partition partition, Cursor from) throws IOException {
     var queue = new ChangeQueue(ChangePosition.of(from), partition.name().equals(ROWS));
-    reading.add(
+    var origin = new SlotOrigin(slot, partition.start().offset());
+    Thread thread =
         Thread.ofVirtual()
             .name(partition.name() + " of " + url.table)
-            .start(() -> keepReading(queue)));
+            .start(() -> keepReading(queue, origin));
+    reading.add(thread);
+    if (queue.ofRows && !copies) {
+      awaitSlot(queue, thread);
+    }
     return queue;
   }
 
+  /**
+   * With no snapshot, a change from before the slot is lost. So no epoch ends without the slot, and
+   * the reader of the rows ends as soon as it has that.
+   */
+  private void awaitSlot(ChangeQueue queue, Thread reader) throws IOException {
+    try {
+      if (!reader.join(patience)) {
+        throw new IOException(holdUp().orElse(CANNOT_BEGIN));
+      }
+    } catch (InterruptedException _) {
+      throw interrupted();
+    }
+    queue.checkFailure();
+  }
+
   /** A server that is away holds up this input, and does not fail the pipeline. */
-  private void keepReading(ChangeQueue queue) {
+  private void keepReading(ChangeQueue queue, SlotOrigin origin) {
     try {
       if (!queue.ofRows && queue.end().isStart()) {
         ChangePosition start = handOver.get();
@@ -138,16 +180,16 @@ final class ChangeSource implements Source {
       while (!queue.ofRows || queue.end().copying()) {
         try (Connection control = connect(url, Map.of())) {
           if (!queue.end().isStart()) {
-            var _ =
-                queue
-                    .end()
-                    .table()
-                    .followedBy(TableVersion.read(control, url.table), ignored.alterations());
+            var _ = watch.follow(control, queue.end());
           }
           PostgresTable table = PostgresTable.read(control, url.table);
           slot.publish(control, table, queue.end().isStart());
-          if (queue.ofRows) {
-            readRows(control, table, queue);
+          if (queue.end().isStart()) {
+            begin(control, origin, queue);
+          } else if (queue.ofRows) {
+            checkHistory(control, queue.end());
+            holdUp = null;
+            new TableSnapshot(url, control, watch, queue).run(table.quoted());
           } else {
             readLog(control, table, queue);
           }
@@ -162,21 +204,27 @@ final class ChangeSource implements Source {
     }
   }
 
-  private void readRows(Connection control, PostgresTable table, ChangeQueue queue)
+  private void begin(Connection control, SlotOrigin origin, ChangeQueue queue)
       throws SQLException, InterruptedException {
-    if (queue.end().isStart()) {
-      var start =
-          ChangePosition.first(
-              copies, slot.create(control), TableVersion.read(control, table.quoted()));
-      awaitOpenTransactions(control);
-      queue.offer(new byte[0], () -> start);
+    var start = ChangePosition.first(copies, takeSlot(control, origin), watch.first(control));
+    if (copies) {
+      // A commit is in the log before snapshots have it, and one may lie just before the slot.
+      for (var open = OpenTransactions.now(control); !open.endWithin(patience); ) {
+        holdUp = "it waits for the database's open transactions to end";
+      }
     }
-    if (queue.end().copying()) {
-      checkHistory(control, queue.end());
-      holdUp = null;
-      new TableSnapshot(url, control, table, PrimaryKey.of(control, table), queue).run();
-    }
+    queue.offer(new byte[0], () -> start);
     holdUp = null;
+  }
+
+  private long takeSlot(Connection control, SlotOrigin origin)
+      throws SQLException, InterruptedException {
+    if (!origin.isMade(control)) {
+      return origin.create(control);
+    }
+    try (Connection replication = connect(url, FOR_REPLICATION)) {
+      return origin.checkUnused(new SlotStream(slot, replication, control), control);
+    }
   }
 
   private void readLog(Connection control, PostgresTable table, ChangeQueue queue)
@@ -184,11 +232,11 @@ final class ChangeSource implements Source {
     PrimaryKey key = PrimaryKey.of(control, table);
     checkHistory(control, queue.end());
     try (Connection replication = connect(url, FOR_REPLICATION)) {
-      var stream = slot.stream(replication, control);
+      var stream = new SlotStream(slot, replication, control);
       // Only now can nobody else move it.
       slot.checkHolds(control, queue.end());
       holdUp = null;
-      new ChangeLog(stream, slot, control, table, key, queue, committed, ignored).run();
+      new ChangeLog(stream, control, table, key, queue, committed, watch).run();
     }
   }
 
@@ -202,27 +250,12 @@ final class ChangeSource implements Source {
     slot.checkHolds(control, read);
     if (!slot.hasPassed(control, read.last())) {
       try (Connection replication = connect(url, FOR_REPLICATION)) {
-        var stream = slot.stream(replication, control);
+        var stream = new SlotStream(slot, replication, control);
         // An earlier reader may have moved it meanwhile.
         if (!slot.hasPassed(control, read.last())) {
-          slot.checkShows(stream, control, read.last());
+          slot.checkShows(stream, read.last());
         }
       }
-    }
-  }
-
-  /**
-   * A commit is in the log before snapshots have it, and one may lie just before the slot's start.
-   */
-  private void awaitOpenTransactions(Connection control) throws SQLException, InterruptedException {
-    String newest = Sql.texts(control, "SELECT pg_current_xact_id()").getFirst();
-    for (int tries = 0;
-        Sql.texts(
-                control, "SELECT 1 WHERE pg_snapshot_xmin(pg_current_snapshot()) > ?::xid8", newest)
-            .isEmpty();
-        tries++) {
-      holdUp = tries < 100 ? null : "it waits for the database's open transactions to end";
-      Thread.sleep(100);
     }
   }
 

@@ -4,25 +4,20 @@ import dev.reprise.api.connect.Address;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /**
  * The slot by which the server keeps its log for one input, and the publication that names the
  * table.
  */
 record ReplicationSlot(String name, String publication) {
-  private static final String ADVICE =
+  static final String ADVICE =
       ", so changes may be missing. Read the table anew, in a new pipeline or as a new input";
   static final String LOST_CHANGES =
       "the database has lost changes that were read, as after a restore from an earlier copy"
           + ADVICE;
-  private static final Duration PAUSE = Duration.ofMillis(10);
 
   static ReplicationSlot of(Address address) {
     String usual =
@@ -71,6 +66,7 @@ record ReplicationSlot(String name, String publication) {
     connection.setAutoCommit(false);
     publish(connection, table, true);
     connection.rollback();
+    connection.setAutoCommit(true);
   }
 
   private static void require(boolean holds, String otherwise) {
@@ -109,14 +105,6 @@ record ReplicationSlot(String name, String publication) {
         "the publication %s does not have every change of %s".formatted(publication, table.name()));
   }
 
-  /** Makes it unless an earlier attempt has, and returns where its log begins. */
-  long create(Connection connection) throws SQLException {
-    if (confirmed(connection).isEmpty()) {
-      Sql.texts(connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", name);
-    }
-    return confirmed(connection).orElseThrow();
-  }
-
   Optional<Long> confirmed(Connection connection) throws SQLException {
     return Sql.query(
             connection,
@@ -147,61 +135,22 @@ record ReplicationSlot(String name, String publication) {
     return confirmed(connection).orElse(0L) > landmark.lsn();
   }
 
-  /** Starts where the slot is, and confirms nothing by itself. */
-  PGReplicationStream stream(Connection replication, Connection control) throws SQLException {
-    evictEarlierReader(control);
-    return replication
-        .unwrap(PGConnection.class)
-        .getReplicationAPI()
-        .replicationStream()
-        .logical()
-        .withSlotName(name)
-        .withStartPosition(LogSequenceNumber.INVALID_LSN)
-        .withSlotOption("proto_version", 1)
-        .withSlotOption("publication_names", publication)
-        .withSlotOption("messages", true)
-        .withAutomaticFlush(false)
-        .start();
-  }
-
   /** Reads the stream up to the landmark, and refuses a log that has something else there. */
-  void checkShows(PGReplicationStream stream, Connection control, Landmark landmark)
-      throws SQLException, InterruptedException {
+  void checkShows(SlotStream stream, Landmark landmark) throws SQLException, InterruptedException {
     while (true) {
-      ByteBuffer message = stream.readPending();
+      ByteBuffer message = stream.poll();
       if (message != null && landmark.isShownBy(message)) {
         return;
       }
-      require(stream.getLastReceiveLSN().asLong() <= landmark.lsn(), LOST_CHANGES);
+      require(stream.reached() <= landmark.lsn(), LOST_CHANGES);
       if (message == null) {
-        checkServed(control);
-        Thread.sleep(PAUSE);
+        stream.checkServed();
       }
-    }
-  }
-
-  /** A stream just falls silent if the network loses it. */
-  void checkServed(Connection connection) throws SQLException {
-    if (Sql.texts(
-            connection, "SELECT 1 FROM pg_replication_slots WHERE slot_name = ? AND active", name)
-        .isEmpty()) {
-      throw new SQLException("the server has given up the stream of changes");
     }
   }
 
   static long logEnd(Connection connection) throws SQLException {
     return Sql.query(connection, "SELECT pg_current_wal_flush_lsn() - '0/0'", row -> row.getLong(1))
         .getFirst();
-  }
-
-  /** Ends an earlier session that still has the slot, as a paused attempt's does, and waits. */
-  private void evictEarlierReader(Connection connection) throws SQLException {
-    Sql.texts(
-        connection,
-        """
-        SELECT pg_terminate_backend(pid, 10000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-        WHERE slot_name = ? AND application_name = current_setting('application_name')\
-        """,
-        name);
   }
 }

@@ -17,6 +17,9 @@ import org.postgresql.PGProperty;
 
 /** A table, and how to reach its database. */
 final class TableUrl {
+  private static final Map<String, String> USUAL =
+      Map.of("tcpKeepAlive", "true", "loginTimeout", "20", "socketTimeout", "30");
+
   /** As it would be written in SQL, with or without its schema. */
   final String table;
 
@@ -36,9 +39,6 @@ final class TableUrl {
     table = parts[2];
     jdbcUrl = "jdbc:postgresql://" + servers + "/" + URLEncoder.encode(parts[1], UTF_8);
     properties.put("ApplicationName", "reprise " + address.pipeline() + " " + address.name());
-    properties.put("tcpKeepAlive", "true");
-    properties.put("loginTimeout", "20");
-    properties.put("socketTimeout", "30");
     address
         .options()
         .forEach((name, value) -> {
@@ -75,11 +75,24 @@ final class TableUrl {
   /** The URL's own options overrule the {@code defaults}. */
   Connection connect(Map<String, String> defaults) throws SQLException {
     var all = new Properties();
+    all.putAll(USUAL);
     all.putAll(defaults);
     all.putAll(properties);
     Connection connection = new Driver().connect(jdbcUrl, all);
     if (connection == null) {
       throw new IllegalArgumentException(servers + " is not a list of HOST:PORT");
+    }
+    return connection;
+  }
+
+  /** The same, and then runs the statements that set the session up. */
+  Connection connect(Map<String, String> defaults, String settings) throws SQLException {
+    Connection connection = connect(defaults);
+    try {
+      Sql.run(connection, settings);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
     }
     return connection;
   }

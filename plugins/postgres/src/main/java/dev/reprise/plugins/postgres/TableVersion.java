@@ -5,103 +5,112 @@ import static java.util.stream.Collectors.joining;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What tells whether a table has been altered in a way that changes its rows, of which the log says
- * nothing.
+ * What a cursor keeps of its table, so that {@link TableWatch} can tell how that has been altered.
  *
  * @param file its {@code relfilenode}, which changes whenever its rows are written anew
  * @param definitions a digest that changes whenever a column is altered
+ * @param traits null if 0.5.0 wrote the cursor
  * @param filled the number of the last column that got a default in rows from before it, or 0
  * @param columns each one's name and type
  */
-record TableVersion(long oid, long file, String definitions, int filled, List<String> columns) {
-  static final TableVersion NONE = new TableVersion(0, 0, "", 0, List.of());
+record TableVersion(
+    long oid,
+    long file,
+    String definitions,
+    @Nullable Traits traits,
+    int filled,
+    List<String> columns) {
+  static final TableVersion NONE = new TableVersion(0, 0, "", null, 0, List.of());
 
-  /** That of the table which has this name now, if any. */
-  static TableVersion read(Connection connection, String name) throws SQLException {
-    return Sql.query(
-            connection,
-            """
-            SELECT c.oid, relfilenode, md5(string_agg(a.xmin::text, ',' ORDER BY attnum)),
-              coalesce(max(attnum) FILTER (WHERE atthasmissing), 0),
-              array_agg(attname || ' ' || atttypid ORDER BY attnum)
-            FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
-            WHERE c.oid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-            GROUP BY c.oid, relfilenode\
-            """,
-            row ->
-                new TableVersion(
-                    row.getLong(1),
-                    row.getLong(2),
-                    row.getString(3),
-                    row.getInt(4),
-                    List.of((String[]) row.getArray(5).getArray())),
-            name)
-        .stream()
-        .findFirst()
-        .orElse(NONE);
+  /**
+   * More of what the catalog had.
+   *
+   * @param lastColumn the highest number that a column had been given
+   * @param identities a digest of the columns' numbers, names and types
+   * @param lastLabel the highest id among the labels of the columns' enums
+   * @param types a digest of those labels, and of the fields of composite types
+   * @param key the numbers and collations of the primary key's columns
+   * @param toast the id of the table that has its large values, or 0
+   * @param horizon every transaction before this one had ended
+   * @param publication a digest of the publication's name
+   * @param settings the transaction that last set the publication's options
+   * @param routes a digest for each of the ways in which the publication had the table
+   */
+  record Traits(
+      int lastColumn,
+      String identities,
+      long lastLabel,
+      String types,
+      String key,
+      long toast,
+      String horizon,
+      String publication,
+      String settings,
+      List<String> routes) {
+    private static Traits parse(String text) {
+      String[] parts = text.split("~", -1);
+      return new Traits(
+          Integer.parseInt(parts[0]),
+          parts[1],
+          Long.parseLong(parts[2]),
+          parts[3],
+          parts[4],
+          Long.parseLong(parts[5]),
+          parts[6],
+          parts[7],
+          parts[8],
+          List.of(parts[9].split(",", -1)));
+    }
+
+    private String text() {
+      return Stream.of(
+              lastColumn,
+              identities,
+              lastLabel,
+              types,
+              key,
+              toast,
+              horizon,
+              publication,
+              settings,
+              String.join(",", routes))
+          .map(Object::toString)
+          .collect(joining("~"));
+    }
   }
 
   static TableVersion parse(String text) {
     String[] parts = text.split("/", -1);
+    String[] digests = parts[2].split("~", 2);
     return new TableVersion(
         Long.parseLong(parts[0]),
         Long.parseLong(parts[1]),
-        parts[2],
+        digests[0],
+        digests.length > 1 ? Traits.parse(digests[1]) : null,
         Integer.parseInt(parts[3]),
         Arrays.stream(parts).skip(4).map(it -> URLDecoder.decode(it, UTF_8)).toList());
   }
 
-  /** It has no space. */
+  /** It has no space. A node of 0.5.0 takes the traits for part of the definitions' digest. */
   String text() {
     return oid
         + "/"
         + file
         + "/"
         + definitions
+        + (traits == null ? "" : "~" + traits.text())
         + "/"
         + filled
         + columns.stream().map(it -> "/" + URLEncoder.encode(it, UTF_8)).collect(joining());
   }
 
-  /** Goes on to what the catalog has now. The columns stay, as the log may be far behind that. */
-  TableVersion followedBy(TableVersion now, boolean ignoring) {
-    if (now.oid != oid) {
-      throw new IllegalArgumentException(
-          "the table has been dropped, renamed or replaced. Put it back, or read it anew, in a new"
-              + " pipeline or as a new input");
-    }
-    // VACUUM FULL changes only the file, and a new default only the definitions.
-    if (now.file != file && !now.definitions.equals(definitions) && !ignoring) {
-      throw altered("its rows were rewritten");
-    }
-    if (now.filled > filled && !ignoring) {
-      throw altered("a column was added with a default, which the earlier rows now have");
-    }
-    var _ = withColumns(now.columns, ignoring);
-    return new TableVersion(oid, now.file, now.definitions, now.filled, columns);
-  }
-
-  /** Goes on to the columns that the log has next. */
-  TableVersion withColumns(List<String> next, boolean ignoring) {
-    for (String column : columns) {
-      if (!next.contains(column) && !ignoring) {
-        throw altered(
-            "its column %s was dropped, renamed or given another type"
-                .formatted(column.substring(0, column.lastIndexOf(' '))));
-      }
-    }
-    return new TableVersion(oid, file, definitions, filled, next);
-  }
-
-  private static IllegalArgumentException altered(String how) {
-    return new IllegalArgumentException(
-        "the table was altered: %s, and the log has no changes for that. If the values that the pipeline reads are as they were, add altered=ignore to the input's URL"
-            .formatted(how));
+  TableVersion withColumns(List<String> next) {
+    return new TableVersion(oid, file, definitions, traits, filled, next);
   }
 }

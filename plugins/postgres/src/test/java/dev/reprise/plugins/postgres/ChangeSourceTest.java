@@ -5,19 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.fixtures.PostgresServer;
 import dev.reprise.junit.connectors.SourceKit;
-import dev.reprise.store.Json;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +24,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -40,101 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(PostgresServer.INSTALLED)
 @Tag("slow")
-class ChangeSourceTest {
-  private static PostgresServer server;
-  private static int tables;
-
-  private final String table = "t" + ++tables;
-  private final List<JsonNode> changes = new ArrayList<>();
-  private Source source;
-  private Source.Reader reader;
-
-  @BeforeAll
-  static void start() throws IOException {
-    server = PostgresServer.start();
-  }
-
-  @AfterAll
-  static void stop() {
-    server.close();
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    if (source != null) {
-      source.close();
-    }
-  }
-
-  private List<String> sql(String statements) throws IOException {
-    return server.sql(statements.replace("#", table));
-  }
-
-  private Source newSource() {
-    return new PostgresCdcConnector()
-        .source(
-            new Address(
-                "127.0.0.1:" + server.port() + "/postgres/" + table,
-                Map.of("user", "postgres"),
-                "p",
-                table));
-  }
-
-  private void open(Cursor from) throws IOException {
-    close();
-    source = newSource();
-    reader = source.open(partition(ChangePosition.of(from).copying() ? "rows" : "changes"), from);
-  }
-
-  private static Source.Partition partition(String name) {
-    return new Source.Partition(name, Cursor.START, 0);
-  }
-
-  private Source.Status read(int limit) throws Exception {
-    Source.Status status =
-        reader.read(
-            limit,
-            new Source.Receiver() {
-              @Override
-              public void lines(byte[] array, int from, int to) {
-                try {
-                  changes.addAll(
-                      Json.MAPPER
-                          .readerFor(JsonNode.class)
-                          .<JsonNode>readValues(array, from, to - from)
-                          .readAll());
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              }
-
-              @Override
-              public void message(long offset, Message message) {
-                throw new AssertionError();
-              }
-
-              @Override
-              public void context(byte[] context) {}
-
-              @Override
-              public long recordsBefore() {
-                return changes.size();
-              }
-            });
-    if (status == Source.Status.ENDED) {
-      reader = source.open(partition("changes"), reader.cursor());
-    } else if (status != Source.Status.MORE) {
-      Thread.sleep(5);
-    }
-    return status;
-  }
-
-  private void readUpTo(int count) throws Exception {
-    while (changes.size() < count) {
-      read(count - changes.size());
-    }
-  }
-
+class ChangeSourceTest extends FollowedTable {
   /**
    * The model is a set of rows, to which no change may add one twice, or take one that it lacks.
    */
@@ -202,9 +101,7 @@ class ChangeSourceTest {
             "DELETE FROM # WHERE b = %d",
             "INSERT INTO # VALUES ('new', %d, %d)");
     while (!stop.get()) {
-      try (Connection connection =
-          DriverManager.getConnection(
-              "jdbc:postgresql://127.0.0.1:" + server.port() + "/postgres?user=postgres")) {
+      try (Connection connection = connect()) {
         while (!stop.get()) {
           Sql.run(
               connection,
@@ -229,7 +126,7 @@ class ChangeSourceTest {
           tags text[], grid int[], doc jsonb, large text);
         ALTER TABLE # REPLICA IDENTITY FULL, ALTER large SET STORAGE EXTERNAL;
         INSERT INTO # VALUES (1, true, 'NaN', '\\x00ff', '2027-01-31 03:00+01', '2027-01-31 03:00:00.5',
-          ARRAY['a b', NULL, 'NULL', '"\\,', '😀'], '{{1,2},{3,4}}', '{"a":1}', repeat('x', 50000))\
+          ARRAY['a b', NULL, 'NULL', '"\\,', '😀'], '{{1,2},{3,4}}', '{"a":1}', repeat('x', 50000) || E'\\b\\f\\n\\r\\t\\013\\001\\\\N')\
         """);
     open(Cursor.START);
     readUpTo(1);
@@ -295,45 +192,6 @@ class ChangeSourceTest {
             """
                 .formatted(id, table);
     SourceKit.assertReadsOnce(this::newSource, IntStream.range(0, 60).mapToObj(line).toList(), 1);
-  }
-
-  private void followOneRow() throws Exception {
-    sql(
-        "CREATE TABLE # (id int PRIMARY KEY, v int); ALTER TABLE # REPLICA IDENTITY FULL; INSERT"
-            + " INTO # VALUES (1, 1)");
-    open(Cursor.START);
-    while (read(10) != Source.Status.CAUGHT_UP) {}
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          ALTER TABLE # RENAME TO #_old; CREATE TABLE # (LIKE #_old INCLUDING ALL) | replaced
-          ALTER TABLE # ALTER v TYPE int USING v * 100 | rewritten
-          ALTER TABLE # ADD w int DEFAULT 7; UPDATE # SET v = 2 | added with a default
-          BEGIN; ALTER TABLE # RENAME v TO w; UPDATE # SET w = 5; ALTER TABLE # RENAME w TO v; END | column v
-          """)
-  void anAlterationThatChangesRowsStopsTheInput(String statements, String words) throws Exception {
-    followOneRow();
-    sql(statements);
-    assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining(words);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "VACUUM FULL #",
-        "ALTER TABLE # ADD note text",
-        "ALTER TABLE # ADD w int; ALTER TABLE # ALTER w SET DEFAULT 7"
-      })
-  void oneThatLeavesThemDoesNot(String statement) throws Exception {
-    followOneRow();
-    sql(statement + "; UPDATE # SET v = 2");
-    open(reader.cursor());
-    readUpTo(2);
-    assertThat(changes.getLast().at("/after/v").asInt()).isEqualTo(2);
   }
 
   @Test
@@ -448,5 +306,119 @@ class ChangeSourceTest {
         .isThrownBy(newSource()::plan)
         .withMessageContaining("REPLICA IDENTITY FULL");
     assertThat(sql("SELECT 1 FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'")).isEmpty();
+  }
+
+  private Source.Partition planRows() throws IOException {
+    sql("CREATE TABLE # (id int PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL");
+    return newSource().plan().getFirst();
+  }
+
+  private void begin(Source.Partition rows) throws Exception {
+    close();
+    source = newSource();
+    reader = source.open(rows, rows.start());
+    catchUp();
+  }
+
+  @Test
+  void aReaderAtTheStartTakesItsOwnSlotOnlyUntilThatHasMoved() throws Exception {
+    Source.Partition rows = planRows();
+    begin(rows);
+    begin(rows);
+    String place =
+        "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'";
+    List<String> first = sql(place);
+    while (sql(place).equals(first)) {
+      read(10);
+      source.committed(Map.of("changes", reader.cursor()));
+    }
+    assertThatIOException()
+        .isThrownBy(() -> begin(rows))
+        .withMessageContaining("is not as this input made it");
+  }
+
+  @Test
+  void ofTwoInputsThatWerePlannedWithOneSlotOnlyTheFirstToRunGetsIt() throws Exception {
+    Source.Partition first = planRows();
+    Source.Partition second = newSource().plan().getFirst();
+    begin(first);
+    assertThatIOException()
+        .isThrownBy(() -> begin(second))
+        .withMessageContaining("is not as this input made it");
+  }
+
+  @Test
+  void anInputWithNoSnapshotDoesNotOpenUntilItGetsEveryLaterChange() throws Exception {
+    options.put("snapshot", "false");
+    Source.Partition rows = planRows();
+    try (Connection other = connect();
+        Source hasty = new ChangeSource(address(), Duration.ofMillis(300))) {
+      other.setAutoCommit(false);
+      Sql.run(other, "SELECT pg_current_xact_id()");
+      assertThatIllegalArgumentException()
+          .isThrownBy(hasty::plan)
+          .withMessageContaining("can't begin yet");
+      assertThatIOException()
+          .isThrownBy(() -> hasty.open(rows, rows.start()))
+          .withMessageContaining("can't begin yet");
+    }
+    source = new ChangeSource(address(), Duration.ofMinutes(5));
+    reader = source.open(rows, rows.start());
+    sql("INSERT INTO # VALUES (1)");
+    catchUp();
+    assertThat(changes).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name", "name, n", "n, name"})
+  void aResumedSnapshotGoesByTheOrderOfTheKeysOwnType(String key) throws Exception {
+    sql(
+        """
+        CREATE SCHEMA IF NOT EXISTS "Off path"; CREATE EXTENSION IF NOT EXISTS citext SCHEMA "Off path";
+        CREATE TABLE # (name "Off path".citext, n int DEFAULT 0, PRIMARY KEY (%s));
+        ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO # VALUES ('a''?\\'), ('B'), ('c'), ('D')\
+        """
+            .formatted(key));
+    open(Cursor.START);
+    readUpTo(1);
+    sql("DELETE FROM # WHERE name = 'D'");
+    open(reader.cursor());
+    catchUp();
+    assertThat(changes)
+        .extracting(it -> it.at("/after/name").asText())
+        .containsExactly("a'?\\", "B", "c");
+  }
+
+  @Test
+  void aSnapshotTakesLargeRowsOnlyAsFastAsTheyAreRead() throws Exception {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, body text); ALTER TABLE # REPLICA IDENTITY FULL;
+        INSERT INTO # VALUES (0, repeat('x', 1000000));
+        INSERT INTO # SELECT generate_series(1, 200), body FROM #\
+        """);
+    open(Cursor.START);
+    readUpTo(1);
+    assertThat(
+            sql(
+                "SELECT state FROM pg_stat_activity WHERE application_name = 'reprise p #' AND"
+                    + " query LIKE '%FROM ONLY%'"))
+        .containsExactly("active");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStreamThatFallsSilentIsReplaced(boolean bothWays) throws Exception {
+    try (var link = new LosingLink(port, "Dublin", bothWays)) {
+      port = link.port();
+      options.putAll(Map.of("socketTimeout", "2", "options", "-c wal_sender_timeout=0"));
+      sql("CREATE TABLE # (city text PRIMARY KEY); ALTER TABLE # REPLICA IDENTITY FULL");
+      open(Cursor.START);
+      catchUp();
+      sql("INSERT INTO # VALUES ('Dublin')");
+      catchUp();
+      assertThat(link.hasLostOne()).isTrue();
+      assertThat(changes).hasSize(1);
+    }
   }
 }

@@ -1,0 +1,168 @@
+package dev.reprise.plugins.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.fixtures.PostgresServer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledIf(PostgresServer.INSTALLED)
+@Tag("slow")
+class TableWatchTest extends FollowedTable {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE # RENAME TO #_old; CREATE TABLE # (LIKE #_old INCLUDING ALL) | replaced
+          ALTER TABLE # ALTER v TYPE int USING v * 100 | rewritten
+          ALTER TABLE # ADD w int DEFAULT 7; UPDATE # SET v = 2 | added with a default
+          BEGIN; ALTER TABLE # RENAME v TO w; UPDATE # SET w = 5; ALTER TABLE # RENAME w TO v; END | column v
+          """)
+  void anAlterationThatChangesRowsStopsTheInput(String statements, String words) throws Exception {
+    followOneRow();
+    sql(statements);
+    assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VACUUM FULL #",
+        "ALTER TABLE # ADD note text",
+        "ALTER TABLE # ADD w int; ALTER TABLE # ALTER w SET DEFAULT 7"
+      })
+  void oneThatLeavesThemDoesNot(String statement) throws Exception {
+    followOneRow();
+    sql(statement + "; UPDATE # SET v = 2");
+    open(reader.cursor());
+    readUpTo(2);
+    assertThat(changes.getLast().at("/after/v").asInt()).isEqualTo(2);
+  }
+
+  private void followOneRowAfter(String statements) throws Exception {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, v int); ALTER TABLE # REPLICA IDENTITY FULL;
+        INSERT INTO # VALUES (1, 1); CREATE TYPE #_e AS ENUM ('a'); CREATE TYPE #_c AS (e #_e[]);
+        CREATE DOMAIN #_d AS #_c;
+        """
+            + statements.replace("@", "reprise_p_#"));
+    open(Cursor.START);
+    catchUp();
+  }
+
+  private void whileStopped(String statements) throws Exception {
+    close();
+    sql(statements.replace("@", "reprise_p_#") + "; INSERT INTO # (id, v) VALUES (9, 9)");
+    open(reader.cursor());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT | ALTER TABLE # DROP v, ADD v int | column was dropped
+          SELECT | ALTER TABLE # ADD w int; UPDATE # SET w = 1; ALTER TABLE # DROP w, ADD w int | column was dropped
+          SELECT | ALTER TABLE # ADD w text DEFAULT 7; VACUUM FULL # | rewritten
+          SELECT | ALTER TABLE # RENAME v TO w; ALTER TABLE # ADD v int | column v
+          SELECT | ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (id, v) | primary key
+          SELECT | ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (id) DEFERRABLE | DEFERRABLE
+          SELECT | CREATE TABLE #_child () INHERITS (#) | inherit
+          SELECT | ALTER PUBLICATION @ DROP TABLE #; DELETE FROM #; ALTER PUBLICATION @ ADD TABLE # | out of the publication
+          SELECT | ALTER PUBLICATION @ SET (publish = 'insert'); ALTER PUBLICATION @ SET (publish = 'insert,update,delete,truncate') | other options
+          ALTER TABLE # ADD g int GENERATED ALWAYS AS (7) STORED | ALTER TABLE # ALTER g DROP EXPRESSION | no longer generated
+          ALTER TABLE # ADD e #_e | ALTER TYPE #_e RENAME VALUE 'a' TO 'b' | enum
+          ALTER TABLE # ADD d #_d | ALTER TYPE #_e RENAME VALUE 'a' TO 'b'; ALTER TYPE #_e RENAME VALUE 'b' TO 'a' | enum
+          ALTER TABLE # ADD c #_c | ALTER TYPE #_c ADD ATTRIBUTE more int | composite
+          ALTER TABLE # ADD w int DEFAULT 7 | ALTER TABLE # ALTER w TYPE int USING w * 100 | rewritten
+          ALTER TABLE # ADD w text DEFAULT 'a' | ALTER TABLE # ALTER w TYPE text USING upper(w); VACUUM FULL # | rewritten
+          CREATE PUBLICATION @ FOR ALL TABLES | ALTER TABLE # SET UNLOGGED | is UNLOGGED
+          CREATE PUBLICATION @ FOR ALL TABLES | ALTER TABLE # SET UNLOGGED; UPDATE # SET v = 2; ALTER TABLE # SET LOGGED; VACUUM FULL # | SET UNLOGGED
+          """)
+  void oneThatNoChangeShowsStopsItToo(String before, String statements, String words)
+      throws Exception {
+    followOneRowAfter(before);
+    whileStopped(statements);
+    assertThatIOException().isThrownBy(this::catchUp).withMessageContaining(words);
+    assertThat(changes).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ALTER TABLE # ADD w int DEFAULT 7 | VACUUM FULL #
+          ALTER TABLE # ADD w text DEFAULT 'a' | UPDATE # SET v = 2; CLUSTER # USING #_pkey
+          CREATE PUBLICATION @ FOR ALL TABLES | VACUUM FULL #
+          ALTER TABLE # ADD e #_e | ALTER TYPE #_e ADD VALUE 'b' BEFORE 'a'
+          ALTER TABLE # ADD g int GENERATED ALWAYS AS (7) STORED | ALTER TABLE # DROP g, ADD g int
+          SELECT | ALTER TABLE # ADD d #_d
+          SELECT | CREATE TABLE #_other (); ALTER PUBLICATION @ SET TABLE #_other, #
+          SELECT | REINDEX TABLE CONCURRENTLY #; ALTER TABLE # ALTER v SET NOT NULL; GRANT SELECT ON # TO PUBLIC
+          """)
+  void oneThatIsKnownToBeHarmlessDoesNot(String before, String statements) throws Exception {
+    followOneRowAfter(before);
+    whileStopped(statements);
+    catchUp();
+    assertThat(changes.getLast().at("/after/v").asInt()).isEqualTo(9);
+  }
+
+  @Test
+  void aTableThatHasBeenOutOfAPublishedSchemaStopsIt() throws Exception {
+    assumeThat(sql("SELECT current_setting('server_version_num')::int >= 150000")).contains("t");
+    followOneRowAfter("CREATE SCHEMA #_s; CREATE PUBLICATION @ FOR TABLES IN SCHEMA public");
+    whileStopped(
+        "ALTER TABLE # SET SCHEMA #_s; DELETE FROM #_s.#; ALTER TABLE #_s.# SET SCHEMA public");
+    assertThatIOException()
+        .isThrownBy(this::catchUp)
+        .withMessageContaining("out of the publication");
+  }
+
+  @Test
+  void noChangeThatFollowsAnAlterationIsGivenUnlessThatIsIgnored() throws Exception {
+    followOneRowAfter("ALTER TABLE # ADD e #_e DEFAULT 'a'");
+    sql("ALTER TYPE #_e RENAME VALUE 'a' TO 'b'; DELETE FROM #");
+    assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("altered=ignore");
+    options.put("altered", "ignore");
+    open(reader.cursor());
+    readUpTo(2);
+    assertThat(changes.getLast().at("/before/e").asText()).isEqualTo("b");
+  }
+
+  @Test
+  void aCursorThatHasNoTraitsIsReadOnAndGetsThem() throws Exception {
+    followOneRow();
+    Cursor now = reader.cursor();
+    open(new Cursor(now.offset(), now.note().replaceFirst("~[^/]*", "")));
+    sql("UPDATE # SET v = 2");
+    readUpTo(2);
+    whileStopped("ALTER TABLE # DROP v, ADD v int");
+    assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("column was dropped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DEFERRABLE, SELECT, DEFERRABLE",
+    "'', CREATE TABLE #_child () INHERITS (#), inherit"
+  })
+  void aTableWhoseRowsMayShareAKeyIsRefused(String key, String more, String words)
+      throws Exception {
+    sql(
+        "CREATE TABLE # (id int PRIMARY KEY %s); ALTER TABLE # REPLICA IDENTITY FULL; %s"
+            .formatted(key, more));
+    assertThatIllegalArgumentException().isThrownBy(newSource()::plan).withMessageContaining(words);
+  }
+}
