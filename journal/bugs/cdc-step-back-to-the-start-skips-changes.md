@@ -12,6 +12,6 @@ Covers `cdc-step-back-to-the-start-skips-changes.sh`, `cdc-step-back-to-the-star
 
 **Test.** `SlotRulesTest`, which was written with the fix and not run without it.
 
-**What failed on the way.** A reader with no position was also made to check the slot's owner and first place, by a message in the server's log. Six cases of `ChangeSourceTest` then failed at that check, so it was taken out. A restored store that has no commit can therefore still take a moved slot. A hold-up for a slot that waits did not cure `cdc-from-latest-starts-late.sh`, which stays open.
+**What failed on the way.** A reader with no position was also made to check the slot's owner and first place, by a message in the server's log. Six cases of `ChangeSourceTest` then failed at that check, so it was taken out. A restored store that has no commit can therefore still take a moved slot. A hold-up for a slot that waits did not cure `cdc-from-latest-starts-late.sh`, which stayed open. [A later fix](cdc-from-latest-starts-late.md) mends both.
 
 **Cost.** A fork reads every manifest once more.
