@@ -8,7 +8,7 @@ Script: `queries/expiry-loses-rows-that-are-renewed.sh`.
 
 **Cause.** An aggregate, a deduplication or a keyed table renewed its own state and sent nothing, so the join's copy expired.
 
-**Fix.** With a time to live they send the retraction and the row again, as Flink does.
+**Fix.** With a time to live they send the retraction and the row again, as Flink does. A `DISTINCT` of appended rows, as in `IN` and `EXISTS`, repeats its row instead, and the join takes that as a renewal. Retractions there would have barred tables that only take inserts.
 
 **Test.** `StateTtlTest.aResultThatStaysTheSameStaysInAJoin`.
 

@@ -135,6 +135,33 @@ final class Translator implements Translation {
                       rows.row().token()));
       feeds.put(rows.variable(), new PipelineOutline.Feed(operator, List.of(operator)));
     }
+    if (table.changes() == Table.Changes.RETRACTIONS
+        && rows.updates()
+        && !key.isEmpty()
+        && !new TreeSet<>(key).equals(UniqueKey.of(query))) {
+      // It passes on a retraction that it does not know, so it may start empty.
+      PipelineOutline.Feed given = feed(rows);
+      String operator = operatorNames.take(table.name(), "-live");
+      askOnlyWhetherLate.add(JavaSource.quote(operator));
+      outline.addOperator(
+          operator,
+          insert.place(),
+          "end each key's changes with its live row",
+          "each key's live rows",
+          List.of(new PipelineOutline.Feed(given.text(), List.of())),
+          key + " of " + rows.row().accessors(),
+          meaning);
+      rows =
+          flow(
+              rows.row(),
+              "Changelogs.endingWithLiveRows(%s, %s, %s, %s)"
+                  .formatted(
+                      RowKey.keyBy(rows, key),
+                      JavaSource.quote(operator),
+                      ttl(),
+                      rows.row().token()));
+      feeds.put(rows.variable(), new PipelineOutline.Feed(operator, given.updatedBy()));
+    }
     boolean mustMatch = rows.updates() && !writer.forgets();
     outline.addOutput(
         name,

@@ -89,11 +89,27 @@ class StateTtlTest {
   @ValueSource(
       strings = {
         "SELECT k, MAX(n) AS n FROM t WHERE n = 0 GROUP BY k",
+        "SELECT DISTINCT k, n FROM t WHERE n = 0",
         "SELECT k, n FROM t WHERE n = 0 QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY p DESC)"
             + " = 1"
       })
   void aResultThatStaysTheSameStaysInAJoin(String side) {
-    String query = "SELECT a.n, b.n FROM t a JOIN (" + side + ") b ON a.k = b.k WHERE a.n > 0";
+    assertStillJoined("SELECT a.n, b.n FROM t a JOIN (" + side + ") b ON a.k = b.k WHERE a.n > 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n, 0 FROM t WHERE n > 0 AND k IN (SELECT k FROM t WHERE n = 0)",
+        "SELECT n, 0 FROM t a WHERE n > 0 AND EXISTS (SELECT 1 FROM t WHERE n = 0 AND k = a.k)",
+        "SELECT a.n, b.n FROM (SELECT DISTINCT k, n FROM t WHERE n = 0) b LEFT JOIN t a ON a.k ="
+            + " b.k WHERE COALESCE(a.n, 0) > 0"
+      })
+  void soDoesADistinctRow(String query) {
+    assertStillJoined(query);
+  }
+
+  private static void assertStillJoined(String query) {
     try (var test = TestPipeline.of(SqlScript.of(TABLES + query))) {
       for (int i = 0; i < 12; i++) {
         test.sendLines("t", "1,0\n").advanceClock(Duration.ofSeconds(5));

@@ -18,8 +18,9 @@ import org.apache.calcite.rel.core.JoinRelType;
  */
 record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
   static RowFlow translate(PlanStep.Join step, Translation t) {
+    var distinct = new DistinctSides(t, step);
     JoinSides sides =
-        new JoinSides(t, t.translate(step.left()), t.translate(step.right()), step.condition());
+        new JoinSides(t, distinct.translate(true), distinct.translate(false), step.condition());
     return new JoinTranslator(t, step, sides).translate();
   }
 
@@ -49,13 +50,15 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
           Place.UNKNOWN,
           "a clock or a random value in the condition of a join whose results change");
     }
+    var distinct = new DistinctSides(t, step);
     return call(
         "RegularJoin.of",
         "all rows of both sides" + t.lifetime(),
         updates,
         sides.canPair(true),
         sides.canPair(false),
-        t.ttl());
+        t.ttl(),
+        distinct.repeats(true) + ", " + distinct.repeats(false));
   }
 
   private RowFlow window(WindowColumns left, WindowColumns right) {

@@ -87,4 +87,37 @@ public final class Changelogs {
           }
         });
   }
+
+  /**
+   * Passes changes on, so that a reader who keeps only each key's last one ends right too. When a
+   * retraction comes after its key's new row, that row is retracted and added again.
+   */
+  public static <K, R extends Weighted<R>> Flow<R> endingWithLiveRows(
+      KeyedFlow<K, R> changes, String name, StateTtl ttl, Class<R> type) {
+    StateField<ListState<R>> field = StateField.list("live", type);
+    return ttl.process(
+        changes,
+        List.of(field),
+        name,
+        type,
+        type,
+        (row, state, out) -> {
+          out.emit(row);
+          if (row.weight() > 0) {
+            state.get(field).add(state.set(row));
+            return;
+          }
+          List<R> live = new ArrayList<>();
+          state.get(field).forEach(live::add);
+          live.remove(row.withWeight(1));
+          state.get(field).clear();
+          live.forEach(state.get(field)::add);
+          if (live.isEmpty()) {
+            state.remove();
+          } else {
+            out.emit(live.getLast().withWeight(-1));
+            out.emit(state.set(live.getLast()));
+          }
+        });
+  }
 }

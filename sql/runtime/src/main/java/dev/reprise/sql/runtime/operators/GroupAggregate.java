@@ -51,7 +51,10 @@ public final class GroupAggregate {
             return;
           }
           O replacement = result.of(row, state.set(after), RowKind.UPDATE_AFTER);
-          if ((ttl.resends() && Weights.updates(resultType))
+          // A result that only appends can be repeated only for a consumer that takes upserts.
+          if ((ttl.resends()
+                  && (Weights.updates(resultType)
+                      || result.of(row, before, RowKind.UPDATE_BEFORE) == null))
               || !Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
             Weights.emit(out, result.of(row, before, RowKind.UPDATE_BEFORE));
             Weights.emit(out, replacement);

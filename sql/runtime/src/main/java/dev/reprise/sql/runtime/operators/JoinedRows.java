@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that one side of a {@link RegularJoin} keeps for each key. */
 sealed interface JoinedRows<R> {
@@ -44,6 +45,9 @@ sealed interface JoinedRows<R> {
 
   void add(KeyState<?> state, R row, int weight, long partners);
 
+  /** Gives a row a new deadline, or returns false if it is not there. */
+  boolean renew(KeyState<?> state, R row);
+
   void forEach(KeyState<?> state, BiConsumer<R, Counts> each);
 
   /** As {@link StateTtl.Sweep#remove}. */
@@ -73,8 +77,7 @@ sealed interface JoinedRows<R> {
       ListState<Long> due = state.get(deadlines);
       Order known = state.get(order).first();
       if (known != null && !known.sorted()) {
-        sort(state);
-        note(state, new Order(known.latest(), true));
+        sort(state, null);
       }
       for (Long first = due.first(); first != null; first = due.first()) {
         if (first > now) {
@@ -87,11 +90,25 @@ sealed interface JoinedRows<R> {
       return Long.MAX_VALUE;
     }
 
-    private void sort(KeyState<?> state) {
+    @Override
+    public boolean renew(KeyState<?> state, R row) {
+      for (R each : state.get(field)) {
+        if (each.equals(row)) {
+          sort(state, row);
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void sort(KeyState<?> state, @Nullable R renewed) {
       List<Map.Entry<Long, R>> all = new ArrayList<>();
       Iterator<Long> due = state.get(deadlines).iterator();
       state.get(field).forEach(row -> all.add(Map.entry(due.next(), row)));
+      all.replaceAll(
+          it -> it.getValue().equals(renewed) ? Map.entry(ttl.deadline(), it.getValue()) : it);
       all.sort(Map.Entry.comparingByKey());
+      note(state, new Order(all.getLast().getKey(), true));
       state.get(deadlines).clear();
       state.get(field).clear();
       for (Map.Entry<Long, R> each : all) {
@@ -182,6 +199,21 @@ sealed interface JoinedRows<R> {
       return Math.min(
           expire(state.get(rows), now, _ -> {}),
           expire(state.get(longCounts), now, state.get(longRows)::remove));
+    }
+
+    @Override
+    public boolean renew(KeyState<?> state, R row) {
+      return LongValues.isLong(row)
+          ? renew(state.get(longCounts), LongValues.digest(row))
+          : renew(state.get(rows), row);
+    }
+
+    private <K> boolean renew(MapState<K, Counts> counts, K key) {
+      Counts known = counts.get(key);
+      if (known != null) {
+        counts.put(key, new Counts(known.copies(), known.partners(), ttl.deadline()));
+      }
+      return known != null;
     }
 
     private static <K> long expire(MapState<K, Counts> counts, long now, Consumer<K> removed) {

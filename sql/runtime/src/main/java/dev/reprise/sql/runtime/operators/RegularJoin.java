@@ -18,6 +18,7 @@ public final class RegularJoin {
    * Either side may update. A retraction of a row that is not there is ignored.
    *
    * @param leftCanPair false for a row that needn't be kept, such as one whose key is NULL
+   * @param leftRepeats whether a row that is already there only renews it
    */
   public static <K, L, R, O> Flow<O> of(
       KeyedFlow<K, L> lefts,
@@ -26,11 +27,14 @@ public final class RegularJoin {
       JoinRule<L, R, O> rule,
       Predicate<L> leftCanPair,
       Predicate<R> rightCanPair,
-      StateTtl ttl) {
+      StateTtl ttl,
+      boolean leftRepeats,
+      boolean rightRepeats) {
     JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
     JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
-    Side<L, R, O> left = new Side<>(leftRows, rightRows, rule, leftCanPair);
-    Side<R, L, O> right = new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair);
+    Side<L, R, O> left = new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats);
+    Side<R, L, O> right =
+        new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats);
     return ttl.sweeping(
         lefts.connect(rights).keeping(leftRows.fields()).keeping(rightRows.fields()),
         name,
@@ -47,13 +51,17 @@ public final class RegularJoin {
 
   /** One side's view of the join, in which it is the left. */
   private record Side<L, R, O>(
-      JoinedRows<L> own, JoinedRows<R> others, JoinRule<L, R, O> rule, Predicate<L> canPair) {
+      JoinedRows<L> own,
+      JoinedRows<R> others,
+      JoinRule<L, R, O> rule,
+      Predicate<L> canPair,
+      boolean repeats) {
     void take(L change, KeyState<?> state, Emitter<O> out) {
       int weight = Weights.of(change);
       L row = Weights.inserted(change);
       long[] partners = {0};
-      if (canPair.test(row)) {
-        if (!own.accepts(state, row, weight)) {
+      if (repeats || canPair.test(row)) {
+        if ((repeats && own.renew(state, row)) || !own.accepts(state, row, weight)) {
           return;
         }
         others.forEach(
