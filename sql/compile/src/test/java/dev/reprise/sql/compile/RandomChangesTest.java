@@ -72,7 +72,7 @@ class RandomChangesTest {
     return "WITH ('topic' = 't', 'properties.bootstrap.servers' = 'broker.invalid:1', "
         + (debezium
             ? "'connector' = 'kafka', 'scan.startup.mode' = 'earliest-offset', 'format' ="
-                  + " 'debezium-json')"
+                + " 'debezium-json')"
             : "'connector' = 'upsert-kafka', 'key.format' = 'json', 'value.format' = 'json')");
   }
 

@@ -2,6 +2,7 @@ package dev.reprise.sql.compile.stateful;
 
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -41,7 +42,7 @@ final class OverTranslator {
     for (JavaValue value : totals.results()) {
       results.add(
           hasNoFrame(step.calls().get(results.size()))
-              ? upToRow(value, totals, t.source())
+              ? upToRow(value, totals, input.row())
               : value);
     }
     ResultRow result =
@@ -84,11 +85,12 @@ final class OverTranslator {
   }
 
   /** The result as it was before the later rows of the same time were added. */
-  private static JavaValue upToRow(JavaValue result, AggregateCode totals, JavaSource source) {
+  private static JavaValue upToRow(JavaValue result, AggregateCode totals, RowClass row) {
+    JavaSource source = row.source();
     String method =
-        "private %s #(%s a) { return %s; }"
-            .formatted(source.type(result.type()), totals.type().name(), result);
-    return new JavaValue(source.member("f", method) + "(upToRow)", result.type());
+        "private %s #(%s r, %s a) { return %s; }"
+            .formatted(source.type(result.type()), row.name(), totals.type().name(), result);
+    return new JavaValue(source.member("f", method) + "(r, upToRow)", result.type());
   }
 
   private static RowFlow sort(PlanStep.Over step, RowFlow input, Translation t) {
