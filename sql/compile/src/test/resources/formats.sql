@@ -183,3 +183,8 @@ CREATE TABLE t (b BOOLEAN)
 SELECT * FROM t;
 -- in: {"b":"maybe"}
 --> fails: field b: expected true or false, but found "maybe"
+
+CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+SELECT * FROM t;
+-- in: ""
+--> [null]

@@ -60,7 +60,7 @@ final class CsvTableFormat implements TableFormat {
     JavaValue cell =
         SqlTypeUtil.isString(scalar) || SqlTypeUtil.isBoolean(scalar)
             ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
-            : wire;
+            : nullIf(wire, JavaSource.quote(""));
     cell = source.strict(cell, it -> JavaValue.nullable("CsvMender.cell(" + it + ")", it.type()));
     if (nullLiteral != null) {
       cell = nullIf(cell, JavaSource.quote(nullLiteral));

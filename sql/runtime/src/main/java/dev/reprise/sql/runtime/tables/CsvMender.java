@@ -53,6 +53,6 @@ public record CsvMender(char separator, int columns, boolean ignoring)
     } else if (ignoring && sound && cells <= columns) {
       return (row + (separator + MISSING).repeat(columns - cells)).getBytes(ISO_8859_1);
     }
-    return ignoring && (sound || !row.contains("\n")) ? null : bytes;
+    return ignoring && !row.contains("\n") ? null : bytes;
   }
 }

@@ -50,6 +50,7 @@ class MendersTest {
     assertThat(mended(CSV, "\uFEFF\"a,\"\"\r\",ö"))
         .isEqualTo("\"a,\"\"\r\",ö," + CsvMender.MISSING);
     assertThat(mended(CSV, "1,a,2\r2,b,3\r")).isEqualTo("1,a,2\r2,b,3\r");
+    assertThat(mended(CSV, "1,\"a\n2,b,3\n3,5\",4,5")).isNotEqualTo("passed over");
     assertThat(List.of("1,\"a\"b,2", "1, \"a,b\",2", "1,2,3,4", "1,\"a"))
         .allMatch(it -> mended(CSV, it).equals("passed over"));
   }
