@@ -1,5 +1,11 @@
 package dev.reprise.cli;
 
+import java.util.logging.LogRecord;
+import java.util.logging.Level;
+import java.util.logging.ConsoleHandler;
+import dev.reprise.host.Secrets;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,4 +146,20 @@ class TerminalTest {
     }
     return log.toString(UTF_8);
   }
+
+@Test void noWayOfLoggingShowsASecret(@TempDir Path secrets) throws IOException {
+Files.writeString(secrets.resolve("db"), "made-up-4711-password");
+System.setProperty("reprise.secrets", secrets.toString());
+String value;
+try { value = Secrets.get("db"); } finally { System.clearProperty("reprise.secrets"); }
+// Writers pass their text on in pieces of 512 or 8,192 bytes, which cut some of these.
+String many = (value + "; ").repeat(2_000);
+String log = logOf(() -> {
+new ConsoleHandler().publish(new LogRecord(Level.WARNING, many));
+LoggerFactory.getLogger("any").error("{}", value, new IOException(value));
+System.out.printf("%s%n", many);
+System.err.print(value);
+});
+assertThat(log).doesNotContain("made-", "4711", "password").endsWith("[secret]");
+}
 }

@@ -31,12 +31,20 @@ public final class Urls {
               + "(?<!keytab|storekey|tokenauth)(\\s|%20)*(=|%3D)(?!(\\s|[\"']|%2[027])*\\$\\{)",
           Pattern.CASE_INSENSITIVE);
 
-  private static final Pattern PASSWORD_BEFORE_HOST =
-      Pattern.compile("://[^/?&@:]*:(?!\\$\\{)[^/@]+@");
+/** One whose value may have other words around its reference, as in {@code Bearer ${secret:t}}. */
+private static final Pattern HEADER = Pattern.compile("(authorization|cookie|passwd|passphrase|pwd)(=|%3D)(?![^&]*\\$\\{)", Pattern.CASE_INSENSITIVE);
+
+/** An option whose value is {@code USER:PASSWORD}. */
+private static final Pattern LOGIN_OPTION = Pattern.compile("(?:credential|user.info)=([^&]*)", Pattern.CASE_INSENSITIVE);
+
+private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("://([^/?&@:]*:[^/@]+)@");
+
+/** As in a line of JAAS, or a connection string that is no URL. */
+private static final Pattern PASSWORD_SETTING = Pattern.compile("(^|[\\s;])(password|pwd)=[\"']?+(?!\\$\\{)[^\\s;\"']", Pattern.CASE_INSENSITIVE);
 
   private static final Pattern CREDENTIALS_NAME =
       Pattern.compile(
-          "(?!reprise\\.).*(passw(or)?d|secret|(api|secret|access|private).?key|(api|access|auth|bearer).?token)",
+          "(?!reprise\\.).*(passw(or)?d|passphrase|pwd|secret|(api|secret|access|private).?key|(api|access|auth|bearer).?token)",
           Pattern.CASE_INSENSITIVE);
 
   private Urls() {}
@@ -45,9 +53,8 @@ public final class Urls {
   public static void refuseCredentials(Map<String, String> parameters) {
     parameters.forEach((name, value) -> {
       boolean inUrl =
-          value.contains("://")
-              && (PASSWORD_BEFORE_HOST.matcher(value).find() || CREDENTIAL.matcher(value).find());
-      boolean bare =
+          PASSWORD_SETTING.matcher(value).find() || (value.contains("://") && (showsPassword(LOGIN_BEFORE_HOST, value) || hasCredentialOption(value)));
+boolean bare =
           CREDENTIALS_NAME.matcher(name).matches()
               && !value.isEmpty()
               && !Secrets.isReferredTo(value);
@@ -106,11 +113,19 @@ public final class Urls {
           what + " is a folder, whose credentials nodes take from their environment, not its URL");
     }
     String query = url.substring(url.indexOf('?') < 0 ? url.length() : url.indexOf('?'));
-    if (USER.matcher(url).find() || CREDENTIAL.matcher(query).find()) {
+    if (USER.matcher(url).find() || hasCredentialOption(query)) {
       throw new IllegalArgumentException(
           "the URL of %s holds credentials, which would be stored with the pipeline; refer to a secret that the nodes hold, as in password=${secret:NAME}, or for S3 give them to the nodes in their environment"
               .formatted(what));
     }
     return url;
   }
+
+private static boolean hasCredentialOption(String text) {
+return CREDENTIAL.matcher(text).find() || HEADER.matcher(text).find() || showsPassword(LOGIN_OPTION, text.replaceAll("%3[Aa]", ":"));
+}
+
+private static boolean showsPassword(Pattern logins, String text) {
+return logins.matcher(text).results().anyMatch(it -> Secrets.showsPassword(it.group(1)));
+}
 }

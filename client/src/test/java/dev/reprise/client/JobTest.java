@@ -28,6 +28,12 @@ class JobTest {
         "s3://bucket/in?endpoint=https%3A%2F%2Fkey%3Ahunter2%40host",
         "s3://bucket/in?rate=1&secretKey=hunter2",
         "s3://bucket/in?X-Amz-Signature=hunter2",
+"iceberg://db.t?header.Authorization=Bearer%20hunter2",
+"iceberg://db.t?header.Proxy-Authorization=Basic hunter2",
+"iceberg://db.t?header.Cookie=session%3Dhunter2",
+"iceberg://db.t?credential=${secret:id}:hunter2",
+"kafka://host:9092/t?basic.auth.user.info=${secret:user}:hunter2",
+"own://host/t?pwd=hunter2",
         "kafka://host:9092/t?sasl.username=me&sasl.password=hunter2",
         "kafka://host:9092/t?ssl.keystore.key=hunter2",
         "kafka://host:9092/t?sasl.password=true-hunter2",
@@ -98,6 +104,11 @@ class JobTest {
     "db, jdbc:sqlserver://db;user=me;password=hunter2",
     "url, https://me:hunter2@host/ratings",
     "db.password, hunter2",
+"db.pwd, hunter2",
+"db, host=db password=hunter2",
+"url, https://${secret:user}:hunter2@host/ratings",
+"url, iceberg://db.t?header.Authorization=Bearer%20hunter2",
+"url, iceberg://db.t?credential=${secret:id}:hunter2",
     "ratingsApiKey, hunter2"
   })
   void aCredentialInAParameterIsRefusedButASecretsNameIsNot(String name, String value) {

@@ -99,7 +99,7 @@ public final class SchemaRegistry {
     }
     address = parts.group(1) + parts.group(3);
     credentials = parts.group(2);
-    if (credentials != null && !Secrets.isReferredTo(credentials)) {
+    if (credentials != null && Secrets.showsPassword(credentials)) {
       throw new IllegalArgumentException(
           "the password of " + address + " would be stored; write ${secret:NAME} in its place");
     }

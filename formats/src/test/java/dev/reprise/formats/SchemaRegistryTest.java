@@ -1,5 +1,7 @@
 package dev.reprise.formats;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,4 +118,12 @@ class SchemaRegistryTest {
         .isInstanceOf(BadLine.class)
         .hasMessageContainingAll("its schema is not valid", "Missing");
   }
+
+@Test void aPasswordMustBeASecretWhateverTheUserIs() {
+for (String login : List.of("${secret:user}:hunter2", "me:hunter2", "${secret:a}:hunter2${secret:b}", "hunter2")) {
+assertThatIllegalArgumentException().isThrownBy(() -> new SchemaRegistry("http://" + login + "@host")).withMessageNotContaining("hunter2");
+}
+for (String login : List.of("${secret:user}:${secret:password}", "me:${secret:password}", "${secret:both}")) {
+assertThatNoException().isThrownBy(() -> new SchemaRegistry("http://" + login + "@host"));
+}}
 }

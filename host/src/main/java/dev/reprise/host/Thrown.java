@@ -1,5 +1,6 @@
 package dev.reprise.host;
 
+import java.util.function.Function;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -67,12 +68,28 @@ public final class Thrown {
 
   /** A copy, with its causes, that is safe to log. */
   public static Throwable printable(Throwable thrown) {
-    return copy(thrown, MOST_CAUSES);
-  }
+    return copy(thrown, MOST_CAUSES, Thrown::describe);
+}
 
-  private static Throwable copy(Throwable thrown, int causes) {
+/**
+ * A copy for a node's log, which no purge reaches. A message may quote a record, so it is kept only if it is a constant of the program.
+ */
+public static Throwable withoutRecords(Throwable thrown) {
+return copy(thrown, MOST_CAUSES, it -> {
+String message = message(it);
+return it.getClass().getName() + (message != null && isConstant(message) ? ": " + message : "");
+});
+}
+
+/** The JVM interns constants, and no text that is built as the program runs. */
+@SuppressWarnings("ReferenceEquality")
+private static boolean isConstant(String text) {
+return new String(text.toCharArray()).intern() == text;
+}
+
+  private static Throwable copy(Throwable thrown, int causes, Function<Throwable, String> text) {
     Throwable cause = causes == 0 ? null : guarded(thrown::getCause);
-    var copy = new Copy(describe(thrown), cause == null ? null : copy(cause, causes - 1));
+    var copy = new Copy(text.apply(thrown), cause == null ? null : copy(cause, causes - 1, text));
     guarded(() -> {
       copy.setStackTrace(thrown.getStackTrace());
       return copy;

@@ -1,5 +1,6 @@
 package dev.reprise.protocol;
 
+import dev.reprise.host.Thrown;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public final class BlockingJob {
   private final Runnable wake;
   private boolean running;
   private boolean resting;
+private boolean quoting;
   private long begunAt;
   private long failingSince;
   private int failures;
@@ -43,7 +45,10 @@ public final class BlockingJob {
     this.wake = wake;
   }
 
-  public boolean running() {
+  /** Says whether failures from now on may quote records, whose words then stay out of the log. */
+public void mayQuoteRecords(boolean may) { quoting = may; }
+
+public boolean running() {
     return running;
   }
 
@@ -105,10 +110,10 @@ public final class BlockingJob {
           resting = true;
           failure = thrown;
           context.trouble();
-          if (thrown instanceof RuntimeException) {
-            LOG.error("A leader can't {}", purpose, thrown);
+          Throwable logged = quoting ? Thrown.withoutRecords(thrown) : thrown;
+if (thrown instanceof RuntimeException) { LOG.error("A leader can't {}", purpose, logged);
           } else if (failures == 0) {
-            LOG.warn("A leader can't {}, and will keep trying: {}", purpose, thrown.toString());
+            LOG.warn("A leader can't {}, and will keep trying: {}", purpose, logged.toString());
           }
           context.env.schedule(
               Context.backOff(25, failures++, longest),

@@ -119,7 +119,8 @@ public final class SentErrands {
       open.remove(news.id());
       sent.ended.accept(Optional.of(news.tickets()));
     } else if (news.failure() != null) {
-      giveUp(sent, news.failure());
+      // A sink's words may quote a record. If the leader fails too, its status has them.
+giveUp(sent, "it failed there");
     } else if (news.steps() != sent.steps) {
       sent.steps = news.steps();
       sent.movedAt = context.now();

@@ -43,6 +43,7 @@ public sealed interface Report {
    * @param crash the durable evidence that replays to the exception, if there is any
    * @param ahead where the event lies. Release 0.5.0 does not say
    * @param swamped whether the task only had more slow records than a barrier can wait for
+   * @param forLog the exception without what may quote a record. Release 0.5.0 does not say
    */
   record Failed(
       long epoch,
@@ -52,7 +53,7 @@ public sealed interface Report {
       @Nullable String event,
       @Nullable StoredObject crash,
       @Nullable EventAhead ahead,
-      boolean swamped)
+      boolean swamped, @Nullable String forLog)
       implements Report {
     public Failed(
         long epoch,
@@ -61,12 +62,12 @@ public sealed interface Report {
         String exception,
         @Nullable String event,
         @Nullable StoredObject crash) {
-      this(epoch, operator, task, exception, event, crash, null, false);
+      this(epoch, operator, task, exception, event, crash, null, false, null);
     }
 
     public static Failed swamped(long epoch, String operator, int task) {
       String why = "records proved slow, so the epoch runs again with shorter queues";
-      return new Failed(epoch, operator, task, why, null, null, null, true);
+      return new Failed(epoch, operator, task, why, null, null, null, true, null);
     }
   }
 }

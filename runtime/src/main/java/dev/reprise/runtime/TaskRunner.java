@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import java.io.UncheckedIOException;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -518,8 +519,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Throwable thrown = failure.thrown();
     CompletableFuture<StoredObject> saved;
     try {
-      failures()
-          .log("{} failed on {}", thread.getName(), failure.event(), Thrown.printable(thrown));
+      failures().log("{} failed in epoch {}, on an event that `reprise status` shows", thread.getName(), epoch, forLog(thrown, true));
       saved = saveEvidence(failure);
     } catch (Throwable e) {
       saved = CompletableFuture.failedFuture(e);
@@ -565,7 +565,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private @Nullable Void failed(long inEpoch, Throwable thrown) {
     if (!owner.closed() && !reported.getAndSet(true)) {
       try {
-        failures().log("{} failed", thread.getName(), Thrown.printable(thrown));
+        failures().log("{} failed", thread.getName(), forLog(thrown, false));
       } finally {
         report(inEpoch, thrown, null, null, null);
       }
@@ -573,7 +573,13 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return null;
   }
 
-  /** Code may well fail in a rehearsal, where it lacks its state and may do no I/O. */
+  /** Between events, these kinds speak of inputs, the store or the JVM, and so keep their words. */
+private static Throwable forLog(Throwable thrown, boolean onEvent) {
+boolean ofSurroundings = thrown instanceof IOException || thrown instanceof UncheckedIOException || thrown instanceof VirtualMachineError || thrown instanceof LinkageError;
+return ofSurroundings && !onEvent ? Thrown.printable(thrown) : Thrown.withoutRecords(thrown);
+}
+
+/** Code may well fail in a rehearsal, where it lacks its state and may do no I/O. */
   private LoggingEventBuilder failures() {
     return owner.isRehearsal() ? LOG.atDebug() : LOG.atWarn();
   }
@@ -592,8 +598,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             Thrown.explain(thrown),
             event,
             crash,
-            ahead,
-            false));
+            ahead, false, forLog(thrown, event != null).toString()));
   }
 
   /** Whether it has been a while since the task ran out of work. */

@@ -34,11 +34,13 @@ public final class Terminal {
 
   /**
    * Sends whatever a pipeline's own code prints to standard error, which that code can't close. The
-   * log and stack traces go there an entry at a time, and may quote records.
+   * log and stack traces go there an entry at a time, and without secrets.
    */
   public static void claimStandardOutput() {
     var shared =
-        new PrintStream(System.err, true, System.err.charset()) {
+        new PrintStream(new RedactedLines(System.err), false, System.err.charset()) {
+@Override public void print(@Nullable String text) { super.print(text); flush(); }
+
           @Override
           public void close() {
             flush();

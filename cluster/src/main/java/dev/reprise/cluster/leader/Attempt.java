@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import java.util.function.UnaryOperator;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static java.util.stream.Collectors.toCollection;
 
@@ -59,15 +60,17 @@ final class Attempt {
    * Why an attempt ended.
    *
    * @param failed false if the leader chose to end it
+   * @param forLog {@code why}, without what may quote a record
    */
-  record Outcome(String why, boolean failed, @Nullable Crash crash) {
+  record Outcome(String why, boolean failed, @Nullable Crash crash, String forLog) {
     static Outcome ended(String why) {
-      return new Outcome(why, false, null);
+      return new Outcome(why, false, null, why);
     }
 
     static Outcome failed(String why) {
-      return new Outcome(why, true, null);
-    }
+      return new Outcome(why, true, null, why); }
+
+boolean mayQuoteARecord() { return crash != null || !why.equals(forLog); }
   }
 
   /** Above this load, each second for which live input waits takes long to work off. */
@@ -637,11 +640,11 @@ final class Attempt {
     if (failed.swamped()) {
       return Outcome.ended("in %s[%d], %s".formatted(failed.operator(), failed.task(), exception));
     }
-    String why =
-        "%s[%d] failed: %s"
-            .formatted(failed.operator(), failed.task(), exception.lines().findFirst().orElse(""));
+    UnaryOperator<String> sentence = text -> "%s[%d] failed: %s".formatted(failed.operator(), failed.task(), text.lines().findFirst().orElse(""));
+String why = sentence.apply(exception);
+String forLog = sentence.apply(Objects.requireNonNullElse(failed.forLog(), failed.event() == null ? exception : "see `reprise status`"));
     if (failed.event() == null && failed.crash() == null) {
-      return Outcome.failed(why);
+      return new Outcome(why, true, null, forLog);
     }
     var crash =
         new Crash(
@@ -654,7 +657,7 @@ final class Attempt {
             failed.event(),
             failed.crash(),
             context.level.get() >= Crash.LEVEL_WITH_AHEAD ? failed.ahead() : null);
-    return new Outcome(why, true, crash);
+    return new Outcome(why, true, crash, forLog);
   }
 
   /** Keeps a node that can't be heard out of the next attempts, unless overload explains that. */

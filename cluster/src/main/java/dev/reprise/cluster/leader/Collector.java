@@ -115,7 +115,7 @@ final class Collector {
     return released.stream().map(Epoch::number).toList();
   }
 
-  private static boolean pins(History history, Epoch epoch, long now) {
+  static boolean pins(History history, Epoch epoch, long now) {
     long retention = history.version().submission().retention().millis();
     return captured(epoch, now)
         || backedUp(history, epoch, now)

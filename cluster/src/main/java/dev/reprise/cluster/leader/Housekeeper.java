@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.protocol.Request;
 import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
@@ -78,7 +79,12 @@ final class Housekeeper {
     return sweeper.evictionsSwept(history);
   }
 
-  /** When an ended pipeline next needs it, or null if it is not done for now. */
+  /** Whether all that a purge takes has left the store. Asking moves that work on. */
+boolean finishPurge(Request.Purge purge, History history) {
+return evictionsSwept(history) && sweeper.erasePacks(purge, history);
+}
+
+/** When an ended pipeline next needs it, or null if it is not done for now. */
   @Nullable Long nextDue(History history) {
     return sweeper.done(history) && !reserver.running() && !full() && !guard.keepsFromAging(history)
         ? RestPolicy.nextDue(history, context.env.wallMillis())

@@ -75,7 +75,7 @@ final class RestartPolicy {
     outcome = ended;
     unrecorded = ended.crash();
     if (ended.failed()) {
-      LOG.warn("Attempt {} of {} failed: {}", attempt.number(), pipeline, ended.why());
+      LOG.warn("Attempt {} of {} failed: {}", attempt.number(), pipeline, ended.forLog());
       // A lost node costs no wait. A task that keeps throwing would only burn CPU.
       long pause =
           ended.crash() != null
@@ -92,7 +92,12 @@ final class RestartPolicy {
     }
   }
 
-  void proposeCrash(ChangeDraft draft, History durable) {
+  /** Whether the change may say how the last attempt ended, which can quote a record. */
+boolean mayReportIn(ChangeDraft draft) {
+return !draft.staysWithAnEpoch() || (unrecorded == null && (outcome == null || !outcome.mayQuoteARecord()));
+}
+
+void proposeCrash(ChangeDraft draft, History durable) {
     if (unrecorded == null) {
       return;
     }
@@ -101,8 +106,7 @@ final class RestartPolicy {
         || !durable.mayCommit(unrecorded.attempt())
         || draft.history().ended()) {
       unrecorded = null;
-    } else {
-      draft.add(new Entry.Crashed(unrecorded));
+    } else if (mayReportIn(draft)) { draft.add(new Entry.Crashed(unrecorded));
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.protocol.Request;
+import java.util.HashMap;
+import java.util.Map;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.Store;
@@ -32,11 +35,19 @@ final class Sweeper {
   /** A summary is trimmed to only at this age, so that readers of the one before it can finish. */
   private static final long TRIM_LAG_MILLIS = 10_000;
 
-  private final Context context;
+  private static final long ERASED_MILLIS = 10_000;
+
+private final Context context;
   private final Manifest manifest;
   private final RestoreGuard guard;
   private final BlockingJob sweeps;
   private final BlockingJob summaries;
+private final BlockingJob erasures;
+
+/** The purges whose packs have been erased lately. A client repeats its request until it is answered. */
+private final Map<Request.Purge, Erased> erased = new HashMap<>();
+
+private record Erased(long change, long at) {}
 
   /**
    * Those of the versions seen. Each upgrade names its jar anew, so one that has left never
@@ -66,16 +77,35 @@ final class Sweeper {
     this.manifest = manifest;
     sweeps = new BlockingJob(context, "collect its garbage", wake);
     summaries = new BlockingJob(context, "summarise its manifest", wake);
-    sweptAt = context.now();
+    erasures = new BlockingJob(context, "erase purged state", wake);
+sweptAt = context.now();
     newsSweptAt = sweptAt;
     lookedAt = sweptAt;
   }
 
   @Nullable String problem() {
-    return sweeps.problem() != null ? sweeps.problem() : summaries.problem();
+    if (!erasures.idle() && erasures.problem() != null) { return erasures.problem(); }
+return sweeps.problem() != null ? sweeps.problem() : summaries.problem();
   }
 
-  boolean evictionsSwept(History history) {
+  /** Whether the packs that stay have nothing left that a purge takes. If not, it sees to that. */
+boolean erasePacks(Request.Purge purge, History history) {
+erased.values().removeIf(it -> context.now() - it.at > ERASED_MILLIS);
+Erased last = erased.get(purge);
+if (last != null && last.change >= history.lastEviction()) {
+return true;
+}
+// A rewrite beside a sweep could bring back a pack that has just been deleted.
+if (erasures.idle() && !sweeps.running()) {
+Store store = context.env.store();
+long now = guard.agingMillis(history);
+erasures.run(() -> { PackEraser.erase(store, manifest, history, now); return history.change(); },
+change -> erased.put(purge, new Erased(change, context.now())));
+}
+return false;
+}
+
+boolean evictionsSwept(History history) {
     return sweptChange >= history.lastEviction();
   }
 
@@ -84,8 +114,7 @@ final class Sweeper {
    * again some time later, for writes that timed out and then landed.
    */
   boolean done(History history) {
-    return sweeps.idle()
-        && summaries.idle()
+    return sweeps.idle() && !erasures.running() && summaries.idle()
         && sweptChange == history.change()
         && trimmed == history.change()
         && sweptSpent == isSpent(history)
@@ -117,7 +146,7 @@ final class Sweeper {
     if (summaries.idle() && !storeFull) {
       summarise(history);
     }
-    if (!sweeps.idle()) {
+    if (!sweeps.idle() || erasures.running()) {
       return;
     }
     boolean look = context.now() - lookedAt >= SHORTEST_GAP_MILLIS;

@@ -377,7 +377,7 @@ final class WaitingRequests {
                   && (atRest(history) || cannotPublish(question))
                   && toldOrStuck(question, history));
       case Request.Purge purge ->
-          isCommitted(purge, question, history) && housekeeper.evictionsSwept(history);
+          isCommitted(purge, question, history) && housekeeper.finishPurge(purge, history);
       default -> true;
     };
   }

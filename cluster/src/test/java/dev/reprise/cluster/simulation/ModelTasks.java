@@ -309,7 +309,7 @@ final class ModelTasks implements Deployment {
   }
 
   private Run newRun(Plan.Task task, StoredObject written) {
-    var object = new StoredObject(written.name(), node.world.runBytes, 0, written.offset());
+    var object = new StoredObject(written.name(), node.world.runBytes, written.crc32c(), written.offset());
     node.disk.cached.add(object);
     return new Run(object, firstGroup(task, 0), firstGroup(task, 1) - 1);
   }
@@ -516,8 +516,7 @@ final class ModelTasks implements Deployment {
             evidence,
             node.world.crashesAtABadLine
                 ? new EventAhead("p0", Long.MAX_VALUE)
-                : new EventAhead(null, 1),
-            false);
+                : new EventAhead(null, 1), false, null);
     group.whenDone(() -> reports.accept(report));
   }
 

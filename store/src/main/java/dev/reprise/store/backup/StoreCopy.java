@@ -1,5 +1,6 @@
 package dev.reprise.store.backup;
 
+import dev.reprise.store.upload.Pack;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.store.Checked;
@@ -217,24 +218,13 @@ public final class StoreCopy {
     room.acquireUninterruptibly();
     try {
       if (object.isPiece()) {
-        target.put(object.name(), ByteBuffer.wrap(packOf(ofOneName)));
+        target.put(object.name(), ByteBuffer.wrap(Pack.withOnly(ofOneName, source.read(object.name()))));
       } else {
         target.copy(source, object, object.name());
       }
     } finally {
       room.release();
     }
-  }
-
-  /** A pack with these pieces, checked, and zeros in place of those that nothing needs. */
-  private byte[] packOf(List<StoredObject> pieces) throws IOException {
-    byte[] whole = source.read(pieces.getFirst().name());
-    byte[] needed = new byte[whole.length];
-    for (StoredObject piece : pieces) {
-      byte[] bytes = Checked.cut(piece, whole, 0);
-      System.arraycopy(bytes, 0, needed, (int) piece.start(), bytes.length);
-    }
-    return needed;
   }
 
   private void copyIfThere(String name) throws IOException {

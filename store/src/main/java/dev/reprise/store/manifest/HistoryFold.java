@@ -246,7 +246,11 @@ final class HistoryFold {
             epochs.edited(
                 page -> page.mayOverlap(from, to),
                 rows -> rows.map(it -> it.overlaps(from, to) ? it.expired(0) : it));
-        crashes.removeIf(crash -> from <= crash.timeMillis() && crash.timeMillis() <= to);
+        for (Crash crash : List.copyOf(crashes)) {
+if (from <= crash.timeMillis() && crash.timeMillis() <= to) {
+crashes.remove(crash);
+setbacks = setbacks.withoutRestartAfter(crash.attempt());
+}}
         setbacks = setbacks.without(time -> from <= time && time <= to);
       }
       case Entry.Collected collected -> collect(collected.epochs());

@@ -94,7 +94,13 @@ public record Setbacks(
         spells.stream().filter(it -> it.toMillis == 0 || !times.test(it.toMillis)).toList());
   }
 
-  private static <T> List<T> plus(List<T> list, T item) {
+  /** Less the restart whose reason says how that attempt ended. */
+Setbacks withoutRestartAfter(long attempt) {
+Restart next = restarts.stream().filter(it -> it.attempt > attempt).findFirst().orElse(null);
+return listing(restarts.stream().filter(it -> !it.equals(next)).toList(), spells);
+}
+
+private static <T> List<T> plus(List<T> list, T item) {
     return Stream.concat(list.stream(), Stream.of(item)).toList();
   }
 

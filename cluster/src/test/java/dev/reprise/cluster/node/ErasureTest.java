@@ -1,0 +1,115 @@
+package dev.reprise.cluster.node;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.TaskSnapshot;
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.client.Job;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.cluster.pipelines.Cards;
+import dev.reprise.fixtures.PipelineJar;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Plants a marker in state and in a crash, and searches the store and the log for it. */
+@Tag("slow")
+@Isolated // It replaces standard error.
+class ErasureTest {
+  private static final String CARD = "zq7Xk2Vw9Jp4Ty6B";
+
+  @TempDir Path dir;
+  private int sent;
+
+  @Test
+  void aPurgeTakesAnOldValueFromAPackThatAnotherTaskStillNeeds() throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      submit(cluster, IntStream.range(0, 20).mapToObj(it -> line(it, it == 1 ? CARD : "other")).toList());
+      awaitOutput(cluster);
+      assertThat(filesWithTheCard()).anyMatch(it -> it.contains("STATE"));
+      var first = TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots());
+      eventually(() -> {
+        send(List.of(line(1, "card " + sent)));
+        awaitOutput(cluster);
+        return !TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots()).containsAll(first);
+      });
+      cluster.client.stop("p");
+      assertThat(TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots())).containsAnyElementsOf(first);
+
+      cluster.client.purge("p", Instant.EPOCH, Instant.now());
+
+      assertThat(filesWithTheCard()).isEmpty();
+      for (var run : TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots())) {
+        assertThat(Checked.read(cluster.store, run)).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void theLogHasACrashsPlaceButNotItsRecord() throws Exception {
+    PrintStream err = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (var cluster = new TestCluster(dir, 1)) {
+      submit(cluster, List.of(line(1, "other")));
+      awaitOutput(cluster);
+      send(List.of(line(-1, CARD)));
+      eventually(() -> cluster.client.status("p").crash() != null);
+      assertThat(cluster.client.status("p").crash().exception()).contains(CARD);
+    } finally {
+      System.setErr(err);
+    }
+    assertThat(log.toString(UTF_8)).contains("Cards.java", "no such customer").contains("IllegalStateException").doesNotContain(CARD);
+  }
+
+  private void submit(TestCluster cluster, List<String> lines) throws Exception {
+    Files.createFile(Files.createDirectory(dir.resolve("in")).resolve("a"));
+    send(lines);
+    cluster.client.submit(new Job("p", PipelineJar.of(dir, Cards.class), Map.of(), Map.of("in", dir + "/in?follow=true"),
+        Map.of("out", cluster.outputFolder("p").toString()), 2, Duration.ofMillis(100), null));
+  }
+
+  private static String line(int customer, String card) {
+    return "{\"customer\":%d,\"card\":\"%s\"}".formatted(customer, card);
+  }
+
+  private void send(List<String> lines) throws IOException {
+    Files.write(dir.resolve("in/a"), lines, APPEND);
+    sent += lines.size();
+  }
+
+  private void awaitOutput(TestCluster cluster) throws Exception {
+    eventually(() -> cluster.output("p").size() == sent);
+  }
+
+  private List<String> filesWithTheCard() throws IOException {
+    List<String> found = new ArrayList<>();
+    for (Path file : TestCluster.filesUnder(dir.resolve("store"))) {
+      try {
+        if (Files.readString(file, ISO_8859_1).contains(CARD)) {
+          found.add(file.toString());
+        }
+      } catch (NoSuchFileException _) {
+        // It has been collected since it was listed.
+      }
+    }
+    return found;
+  }
+}
