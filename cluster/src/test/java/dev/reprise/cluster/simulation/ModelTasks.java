@@ -1,5 +1,6 @@
 package dev.reprise.cluster.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.reprise.connect.Connectors;
@@ -57,7 +58,7 @@ import java.util.stream.Stream;
 final class ModelTasks implements Deployment {
   static final int PARTITIONS = 4;
 
-  private static final byte[] RUN = new byte[500];
+  private static final byte[] RUN = "r".repeat(500).getBytes(UTF_8);
 
   /** Uploads that something waits for. */
   private static final class Group {
