@@ -129,7 +129,12 @@ final class BackgroundAudit implements Sampling, AutoCloseable {
 
   private synchronized void note(String name, Pipeline pipeline, Sampled sample) {
     if (sample.divergence() != null) {
-      LOG.warn("{}[{}] of {} does not replay in epoch {}; `reprise status` says what differs", sample.operator(), sample.task(), name, sample.epoch());
+      LOG.warn(
+          "{}[{}] of {} does not replay in epoch {}; `reprise status` says what differs",
+          sample.operator(),
+          sample.task(),
+          name,
+          sample.epoch());
     }
     pipeline.results.compute(sample.operator(), (_, before) -> plus(before, sample));
   }

@@ -1,17 +1,12 @@
 package dev.reprise.cli;
 
-import java.util.logging.LogRecord;
-import java.util.logging.Level;
-import java.util.logging.ConsoleHandler;
-import dev.reprise.host.Secrets;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.cli.operate.WaitCommand;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.host.Secrets;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
@@ -22,10 +17,15 @@ import dev.reprise.store.manifest.Submission;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.slf4j.LoggerFactory;
 
@@ -147,19 +147,25 @@ class TerminalTest {
     return log.toString(UTF_8);
   }
 
-@Test void noWayOfLoggingShowsASecret(@TempDir Path secrets) throws IOException {
-Files.writeString(secrets.resolve("db"), "made-up-4711-password");
-System.setProperty("reprise.secrets", secrets.toString());
-String value;
-try { value = Secrets.get("db"); } finally { System.clearProperty("reprise.secrets"); }
-// Writers pass their text on in pieces of 512 or 8,192 bytes, which cut some of these.
-String many = (value + "; ").repeat(2_000);
-String log = logOf(() -> {
-new ConsoleHandler().publish(new LogRecord(Level.WARNING, many));
-LoggerFactory.getLogger("any").error("{}", value, new IOException(value));
-System.out.printf("%s%n", many);
-System.err.print(value);
-});
-assertThat(log).doesNotContain("made-", "4711", "password").endsWith("[secret]");
-}
+  @Test
+  void noWayOfLoggingShowsASecret(@TempDir Path secrets) throws IOException {
+    Files.writeString(secrets.resolve("db"), "made-up-4711-password");
+    System.setProperty("reprise.secrets", secrets.toString());
+    String value;
+    try {
+      value = Secrets.get("db");
+    } finally {
+      System.clearProperty("reprise.secrets");
+    }
+    // Writers pass their text on in pieces of 512 or 8,192 bytes, which cut some of these.
+    String many = (value + "; ").repeat(2_000);
+    String log =
+        logOf(() -> {
+          new ConsoleHandler().publish(new LogRecord(Level.WARNING, many));
+          LoggerFactory.getLogger("any").error("{}", value, new IOException(value));
+          System.out.printf("%s%n", many);
+          System.err.print(value);
+        });
+    assertThat(log).doesNotContain("made-", "4711", "password").endsWith("[secret]");
+  }
 }

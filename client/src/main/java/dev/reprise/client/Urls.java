@@ -31,16 +31,24 @@ public final class Urls {
               + "(?<!keytab|storekey|tokenauth)(\\s|%20)*(=|%3D)(?!(\\s|[\"']|%2[027])*\\$\\{)",
           Pattern.CASE_INSENSITIVE);
 
-/** One whose value may have other words around its reference, as in {@code Bearer ${secret:t}}. */
-private static final Pattern HEADER = Pattern.compile("(authorization|cookie|passwd|passphrase|pwd)(=|%3D)(?![^&]*\\$\\{)", Pattern.CASE_INSENSITIVE);
+  /**
+   * One whose value may have other words around its reference, as in {@code Bearer ${secret:t}}.
+   */
+  private static final Pattern HEADER =
+      Pattern.compile(
+          "(authorization|cookie|passwd|passphrase|pwd)(=|%3D)(?![^&]*\\$\\{)",
+          Pattern.CASE_INSENSITIVE);
 
-/** An option whose value is {@code USER:PASSWORD}. */
-private static final Pattern LOGIN_OPTION = Pattern.compile("(?:credential|user.info)=([^&]*)", Pattern.CASE_INSENSITIVE);
+  /** An option whose value is {@code USER:PASSWORD}. */
+  private static final Pattern LOGIN_OPTION =
+      Pattern.compile("(?:credential|user.info)=([^&]*)", Pattern.CASE_INSENSITIVE);
 
-private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("://([^/?&@:]*:[^/@]+)@");
+  private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("://([^/?&@:]*:[^/@]+)@");
 
-/** As in a line of JAAS, or a connection string that is no URL. */
-private static final Pattern PASSWORD_SETTING = Pattern.compile("(^|[\\s;])(password|pwd)=[\"']?+(?!\\$\\{)[^\\s;\"']", Pattern.CASE_INSENSITIVE);
+  /** As in a line of JAAS, or a connection string that is no URL. */
+  private static final Pattern PASSWORD_SETTING =
+      Pattern.compile(
+          "(^|[\\s;])(password|pwd)=[\"']?+(?!\\$\\{)[^\\s;\"']", Pattern.CASE_INSENSITIVE);
 
   private static final Pattern CREDENTIALS_NAME =
       Pattern.compile(
@@ -53,8 +61,10 @@ private static final Pattern PASSWORD_SETTING = Pattern.compile("(^|[\\s;])(pass
   public static void refuseCredentials(Map<String, String> parameters) {
     parameters.forEach((name, value) -> {
       boolean inUrl =
-          PASSWORD_SETTING.matcher(value).find() || (value.contains("://") && (showsPassword(LOGIN_BEFORE_HOST, value) || hasCredentialOption(value)));
-boolean bare =
+          PASSWORD_SETTING.matcher(value).find()
+              || (value.contains("://")
+                  && (showsPassword(LOGIN_BEFORE_HOST, value) || hasCredentialOption(value)));
+      boolean bare =
           CREDENTIALS_NAME.matcher(name).matches()
               && !value.isEmpty()
               && !Secrets.isReferredTo(value);
@@ -121,11 +131,13 @@ boolean bare =
     return url;
   }
 
-private static boolean hasCredentialOption(String text) {
-return CREDENTIAL.matcher(text).find() || HEADER.matcher(text).find() || showsPassword(LOGIN_OPTION, text.replaceAll("%3[Aa]", ":"));
-}
+  private static boolean hasCredentialOption(String text) {
+    return CREDENTIAL.matcher(text).find()
+        || HEADER.matcher(text).find()
+        || showsPassword(LOGIN_OPTION, text.replaceAll("%3[Aa]", ":"));
+  }
 
-private static boolean showsPassword(Pattern logins, String text) {
-return logins.matcher(text).results().anyMatch(it -> Secrets.showsPassword(it.group(1)));
-}
+  private static boolean showsPassword(Pattern logins, String text) {
+    return logins.matcher(text).results().anyMatch(it -> Secrets.showsPassword(it.group(1)));
+  }
 }

@@ -1,8 +1,8 @@
 package dev.reprise.formats;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
@@ -119,11 +119,18 @@ class SchemaRegistryTest {
         .hasMessageContainingAll("its schema is not valid", "Missing");
   }
 
-@Test void aPasswordMustBeASecretWhateverTheUserIs() {
-for (String login : List.of("${secret:user}:hunter2", "me:hunter2", "${secret:a}:hunter2${secret:b}", "hunter2")) {
-assertThatIllegalArgumentException().isThrownBy(() -> new SchemaRegistry("http://" + login + "@host")).withMessageNotContaining("hunter2");
-}
-for (String login : List.of("${secret:user}:${secret:password}", "me:${secret:password}", "${secret:both}")) {
-assertThatNoException().isThrownBy(() -> new SchemaRegistry("http://" + login + "@host"));
-}}
+  @Test
+  void aPasswordMustBeASecretWhateverTheUserIs() {
+    for (String login :
+        List.of(
+            "${secret:user}:hunter2", "me:hunter2", "${secret:a}:hunter2${secret:b}", "hunter2")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new SchemaRegistry("http://" + login + "@host"))
+          .withMessageNotContaining("hunter2");
+    }
+    for (String login :
+        List.of("${secret:user}:${secret:password}", "me:${secret:password}", "${secret:both}")) {
+      assertThatNoException().isThrownBy(() -> new SchemaRegistry("http://" + login + "@host"));
+    }
+  }
 }

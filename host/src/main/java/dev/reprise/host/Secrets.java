@@ -39,13 +39,15 @@ public final class Secrets {
     return REFERENCE.matcher(text).find();
   }
 
-  /** Whether {@code USER:PASSWORD}, or a login in one piece, has any of its password in the clear. */
-public static boolean showsPassword(String login) {
-String clear = REFERENCE.matcher(login).replaceAll("");
-return clear.indexOf(':') + 1 < clear.length();
-}
+  /**
+   * Whether {@code USER:PASSWORD}, or a login in one piece, has any of its password in the clear.
+   */
+  public static boolean showsPassword(String login) {
+    String clear = REFERENCE.matcher(login).replaceAll("");
+    return clear.indexOf(':') + 1 < clear.length();
+  }
 
-public static List<String> namesIn(String text) {
+  public static List<String> namesIn(String text) {
     return REFERENCE.matcher(text).results().map(it -> it.group(1)).toList();
   }
 

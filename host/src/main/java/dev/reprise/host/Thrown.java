@@ -1,7 +1,7 @@
 package dev.reprise.host;
 
-import java.util.function.Function;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,23 +69,28 @@ public final class Thrown {
   /** A copy, with its causes, that is safe to log. */
   public static Throwable printable(Throwable thrown) {
     return copy(thrown, MOST_CAUSES, Thrown::describe);
-}
+  }
 
-/**
- * A copy for a node's log, which no purge reaches. A message may quote a record, so it is kept only if it is a constant of the program.
- */
-public static Throwable withoutRecords(Throwable thrown) {
-return copy(thrown, MOST_CAUSES, it -> {
-String message = message(it);
-return it.getClass().getName() + (message != null && isConstant(message) ? ": " + message : "");
-});
-}
+  /**
+   * A copy for a node's log, which no purge reaches. A message may quote a record, so it is kept
+   * only if it is a constant of the program.
+   */
+  public static Throwable withoutRecords(Throwable thrown) {
+    return copy(
+        thrown,
+        MOST_CAUSES,
+        it -> {
+          String message = message(it);
+          return it.getClass().getName()
+              + (message != null && isConstant(message) ? ": " + message : "");
+        });
+  }
 
-/** The JVM interns constants, and no text that is built as the program runs. */
-@SuppressWarnings("ReferenceEquality")
-private static boolean isConstant(String text) {
-return new String(text.toCharArray()).intern() == text;
-}
+  /** The JVM interns constants, and no text that is built as the program runs. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isConstant(String text) {
+    return new String(text.toCharArray()).intern() == text;
+  }
 
   private static Throwable copy(Throwable thrown, int causes, Function<Throwable, String> text) {
     Throwable cause = causes == 0 ? null : guarded(thrown::getCause);

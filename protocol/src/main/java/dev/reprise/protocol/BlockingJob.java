@@ -21,7 +21,7 @@ public final class BlockingJob {
   private final Runnable wake;
   private boolean running;
   private boolean resting;
-private boolean quoting;
+  private boolean quoting;
   private long begunAt;
   private long failingSince;
   private int failures;
@@ -46,9 +46,11 @@ private boolean quoting;
   }
 
   /** Says whether failures from now on may quote records, whose words then stay out of the log. */
-public void mayQuoteRecords(boolean may) { quoting = may; }
+  public void mayQuoteRecords(boolean may) {
+    quoting = may;
+  }
 
-public boolean running() {
+  public boolean running() {
     return running;
   }
 
@@ -111,7 +113,8 @@ public boolean running() {
           failure = thrown;
           context.trouble();
           Throwable logged = quoting ? Thrown.withoutRecords(thrown) : thrown;
-if (thrown instanceof RuntimeException) { LOG.error("A leader can't {}", purpose, logged);
+          if (thrown instanceof RuntimeException) {
+            LOG.error("A leader can't {}", purpose, logged);
           } else if (failures == 0) {
             LOG.warn("A leader can't {}, and will keep trying: {}", purpose, logged.toString());
           }

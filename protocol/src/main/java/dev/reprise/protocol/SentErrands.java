@@ -120,7 +120,7 @@ public final class SentErrands {
       sent.ended.accept(Optional.of(news.tickets()));
     } else if (news.failure() != null) {
       // A sink's words may quote a record. If the leader fails too, its status has them.
-giveUp(sent, "it failed there");
+      giveUp(sent, "it failed there");
     } else if (news.steps() != sent.steps) {
       sent.steps = news.steps();
       sent.movedAt = context.now();

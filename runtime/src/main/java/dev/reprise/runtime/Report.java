@@ -53,7 +53,8 @@ public sealed interface Report {
       @Nullable String event,
       @Nullable StoredObject crash,
       @Nullable EventAhead ahead,
-      boolean swamped, @Nullable String forLog)
+      boolean swamped,
+      @Nullable String forLog)
       implements Report {
     public Failed(
         long epoch,

@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import java.io.UncheckedIOException;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -39,6 +38,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -519,7 +519,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Throwable thrown = failure.thrown();
     CompletableFuture<StoredObject> saved;
     try {
-      failures().log("{} failed in epoch {}, on an event that `reprise status` shows", thread.getName(), epoch, forLog(thrown, true));
+      failures()
+          .log(
+              "{} failed in epoch {}, on an event that `reprise status` shows",
+              thread.getName(),
+              epoch,
+              forLog(thrown, true));
       saved = saveEvidence(failure);
     } catch (Throwable e) {
       saved = CompletableFuture.failedFuture(e);
@@ -574,12 +579,16 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   /** Between events, these kinds speak of inputs, the store or the JVM, and so keep their words. */
-private static Throwable forLog(Throwable thrown, boolean onEvent) {
-boolean ofSurroundings = thrown instanceof IOException || thrown instanceof UncheckedIOException || thrown instanceof VirtualMachineError || thrown instanceof LinkageError;
-return ofSurroundings && !onEvent ? Thrown.printable(thrown) : Thrown.withoutRecords(thrown);
-}
+  private static Throwable forLog(Throwable thrown, boolean onEvent) {
+    boolean ofSurroundings =
+        thrown instanceof IOException
+            || thrown instanceof UncheckedIOException
+            || thrown instanceof VirtualMachineError
+            || thrown instanceof LinkageError;
+    return ofSurroundings && !onEvent ? Thrown.printable(thrown) : Thrown.withoutRecords(thrown);
+  }
 
-/** Code may well fail in a rehearsal, where it lacks its state and may do no I/O. */
+  /** Code may well fail in a rehearsal, where it lacks its state and may do no I/O. */
   private LoggingEventBuilder failures() {
     return owner.isRehearsal() ? LOG.atDebug() : LOG.atWarn();
   }
@@ -598,7 +607,9 @@ return ofSurroundings && !onEvent ? Thrown.printable(thrown) : Thrown.withoutRec
             Thrown.explain(thrown),
             event,
             crash,
-            ahead, false, forLog(thrown, event != null).toString()));
+            ahead,
+            false,
+            forLog(thrown, event != null).toString()));
   }
 
   /** Whether it has been a while since the task ran out of work. */

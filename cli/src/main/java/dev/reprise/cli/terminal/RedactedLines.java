@@ -5,7 +5,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 
-/** Hides secrets in what passes. Text waits for a line's end or a flush, since writers cut it anywhere. */
+/**
+ * Hides secrets in what passes. Text waits for a line's end or a flush, since writers cut it
+ * anywhere.
+ */
 final class RedactedLines extends OutputStream {
   private static final int LONGEST_LINE_BYTES = 1 << 20;
 
@@ -33,7 +36,8 @@ final class RedactedLines extends OutputStream {
   public synchronized void flush() {
     String text = waiting.toString(target.charset());
     String shown = Secrets.redact(text);
-    target.writeBytes(shown.equals(text) ? waiting.toByteArray() : shown.getBytes(target.charset()));
+    target.writeBytes(
+        shown.equals(text) ? waiting.toByteArray() : shown.getBytes(target.charset()));
     waiting.reset();
     target.flush();
   }

@@ -39,7 +39,11 @@ public final class Terminal {
   public static void claimStandardOutput() {
     var shared =
         new PrintStream(new RedactedLines(System.err), false, System.err.charset()) {
-@Override public void print(@Nullable String text) { super.print(text); flush(); }
+          @Override
+          public void print(@Nullable String text) {
+            super.print(text);
+            flush();
+          }
 
           @Override
           public void close() {

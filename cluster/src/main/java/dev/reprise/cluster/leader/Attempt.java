@@ -1,6 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import java.util.function.UnaryOperator;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static java.util.stream.Collectors.toCollection;
 
@@ -36,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,9 +68,12 @@ final class Attempt {
     }
 
     static Outcome failed(String why) {
-      return new Outcome(why, true, null, why); }
+      return new Outcome(why, true, null, why);
+    }
 
-boolean mayQuoteARecord() { return crash != null || !why.equals(forLog); }
+    boolean mayQuoteARecord() {
+      return crash != null || !why.equals(forLog);
+    }
   }
 
   /** Above this load, each second for which live input waits takes long to work off. */
@@ -640,9 +643,15 @@ boolean mayQuoteARecord() { return crash != null || !why.equals(forLog); }
     if (failed.swamped()) {
       return Outcome.ended("in %s[%d], %s".formatted(failed.operator(), failed.task(), exception));
     }
-    UnaryOperator<String> sentence = text -> "%s[%d] failed: %s".formatted(failed.operator(), failed.task(), text.lines().findFirst().orElse(""));
-String why = sentence.apply(exception);
-String forLog = sentence.apply(Objects.requireNonNullElse(failed.forLog(), failed.event() == null ? exception : "see `reprise status`"));
+    UnaryOperator<String> sentence =
+        text ->
+            "%s[%d] failed: %s"
+                .formatted(failed.operator(), failed.task(), text.lines().findFirst().orElse(""));
+    String why = sentence.apply(exception);
+    String forLog =
+        sentence.apply(
+            Objects.requireNonNullElse(
+                failed.forLog(), failed.event() == null ? exception : "see `reprise status`"));
     if (failed.event() == null && failed.crash() == null) {
       return new Outcome(why, true, null, forLog);
     }

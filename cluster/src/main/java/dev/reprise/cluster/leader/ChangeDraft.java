@@ -38,8 +38,11 @@ final class ChangeDraft {
         history.after(new Change(history.change() + 1, history.fence(), nowMillis, List.of(entry)));
   }
 
-/** Whether the change stays for as long as an epoch does, so that no purge of a crash removes it. */
-boolean staysWithAnEpoch() {
-return entries.stream().anyMatch(it -> it instanceof Entry.EpochCommitted || it instanceof Entry.CaptureListed);
-}
+  /**
+   * Whether the change stays for as long as an epoch does, so that no purge of a crash removes it.
+   */
+  boolean staysWithAnEpoch() {
+    return entries.stream()
+        .anyMatch(it -> it instanceof Entry.EpochCommitted || it instanceof Entry.CaptureListed);
+  }
 }

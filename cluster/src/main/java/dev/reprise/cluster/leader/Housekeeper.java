@@ -1,9 +1,9 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.protocol.Request;
 import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.Entry;
@@ -80,11 +80,11 @@ final class Housekeeper {
   }
 
   /** Whether all that a purge takes has left the store. Asking moves that work on. */
-boolean finishPurge(Request.Purge purge, History history) {
-return evictionsSwept(history) && sweeper.erasePacks(purge, history);
-}
+  boolean finishPurge(Request.Purge purge, History history) {
+    return evictionsSwept(history) && sweeper.erasePacks(purge, history);
+  }
 
-/** When an ended pipeline next needs it, or null if it is not done for now. */
+  /** When an ended pipeline next needs it, or null if it is not done for now. */
   @Nullable Long nextDue(History history) {
     return sweeper.done(history) && !reserver.running() && !full() && !guard.keepsFromAging(history)
         ? RestPolicy.nextDue(history, context.env.wallMillis())

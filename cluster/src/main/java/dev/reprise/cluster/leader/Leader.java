@@ -521,7 +521,8 @@ public final class Leader {
         || tasksRun()
         || context.shuttingDown()
         || !guard.allows(next)
-        || !restarts.due() || !restarts.mayReportIn(draft)
+        || !restarts.due()
+        || !restarts.mayReportIn(draft)
         || movePolicy.leaderLeaves()
         || publisher.holdsAttemptsBack(next)) {
       return null;

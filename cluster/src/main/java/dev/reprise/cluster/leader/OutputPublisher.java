@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.connect.Connectors;
 import dev.reprise.cluster.leader.OutputSinks.Target;
+import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.manifest.Deliveries;
@@ -102,7 +102,9 @@ final class OutputPublisher {
       Consumer<Deliveries> done) {
     trying = epochs.getFirst();
     tried = EpochDelivery.targets(history, trying);
-job.mayQuoteRecords(tried.stream().anyMatch(it -> it.output().equals(output) && !Connectors.isFolder(it.url())));
+    job.mayQuoteRecords(
+        tried.stream()
+            .anyMatch(it -> it.output().equals(output) && !Connectors.isFolder(it.url())));
     opened = true;
     OutputSinks open = sinks;
     long begunAt = context.env.monotonicMillis();

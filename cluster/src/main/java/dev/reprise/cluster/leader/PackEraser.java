@@ -21,18 +21,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes zeros over the runs that no snapshot needs, in the packs that stay for their other runs. It blocks.
+ * Writes zeros over the runs that no snapshot needs, in the packs that stay for their other runs.
+ * It blocks.
  *
- * <p>The snapshots that use a piece are consecutive, and begin with that of its pack's epoch. So the
- * first that is kept from that epoch on has every piece that this history or a later one can need,
- * and a stale leader's rewrite harms no state.
+ * <p>The snapshots that use a piece are consecutive, and begin with that of its pack's epoch. So
+ * the first that is kept from that epoch on has every piece that this history or a later one can
+ * need, and a stale leader's rewrite harms no state.
  */
 final class PackEraser {
   private static final Logger LOG = LoggerFactory.getLogger(PackEraser.class);
 
   private PackEraser() {}
 
-  static void erase(Store store, Manifest manifest, History history, long nowMillis) throws IOException {
+  static void erase(Store store, Manifest manifest, History history, long nowMillis)
+      throws IOException {
     manifest.checkHolds(history);
     long lastKept = 0;
     for (Epoch epoch : history.epochs()) {
@@ -55,7 +57,8 @@ final class PackEraser {
     }
   }
 
-  private static void keepOnly(Store store, String pack, List<StoredObject> pieces) throws IOException {
+  private static void keepOnly(Store store, String pack, List<StoredObject> pieces)
+      throws IOException {
     try {
       byte[] whole = store.read(pack);
       byte[] needed = Pack.withOnly(pieces, whole);

@@ -93,11 +93,12 @@ final class RestartPolicy {
   }
 
   /** Whether the change may say how the last attempt ended, which can quote a record. */
-boolean mayReportIn(ChangeDraft draft) {
-return !draft.staysWithAnEpoch() || (unrecorded == null && (outcome == null || !outcome.mayQuoteARecord()));
-}
+  boolean mayReportIn(ChangeDraft draft) {
+    return !draft.staysWithAnEpoch()
+        || (unrecorded == null && (outcome == null || !outcome.mayQuoteARecord()));
+  }
 
-void proposeCrash(ChangeDraft draft, History durable) {
+  void proposeCrash(ChangeDraft draft, History durable) {
     if (unrecorded == null) {
       return;
     }
@@ -106,7 +107,8 @@ void proposeCrash(ChangeDraft draft, History durable) {
         || !durable.mayCommit(unrecorded.attempt())
         || draft.history().ended()) {
       unrecorded = null;
-    } else if (mayReportIn(draft)) { draft.add(new Entry.Crashed(unrecorded));
+    } else if (mayReportIn(draft)) {
+      draft.add(new Entry.Crashed(unrecorded));
     }
   }
 

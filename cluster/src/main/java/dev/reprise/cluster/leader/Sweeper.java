@@ -1,15 +1,15 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.protocol.Request;
-import java.util.HashMap;
-import java.util.Map;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -37,17 +37,20 @@ final class Sweeper {
 
   private static final long ERASED_MILLIS = 10_000;
 
-private final Context context;
+  private final Context context;
   private final Manifest manifest;
   private final RestoreGuard guard;
   private final BlockingJob sweeps;
   private final BlockingJob summaries;
-private final BlockingJob erasures;
+  private final BlockingJob erasures;
 
-/** The purges whose packs have been erased lately. A client repeats its request until it is answered. */
-private final Map<Request.Purge, Erased> erased = new HashMap<>();
+  /**
+   * The purges whose packs have been erased lately. A client repeats its request until it is
+   * answered.
+   */
+  private final Map<Request.Purge, Erased> erased = new HashMap<>();
 
-private record Erased(long change, long at) {}
+  private record Erased(long change, long at) {}
 
   /**
    * Those of the versions seen. Each upgrade names its jar anew, so one that has left never
@@ -78,34 +81,40 @@ private record Erased(long change, long at) {}
     sweeps = new BlockingJob(context, "collect its garbage", wake);
     summaries = new BlockingJob(context, "summarise its manifest", wake);
     erasures = new BlockingJob(context, "erase purged state", wake);
-sweptAt = context.now();
+    sweptAt = context.now();
     newsSweptAt = sweptAt;
     lookedAt = sweptAt;
   }
 
   @Nullable String problem() {
-    if (!erasures.idle() && erasures.problem() != null) { return erasures.problem(); }
-return sweeps.problem() != null ? sweeps.problem() : summaries.problem();
+    if (!erasures.idle() && erasures.problem() != null) {
+      return erasures.problem();
+    }
+    return sweeps.problem() != null ? sweeps.problem() : summaries.problem();
   }
 
   /** Whether the packs that stay have nothing left that a purge takes. If not, it sees to that. */
-boolean erasePacks(Request.Purge purge, History history) {
-erased.values().removeIf(it -> context.now() - it.at > ERASED_MILLIS);
-Erased last = erased.get(purge);
-if (last != null && last.change >= history.lastEviction()) {
-return true;
-}
-// A rewrite beside a sweep could bring back a pack that has just been deleted.
-if (erasures.idle() && !sweeps.running()) {
-Store store = context.env.store();
-long now = guard.agingMillis(history);
-erasures.run(() -> { PackEraser.erase(store, manifest, history, now); return history.change(); },
-change -> erased.put(purge, new Erased(change, context.now())));
-}
-return false;
-}
+  boolean erasePacks(Request.Purge purge, History history) {
+    erased.values().removeIf(it -> context.now() - it.at > ERASED_MILLIS);
+    Erased last = erased.get(purge);
+    if (last != null && last.change >= history.lastEviction()) {
+      return true;
+    }
+    // A rewrite beside a sweep could bring back a pack that has just been deleted.
+    if (erasures.idle() && !sweeps.running()) {
+      Store store = context.env.store();
+      long now = guard.agingMillis(history);
+      erasures.run(
+          () -> {
+            PackEraser.erase(store, manifest, history, now);
+            return history.change();
+          },
+          change -> erased.put(purge, new Erased(change, context.now())));
+    }
+    return false;
+  }
 
-boolean evictionsSwept(History history) {
+  boolean evictionsSwept(History history) {
     return sweptChange >= history.lastEviction();
   }
 
@@ -114,7 +123,9 @@ boolean evictionsSwept(History history) {
    * again some time later, for writes that timed out and then landed.
    */
   boolean done(History history) {
-    return sweeps.idle() && !erasures.running() && summaries.idle()
+    return sweeps.idle()
+        && !erasures.running()
+        && summaries.idle()
         && sweptChange == history.change()
         && trimmed == history.change()
         && sweptSpent == isSpent(history)

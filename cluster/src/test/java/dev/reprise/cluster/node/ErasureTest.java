@@ -1,7 +1,5 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.store.Checked;
-import dev.reprise.store.manifest.TaskSnapshot;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,9 +7,11 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.client.Job;
-import dev.reprise.store.manifest.Manifest;
 import dev.reprise.cluster.pipelines.Cards;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -41,17 +41,21 @@ class ErasureTest {
   @Test
   void aPurgeTakesAnOldValueFromAPackThatAnotherTaskStillNeeds() throws Exception {
     try (var cluster = new TestCluster(dir, 1)) {
-      submit(cluster, IntStream.range(0, 20).mapToObj(it -> line(it, it == 1 ? CARD : "other")).toList());
+      submit(
+          cluster,
+          IntStream.range(0, 20).mapToObj(it -> line(it, it == 1 ? CARD : "other")).toList());
       awaitOutput(cluster);
       assertThat(filesWithTheCard()).anyMatch(it -> it.contains("STATE"));
       var first = TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots());
       eventually(() -> {
         send(List.of(line(1, "card " + sent)));
         awaitOutput(cluster);
-        return !TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots()).containsAll(first);
+        return !TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots())
+            .containsAll(first);
       });
       cluster.client.stop("p");
-      assertThat(TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots())).containsAnyElementsOf(first);
+      assertThat(TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots()))
+          .containsAnyElementsOf(first);
 
       cluster.client.purge("p", Instant.EPOCH, Instant.now());
 
@@ -76,14 +80,25 @@ class ErasureTest {
     } finally {
       System.setErr(err);
     }
-    assertThat(log.toString(UTF_8)).contains("Cards.java", "no such customer").contains("IllegalStateException").doesNotContain(CARD);
+    assertThat(log.toString(UTF_8))
+        .contains("Cards.java", "no such customer")
+        .contains("IllegalStateException")
+        .doesNotContain(CARD);
   }
 
   private void submit(TestCluster cluster, List<String> lines) throws Exception {
     Files.createFile(Files.createDirectory(dir.resolve("in")).resolve("a"));
     send(lines);
-    cluster.client.submit(new Job("p", PipelineJar.of(dir, Cards.class), Map.of(), Map.of("in", dir + "/in?follow=true"),
-        Map.of("out", cluster.outputFolder("p").toString()), 2, Duration.ofMillis(100), null));
+    cluster.client.submit(
+        new Job(
+            "p",
+            PipelineJar.of(dir, Cards.class),
+            Map.of(),
+            Map.of("in", dir + "/in?follow=true"),
+            Map.of("out", cluster.outputFolder("p").toString()),
+            2,
+            Duration.ofMillis(100),
+            null));
   }
 
   private static String line(int customer, String card) {

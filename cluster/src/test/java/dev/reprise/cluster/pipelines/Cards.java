@@ -9,13 +9,22 @@ public final class Cards implements PipelineDefinition {
 
   @Override
   public void define(Pipeline pipeline) {
-    pipeline.read("in", Change.class).untimed().keyBy(Long.class, Change::customer)
-        .process("cards", String.class, Long.class, (it, state, out) -> {
-          if (it.customer() < 0) {
-            throw new IllegalStateException("refused " + it.card(), new ArithmeticException("no such customer"));
-          }
-          state.set(it.card());
-          out.emit(it.customer());
-        }).writeTo("out");
+    pipeline
+        .read("in", Change.class)
+        .untimed()
+        .keyBy(Long.class, Change::customer)
+        .process(
+            "cards",
+            String.class,
+            Long.class,
+            (it, state, out) -> {
+              if (it.customer() < 0) {
+                throw new IllegalStateException(
+                    "refused " + it.card(), new ArithmeticException("no such customer"));
+              }
+              state.set(it.card());
+              out.emit(it.customer());
+            })
+        .writeTo("out");
   }
 }

@@ -35,7 +35,7 @@ final class Ledger {
   /** A committed epoch, and the names of the objects that it refers to. */
   static final class Committed {
     final Set<String> runs = new HashSet<>();
-final List<StoredObject> pieces = new ArrayList<>();
+    final List<StoredObject> pieces = new ArrayList<>();
     final Set<String> staged = new HashSet<>();
     final Set<String> logs = new HashSet<>();
     final Set<String> unpublished = new HashSet<>();
@@ -49,7 +49,7 @@ final List<StoredObject> pieces = new ArrayList<>();
     Committed copy() {
       var copy = new Committed();
       copy.runs.addAll(runs);
-copy.pieces.addAll(pieces);
+      copy.pieces.addAll(pieces);
       copy.staged.addAll(staged);
       copy.logs.addAll(logs);
       copy.unpublished.addAll(unpublished);
@@ -268,17 +268,27 @@ copy.pieces.addAll(pieces);
         name);
   }
 
-  /** Checks that the newest snapshot, and those that captures start or end with, have all their pieces. */
-void checkPieces() {
-long wall = world.earliestClock() + 2 * world.clockErrorMillis;
-for (int at = 0; at < epochs.size(); at++) {
-boolean needed = (at == epochs.size() - 1 && !history().ended())
-  || epochs.subList(at, Math.min(at + 2, epochs.size())).stream().anyMatch(it -> it.open || it.fetchableUntil > wall);
-for (StoredObject piece : needed ? epochs.get(at).pieces : List.<StoredObject>of()) {
-check(world.shared.get(piece.name())[(int) piece.start()] != 0, "a purge erases no piece that is needed", piece);
-}}}
+  /**
+   * Checks that the newest snapshot, and those that captures start or end with, have all their
+   * pieces.
+   */
+  void checkPieces() {
+    long wall = world.earliestClock() + 2 * world.clockErrorMillis;
+    for (int at = 0; at < epochs.size(); at++) {
+      boolean needed =
+          (at == epochs.size() - 1 && !history().ended())
+              || epochs.subList(at, Math.min(at + 2, epochs.size())).stream()
+                  .anyMatch(it -> it.open || it.fetchableUntil > wall);
+      for (StoredObject piece : needed ? epochs.get(at).pieces : List.<StoredObject>of()) {
+        check(
+            world.shared.get(piece.name())[(int) piece.start()] != 0,
+            "a purge erases no piece that is needed",
+            piece);
+      }
+    }
+  }
 
-private List<String> partsOf(String file) {
+  private List<String> partsOf(String file) {
     return partsOfFile.getOrDefault(file, List.of(file));
   }
 
@@ -457,8 +467,10 @@ private List<String> partsOf(String file) {
             0,
             token,
             0);
-    TaskSnapshot.runs(commit.snapshots()).stream().filter(StoredObject::isPiece).forEach(epoch.pieces::add);
-Map<StoredObject, String> names = new HashMap<>();
+    TaskSnapshot.runs(commit.snapshots()).stream()
+        .filter(StoredObject::isPiece)
+        .forEach(epoch.pieces::add);
+    Map<StoredObject, String> names = new HashMap<>();
     for (TaskSnapshot task : commit.snapshots()) {
       task.runs()
           .forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));

@@ -221,22 +221,26 @@ class LifecycleTest {
     assertThat(refusal(new Request.Purge("p", at, at))).contains("the crash of attempt");
   }
 
-@Test void aPurgedCrashLeavesTheManifestWhateverElseWasToBeWrittenThen() throws Exception {
-rig.status(World.submission("p", 2, Rig.ENDLESS, 500, World.OPERATORS, Retention.DEFAULT));
-Ledger ledger = rig.world.ledger("p");
-rig.world.crashChance = 1;
-rig.world.crashWithinMillis = 4_000;
-rig.status(new Request.Rescale("p", 3));
-rig.timeUntil(() -> ledger.history().crashes().size() == 6);
-rig.world.crashChance = 0;
-rig.time.run(60_000);
-for (var crash : ledger.history().crashes()) {
-rig.status(new Request.Purge("p", crash.timeMillis(), crash.timeMillis()));
-}
-rig.time.run(30_000);
+  @Test
+  void aPurgedCrashLeavesTheManifestWhateverElseWasToBeWrittenThen() throws Exception {
+    rig.status(World.submission("p", 2, Rig.ENDLESS, 500, World.OPERATORS, Retention.DEFAULT));
+    Ledger ledger = rig.world.ledger("p");
+    rig.world.crashChance = 1;
+    rig.world.crashWithinMillis = 4_000;
+    rig.status(new Request.Rescale("p", 3));
+    rig.timeUntil(() -> ledger.history().crashes().size() == 6);
+    rig.world.crashChance = 0;
+    rig.time.run(60_000);
+    for (var crash : ledger.history().crashes()) {
+      rig.status(new Request.Purge("p", crash.timeMillis(), crash.timeMillis()));
+    }
+    rig.time.run(30_000);
 
-assertThat(ledger.history().epochs()).hasSizeGreaterThan(20);
-for (var object : rig.world.shared.list("pipelines/p/manifest/", "")) {
-assertThat(new String(rig.world.shared.get(object.name()), UTF_8)).as(object.name()).doesNotContain("ArithmeticException");
-}}
+    assertThat(ledger.history().epochs()).hasSizeGreaterThan(20);
+    for (var object : rig.world.shared.list("pipelines/p/manifest/", "")) {
+      assertThat(new String(rig.world.shared.get(object.name()), UTF_8))
+          .as(object.name())
+          .doesNotContain("ArithmeticException");
+    }
+  }
 }

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.sink.Destination;
@@ -310,7 +310,8 @@ final class ModelTasks implements Deployment {
   }
 
   private Run newRun(Plan.Task task, StoredObject written) {
-    var object = new StoredObject(written.name(), node.world.runBytes, written.crc32c(), written.offset());
+    var object =
+        new StoredObject(written.name(), node.world.runBytes, written.crc32c(), written.offset());
     node.disk.cached.add(object);
     return new Run(object, firstGroup(task, 0), firstGroup(task, 1) - 1);
   }
@@ -517,7 +518,9 @@ final class ModelTasks implements Deployment {
             evidence,
             node.world.crashesAtABadLine
                 ? new EventAhead("p0", Long.MAX_VALUE)
-                : new EventAhead(null, 1), false, null);
+                : new EventAhead(null, 1),
+            false,
+            null);
     group.whenDone(() -> reports.accept(report));
   }
 

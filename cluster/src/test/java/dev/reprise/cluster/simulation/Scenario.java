@@ -313,7 +313,9 @@ final class Scenario {
             .filter(e -> from <= surelyPast && e.overlaps(from, surelyPast))
             .toList();
     ask(
-        new Request.Purge(name, from, to), reply -> { ledger.checkPieces();
+        new Request.Purge(name, from, to),
+        reply -> {
+          ledger.checkPieces();
           for (Epoch epoch : reply instanceof Reply.Done ? doomed : List.<Epoch>of()) {
             for (String log : ledger.epochs().get((int) epoch.number() - 1).logs) {
               check(!world.shared.has(log), "a purge ends only once its logs are gone", log);

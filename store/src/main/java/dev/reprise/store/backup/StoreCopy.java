@@ -1,9 +1,7 @@
 package dev.reprise.store.backup;
 
-import dev.reprise.store.upload.Pack;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.store.Checked;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
@@ -17,6 +15,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.VersionedJson;
+import dev.reprise.store.upload.Pack;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -218,7 +217,8 @@ public final class StoreCopy {
     room.acquireUninterruptibly();
     try {
       if (object.isPiece()) {
-        target.put(object.name(), ByteBuffer.wrap(Pack.withOnly(ofOneName, source.read(object.name()))));
+        target.put(
+            object.name(), ByteBuffer.wrap(Pack.withOnly(ofOneName, source.read(object.name()))));
       } else {
         target.copy(source, object, object.name());
       }

@@ -247,10 +247,11 @@ final class HistoryFold {
                 page -> page.mayOverlap(from, to),
                 rows -> rows.map(it -> it.overlaps(from, to) ? it.expired(0) : it));
         for (Crash crash : List.copyOf(crashes)) {
-if (from <= crash.timeMillis() && crash.timeMillis() <= to) {
-crashes.remove(crash);
-setbacks = setbacks.withoutRestartAfter(crash.attempt());
-}}
+          if (from <= crash.timeMillis() && crash.timeMillis() <= to) {
+            crashes.remove(crash);
+            setbacks = setbacks.withoutRestartAfter(crash.attempt());
+          }
+        }
         setbacks = setbacks.without(time -> from <= time && time <= to);
       }
       case Entry.Collected collected -> collect(collected.epochs());

@@ -95,12 +95,12 @@ public record Setbacks(
   }
 
   /** Less the restart whose reason says how that attempt ended. */
-Setbacks withoutRestartAfter(long attempt) {
-Restart next = restarts.stream().filter(it -> it.attempt > attempt).findFirst().orElse(null);
-return listing(restarts.stream().filter(it -> !it.equals(next)).toList(), spells);
-}
+  Setbacks withoutRestartAfter(long attempt) {
+    Restart next = restarts.stream().filter(it -> it.attempt > attempt).findFirst().orElse(null);
+    return listing(restarts.stream().filter(it -> !it.equals(next)).toList(), spells);
+  }
 
-private static <T> List<T> plus(List<T> list, T item) {
+  private static <T> List<T> plus(List<T> list, T item) {
     return Stream.concat(list.stream(), Stream.of(item)).toList();
   }
 

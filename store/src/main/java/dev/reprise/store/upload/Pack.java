@@ -1,8 +1,8 @@
 package dev.reprise.store.upload;
 
-import java.io.IOException;
 import dev.reprise.store.Checked;
 import dev.reprise.store.StoredObject;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,16 +40,16 @@ public final class Pack {
   }
 
   /** A pack's bytes with these pieces, which are checked, and with zeros in place of all others. */
-public static byte[] withOnly(List<StoredObject> pieces, byte[] whole) throws IOException {
-byte[] needed = new byte[whole.length];
-for (StoredObject piece : pieces) {
-byte[] bytes = Checked.cut(piece, whole, 0);
-System.arraycopy(bytes, 0, needed, (int) piece.start(), bytes.length);
-}
-return needed;
-}
+  public static byte[] withOnly(List<StoredObject> pieces, byte[] whole) throws IOException {
+    byte[] needed = new byte[whole.length];
+    for (StoredObject piece : pieces) {
+      byte[] bytes = Checked.cut(piece, whole, 0);
+      System.arraycopy(bytes, 0, needed, (int) piece.start(), bytes.length);
+    }
+    return needed;
+  }
 
-public boolean isFull() {
+  public boolean isFull() {
     return length >= FULL_BYTES;
   }
 
