@@ -10,13 +10,13 @@
 
 **What failed on the way.**
 
-- At first every input began with one record. Out of order, the watermark rises between batches, so timing then chose which records of a small file were late, where 0.5.0 had taken the file whole. A source's first 64 KiB now go whole unless more is known to wait. If they prove slow, the epoch runs again.
+- At first every input began with one record. Out of order, the watermark rises between batches, so timing then chose which records of a small file were late, where 0.5.0 had taken the file whole. Taking only the first 64 KiB whole was not enough: a tester, a model, got totals from 4,966 to 4,982 for a file of 110 kB, where 0.5.0 always gave 4,995. An input whose watermark is used now goes whole until a read takes 2 s, or the epoch runs again.
 - A floor of 512 bytes let 20 records queue, which is 2 s at 100 ms. With that, and an epoch that counted from the leader's first word of input, output paused for 16 to 18 s.
 - A cautious attempt could itself be called swamped before it had committed, and so for ever. It now has three epochs first.
 
 **Tests.** `BacklogAndBarrierTest` on real tasks, `SlowConsumerTest` and `SlowRecordsTest` by a clock that the work moves, and `EpochLengthTest` in the simulation.
 
-**Cost.** Each batch is now answered with its credit. Throughput was not measured. A slow pipeline restarts once if its input is small or its connector does not know its backlog, and repeats that epoch's lookups. A large input that is out of order by more than its lag has more batches at its start, and so may have more late records.
+**Cost.** Each batch is now answered with its credit. Throughput was not measured. A slow pipeline restarts once unless it began small, and repeats that epoch's lookups. Its batches are smaller from then on, so more of the records that are out of order by more than the lag are late.
 Below feature level 6, queues between nodes keep their whole megabyte, which 0.5.0 narrowed to an eighth, and no epoch runs again.
 
 **Still open.** A barrier still waits for the timers that [a record in its way must follow](one-keys-timers-hold-the-epoch.md).

@@ -8,14 +8,17 @@ import java.util.function.LongSupplier;
  * Sizes a source's reads by the time that their records take, since a barrier passes only between
  * two. The connector's own time does not count, as smaller reads would only add to that.
  *
- * <p>Out of order, the watermark rises between batches. So a small input goes whole, and which of
- * its records are late does not depend on timing. If they prove slow, that is {@link Swamping}.
+ * <p>Out of order, the watermark rises between batches, so sizes that go by time would let chance
+ * choose which records are late. Where that could be, reads are whole until one proves slow. If one
+ * is too slow to wait for, that is {@link Swamping}.
  */
 final class ReadSizes {
   /** About one read. */
   static final int SMALL_BYTES = 64 << 10;
 
   static final int SMALL_RECORDS = 1024;
+
+  private static final long SLOW_NANOS = 2_000_000_000;
 
   private final RecentWork handled = new RecentWork();
   private final LongSupplier clock;
@@ -25,7 +28,6 @@ final class ReadSizes {
   private long bytesARecord = 1;
   private boolean begun;
   private int limit;
-  private long bytesRead;
   private boolean timed;
 
   ReadSizes(LongSupplier nanos) {
@@ -33,7 +35,7 @@ final class ReadSizes {
     this.markedAt = nanos.getAsLong();
   }
 
-  /** Whether time limits the task's reads and batches, as it does once it has had much input. */
+  /** Whether time limits the task's reads and batches. */
   boolean areTimed() {
     return timed;
   }
@@ -71,9 +73,9 @@ final class ReadSizes {
     if (timed) {
       begun |= records > 0;
       mark(records);
+    } else {
+      timed = clock.getAsLong() - markedAt > SLOW_NANOS;
     }
-    bytesRead += bytes;
-    timed |= bytesRead > SMALL_BYTES;
   }
 
   private void mark(long records) {

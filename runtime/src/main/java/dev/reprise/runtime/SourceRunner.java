@@ -77,6 +77,9 @@ final class SourceRunner extends TaskRunner {
   private final RateLimit rate = new RateLimit();
   private final ReadSizes sizes = new ReadSizes(System::nanoTime);
 
+  /** Whether small reads can make no record late, so that a backlog may begin with those. */
+  private boolean startsSmall;
+
   /** The idle partitions that have not had their turn. */
   private final Queue<Integer> idleToRead = new ArrayDeque<>();
 
@@ -215,6 +218,7 @@ final class SourceRunner extends TaskRunner {
             .filter(it -> !it.sink() && dataflow.goesByWatermark(plan, it.target(), read))
             .map(Plan.Port::target)
             .toList();
+    startsSmall = timely.isEmpty() || dataflow.isUntimed(plan, name);
     // What an earlier release let in must not stop it.
     if (self.operator().rules() > 0 && !timely.isEmpty()) {
       task.refuseToBeLateFor(inputsWatermark(timely));
@@ -478,7 +482,7 @@ final class SourceRunner extends TaskRunner {
     long before = task.outbox().events();
     if (!sizes.areTimed()
         && (owner.assignment.cautious()
-            || intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES))) {
+            || (startsSmall && intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES)))) {
       sizes.beginTiming();
     }
     int cautious =

@@ -87,8 +87,8 @@ class BacklogAndBarrierTest {
   }
 
   @Test
-  void aSmallFileGoesWholeSoTimingMakesNoneOfItsRecordsLate() throws Exception {
-    write(LongStream.range(0, 500).map(n -> 500 - n));
+  void quickRecordsGoInWholeBatchesSoTimingMakesNoneLate() throws Exception {
+    write(LongStream.range(0, 50_000).map(n -> n < 500 ? 500 - n : n));
     PipelineDefinition counts =
         pipeline ->
             pipeline
