@@ -10,6 +10,6 @@
 
 **Test.** `MovedFilesTest`. It has other attributes stand for the time of birth, since it can't mount.
 
-**Not mended.** By the code, a subfolder that is moved to another disk and linked back is still read again. That was not run.
+**What failed.** With the time of birth alone, the case still failed in two runs of three, probably as its two volumes were made in one tick of the clock. Nor does that time show a subfolder's move. So a file with a new id and the same time and bytes now asks. One that also grew in such a move is still read again.
 
 **Cost.** The folder's new number waits for feature level 6. Either form is read.

@@ -50,14 +50,15 @@ class MovedFilesTest {
   }
 
   @Test
-  void aFolderThatAnEarlierLevelNotedHasNotMoved() throws IOException {
+  void aCopyWithTheSameTimeAsksIfNothingShowsThatItsFolderMoved() throws IOException {
     deliver("1\n");
     try (var run = follow()) {
       run.level = 5;
       run.start(1).readAll().commit().close();
       deliver("1\n");
       run.level = 6;
-      assertThat(run.start(1).readAll().commit().committed).containsExactly("1", "1");
+      assertThat(run.start(1).readAll().commit().committed).containsExactly("1");
+      assertThat(run.answer("a", true).readAll().commit().committed).containsExactly("1", "1");
     }
   }
 
