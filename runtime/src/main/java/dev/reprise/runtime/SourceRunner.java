@@ -482,7 +482,8 @@ final class SourceRunner extends TaskRunner {
     long before = task.outbox().events();
     if (!sizes.areTimed()
         && (owner.assignment.cautious()
-            || (startsSmall && intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES)))) {
+            || (startsSmall
+                && intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES)))) {
       sizes.beginTiming();
     }
     int cautious =

@@ -133,10 +133,13 @@ final class FollowedFile extends FileReader {
         && now.modifiedMillis() != read.traits().modifiedMillis()) {
       return true; // Its new id shows nothing, and it may only have grown.
     }
-    if (watch.repeatsAreNew() && !source.remote && now.length() == read.offset()
+    if (watch.repeatsAreNew()
+        && !source.remote
+        && now.length() == read.offset()
         && now.modifiedMillis() == read.traits().modifiedMillis()
         && source.isAnotherFile(name, read.traits(), now, moved)) {
-      return true; // So a move to another disk looks, if it leaves the input's own folder as it was.
+      return true; // So a move to another disk looks, if it leaves the input's own folder as it
+                   // was.
     }
     if (watch.repeatsAreNew() && watch.seen.sawChanged(name)) {
       return !source.isAnotherFile(name, read.traits(), now, moved);
