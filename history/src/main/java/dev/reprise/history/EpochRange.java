@@ -55,7 +55,10 @@ public record EpochRange(
         first(history), last(history), from != null || fromEpoch != null || newest != null);
   }
 
-  /** The last epoch. Those at the end whose logs are still on their way are left out. */
+  /**
+   * The last epoch. Those at the end whose logs are still on their way are left out. If the end is
+   * a time whose epochs have left the manifest, the first of those is taken, to be reported.
+   */
   long last(History history) {
     if (toEpoch != null) {
       return Math.min(toEpoch, history.lastEpoch());
@@ -63,7 +66,8 @@ public record EpochRange(
     return history.epochs().reversed().stream()
         .filter(it -> to == null || it.startMillis() <= to.toEpochMilli())
         .dropWhile(it -> it.status() == Epoch.Status.PENDING)
-        .mapToLong(Epoch::number)
+        .mapToLong(it ->
+            it.number() + (to != null && history.mayHaveForgotten(it, to.toEpochMilli()) ? 1 : 0))
         .findFirst()
         .orElse(0);
   }

@@ -200,7 +200,7 @@ public record Pseudonymiser(
         if (frames.isEmpty()) {
           part.forEachCell(cell -> cells.add(rewrite(cell, task)));
         }
-        frames.add(withoutNotedUuids(opening));
+        frames.add(withoutNotedUuids(opening).withoutCursorNotes());
         while (tape.next() instanceof Step step) {
           for (Step one : step.singly(task.routes())) {
             frames.add(one.inputs().length() == 0 ? one : rewrite(one, task));
@@ -330,10 +330,15 @@ public record Pseudonymiser(
     return new OutsideReadings(readings.clock(), readings.ticks(), asked, readings.defaults());
   }
 
+  private Bytes keyOrHeader(Bytes bytes) {
+    return Bytes.of(
+        pseudonyms.replaceNumbers(new String(text(bytes).toArray(), UTF_8)).getBytes(UTF_8));
+  }
+
   /** A line stays byte for byte as it was, unless something in it is replaced. */
   private Bytes text(Bytes bytes) {
     String text = new String(bytes.array(), bytes.from(), bytes.length(), UTF_8);
-    Bytes message = MessageTrees.rewrite(text, this::text);
+    Bytes message = MessageTrees.rewrite(text, this::keyOrHeader, this::text);
     if (message != null) {
       return message;
     }

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -30,9 +31,14 @@ import java.util.stream.Stream;
  * A number is replaced only in the named fields, as a whole key, and where a state has a copy.
  */
 final class Pseudonyms {
-  /** A shorter text turns up by chance, so it is replaced, and looked for, only as a whole. */
+  /** A shorter text turns up by chance, so it is replaced only where it is a word. */
   static final int TELLING_LENGTH = 5;
 
+  /** What joins a word of a script that has spaces, or a number, a date or a time. */
+  private static final Pattern IN_A_WORD =
+      Pattern.compile("[\\p{Lu}\\p{Ll}\\p{Nd}]{2}|\\d[-:./]\\d");
+
+  private static final Pattern DIGITS = Pattern.compile("\\d{" + TELLING_LENGTH + ",}");
   private static final int TRIES = 1000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -156,7 +162,7 @@ final class Pseudonyms {
     String text = value.asText();
     return value.isNumber()
         ? text.length() >= TELLING_LENGTH && numbers.contains(text)
-        : (!text.isEmpty() && isNoted(text)) || telling(texts).stream().anyMatch(text::contains);
+        : (!text.isEmpty() && isNoted(text)) || holdsAText(text);
   }
 
   /** Whether a value that should have been replaced is in a tree, under any name. */
@@ -224,12 +230,44 @@ final class Pseudonyms {
     if (isNoted(text)) {
       return standIn(text);
     }
-    String replaced = text;
-    for (String original : telling(texts)) {
-      replaced =
-          replaced.contains(original) ? replaced.replace(original, standIn(original)) : replaced;
+    var replaced = new StringBuilder();
+    List<String> held = texts.stream().filter(text::contains).toList();
+    for (int at = 0; at < text.length(); ) {
+      int start = at;
+      String found = held.stream().filter(it -> standsAt(it, text, start)).findFirst().orElse(null);
+      replaced.append(found == null ? text.substring(at, at + 1) : standIn(found));
+      at += found == null ? 1 : found.length();
     }
-    return replaced;
+    return replaced.toString();
+  }
+
+  /** For a message's key or header, which may hold a number under no name or any. */
+  String replaceNumbers(String text) {
+    return numbers.contains(text)
+        ? standIn(text)
+        : DIGITS
+            .matcher(text)
+            .replaceAll(it -> numbers.contains(it.group()) ? standIn(it.group()) : it.group());
+  }
+
+  private boolean holdsAText(String text) {
+    return texts.stream()
+        .filter(text::contains)
+        .anyMatch(it -> IntStream.range(0, text.length()).anyMatch(at -> standsAt(it, text, at)));
+  }
+
+  private static boolean standsAt(String value, String text, int at) {
+    return text.startsWith(value, at)
+        && (value.length() >= TELLING_LENGTH
+            || (value.codePoints().anyMatch(Character::isLetterOrDigit)
+                && !isInAWord(text, at)
+                && !isInAWord(text, at + value.length())));
+  }
+
+  private static boolean isInAWord(String text, int place) {
+    Matcher joined = IN_A_WORD.matcher(text);
+    return IntStream.range(Math.max(0, place - 2), place)
+        .anyMatch(from -> joined.region(from, text.length()).lookingAt() && joined.end() > place);
   }
 
   /** Whether a value that was noted here is one that {@code originals} should have replaced. */
@@ -268,6 +306,7 @@ final class Pseudonyms {
             // Its type may be a byte or a short. If it is not, those may be too few.
             if ((i > TRIES / 2 || bitsFor(drawn) <= bitsFor(value))
                 && !texts.contains(drawn)
+                && (i > TRIES / 2 || !holdsAText(drawn))
                 && !numbers.contains(drawn)
                 && !standIns.containsValue(drawn)) {
               return drawn;

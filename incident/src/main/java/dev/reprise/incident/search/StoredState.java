@@ -61,6 +61,7 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
             .filter(it -> number == null || it.number() == number)
             .filter(it -> at == null || it.commitMillis() <= at.toEpochMilli())
             .findFirst()
+            .filter(it -> at == null || !history.mayHaveForgotten(it, at.toEpochMilli()))
             .orElse(null);
     if (epoch == null || !kept.contains(epoch)) {
       String wanted = number != null ? " of epoch " + number : at != null ? " from " + at : "";

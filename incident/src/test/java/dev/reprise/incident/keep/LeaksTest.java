@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.effects.code.Reloaded;
 import dev.reprise.incident.Recording;
 import dev.reprise.incident.show.Listing;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Frame;
@@ -28,6 +30,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -142,10 +145,22 @@ class LeaksTest {
           ClassFile.of()
               .build(ClassDesc.of("Spelt"), it -> it.constantPool().stringEntry("second")));
     }
-    var options = new Keeper.Options(null, List.of("shares"), null, Map.of("fix", "split"));
+    var shown = new StringBuilder();
+    try (Bundle bundle = Bundle.open(fetched);
+        var scratch = new Scratch()) {
+      Supplier<PipelineDefinition> code = Reviews::new;
+      Path disguised =
+          Pseudonymiser.of(
+                  List.of(fetched),
+                  bundle,
+                  fix,
+                  List.of("shares"),
+                  new UserData(List.of(code), scratch))
+              .apply(fetched, code);
+      Listing.show(disguised, null, shown::append);
+    }
 
-    assertThat(all(Keeper.keep(fetched, fix, project, options, Progress.NONE)))
-        .contains("\"second\":");
+    assertThat(shown.toString()).contains("\"second\":");
   }
 
   @Test
@@ -184,6 +199,28 @@ class LeaksTest {
     try (Bundle bundle = Bundle.open(file);
         Tape tape = bundle.tape()) {
       return ((Frame.Opening) tape.next()).header().origin();
+    }
+  }
+
+  @Test
+  void noCursorKeepsItsNoteWhichMayQuoteARecord() throws Exception {
+    Path fetched = run.fetch(new Selection.Task("in", 2, 2, 0));
+    try (var scratch = new Scratch()) {
+      assertThat(cursorNotes(fetched)).isNotEmpty();
+      assertThat(
+              cursorNotes(Pseudonymiser.apply(fetched, List.of("branch"), Reviews::new, scratch)))
+          .isEmpty();
+    }
+  }
+
+  private static List<String> cursorNotes(Path file) throws Exception {
+    try (Bundle bundle = Bundle.open(file);
+        Tape tape = bundle.tape()) {
+      return ((Frame.Opening) tape.next())
+          .header().positions().stream()
+              .map(it -> it.note())
+              .filter(it -> it != null && !it.isEmpty())
+              .toList();
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.api.Message;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -50,10 +51,11 @@ class PseudonymsTest {
         .isEqualTo("{\"offset\":7,\"timestamp\":99,\"key\":\"HG123\",\"value\":{\"n\":1}}");
     assertThat(new SearchTerms("", Map.of("n", "1", "key", "HG123")).matches(json)).isTrue();
     assertThat(Trees.asJson("a,\"b\"")).isEqualTo("\"a,\\\"b\\\"\"");
-    assertThat(MessageTrees.rewrite(json, it -> it)).isEqualTo(Bytes.of(json.getBytes(UTF_8)));
+    assertThat(MessageTrees.rewrite(json, it -> it, it -> it))
+        .isEqualTo(Bytes.of(json.getBytes(UTF_8)));
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> MessageTrees.rewrite(message(new byte[] {0, 1}), it -> it))
+        .isThrownBy(() -> MessageTrees.rewrite(message(new byte[] {0, 1}), it -> it, it -> it))
         .withMessageContaining("binary");
   }
 
@@ -97,6 +99,32 @@ class PseudonymsTest {
           .doesNotContain("3232235777", "18000000000000000000", "1062731519", "446744073709551616");
       assertThat(is.get(0)).hasToString(Integer.toUnsignedString(is.get(2).intValueExact()));
       assertThat(is.get(1)).hasToString(Long.toUnsignedString(is.get(3).longValueExact()));
+    }
+  }
+
+  @Test
+  void aShortTextIsReplacedWhereverItIsAWord() {
+    var pseudonyms = new Pseudonyms(List.of("name"));
+    pseudonyms.note(Trees.of("{\"name\":[\"Wong\",\"王芳\",\"12\"]}"));
+    String note = "Mrs Wong, 请交给王芳女士, flat 12.";
+
+    assertThat(pseudonyms.isLeftIn(TextNode.valueOf(note))).isTrue();
+    assertThat(pseudonyms.replace(note))
+        .isEqualTo(
+            "Mrs %s, 请交给%s女士, flat %s.",
+            pseudonyms.replace("Wong"), pseudonyms.replace("王芳"), pseudonyms.replace("12"));
+    assertThat(pseudonyms.replace("Wonga 2026-12-01 12:30")).isEqualTo("Wonga 2026-12-01 12:30");
+  }
+
+  @Test
+  void aNumberIsReplacedInAMessagesKeyUnderAnyName() {
+    var pseudonyms = new Pseudonyms(List.of("card"));
+    JsonNode value = Trees.of("{\"card\":4539148803436467}");
+    pseudonyms.note(value);
+
+    for (String key : List.of("%s", "card-%s", "{\"id\":%s,\"shop\":123456}")) {
+      assertThat(pseudonyms.replaceNumbers(key.formatted(value.get("card"))))
+          .isEqualTo(key, pseudonyms.replace(value).get("card"));
     }
   }
 }

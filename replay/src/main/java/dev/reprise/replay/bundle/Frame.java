@@ -6,6 +6,8 @@ import dev.reprise.capture.log.Origin;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Each epoch of a {@link Tape} is an opening, any number of {@link Step}s, and a closing. */
@@ -28,14 +30,34 @@ public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
 
     /** This opening, moved on to a later point of its epoch. */
     public Opening at(long watermark, long emittedWatermark) {
-      return with(watermark, emittedWatermark, header.origin());
+      return with(watermark, emittedWatermark, header.origin(), header.positions());
     }
 
     public Opening from(Origin origin) {
-      return with(header.watermark(), header.emittedWatermark(), origin);
+      return with(header.watermark(), header.emittedWatermark(), origin, header.positions());
     }
 
-    private Opening with(long watermark, long emittedWatermark, @Nullable Origin origin) {
+    /** A cursor's note may quote a record in any encoding, and no replay reads it. */
+    public Opening withoutCursorNotes() {
+      return with(
+          header.watermark(),
+          header.emittedWatermark(),
+          header.origin(),
+          header.positions().stream()
+              .map(it ->
+                  new Position(
+                      it.partition(),
+                      it.name(),
+                      it.offset(),
+                      null,
+                      it.lines(),
+                      it.watermark(),
+                      it.idle()))
+              .toList());
+    }
+
+    private Opening with(
+        long watermark, long emittedWatermark, @Nullable Origin origin, List<Position> positions) {
       return new Opening(
           new LogHeader(
               header.pipeline(),
@@ -47,7 +69,7 @@ public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
               header.parameters(),
               watermark,
               emittedWatermark,
-              header.positions(),
+              positions,
               header.captured(),
               header.environment(),
               origin,

@@ -97,7 +97,8 @@ public final class MessageTrees {
   }
 
   /** The message with its key, headers and value changed, or null if the line is no message. */
-  public static @Nullable Bytes rewrite(String line, UnaryOperator<Bytes> change) {
+  public static @Nullable Bytes rewrite(
+      String line, UnaryOperator<Bytes> ofKeyOrHeader, UnaryOperator<Bytes> change) {
     MessageLines.Reader reader = read(line);
     if (reader == null) {
       return null;
@@ -105,13 +106,16 @@ public final class MessageTrees {
     Message was = reader.message();
     var headers =
         was.headers().stream()
-            .map(it -> new Message.Header(it.name(), rewrite(it.value(), change)))
+            .map(it -> new Message.Header(it.name(), rewrite(it.value(), ofKeyOrHeader)))
             .toList();
     var out = new ByteWriter();
     MessageLines.write(
         reader.offset(),
         new Message(
-            rewrite(was.key(), change), rewrite(was.value(), change), headers, was.timestamp()),
+            rewrite(was.key(), ofKeyOrHeader),
+            rewrite(was.value(), change),
+            headers,
+            was.timestamp()),
         out);
     return Bytes.of(out);
   }

@@ -291,4 +291,11 @@ public record History(
             .allMatch(
                 it -> it.status() == Epoch.Status.EXPIRED && it.deleteAtMillis() <= nowMillis);
   }
+
+  /** Whether the epoch after this one has been collected, and may have begun before a time. */
+  public boolean mayHaveForgotten(Epoch kept, long millis) {
+    return kept.commitMillis() < millis
+        && kept.number() < lastEpoch()
+        && epoch(kept.number() + 1).isEmpty();
+  }
 }
