@@ -97,6 +97,10 @@ class TeamsIT {
           .contains("needs the role captures");
     }
 
+    Path file = team.resolve("sums.yaml");
+    Files.writeString(file, Files.readString(file).replace("follow=true", "follow=true&lost=b"));
+    assertThat(ci.run("apply", "--dry-run", "team").exitedWith(1).out()).contains("lost=b");
+
     ci.ok("cancel", "ours-sums");
     assertThat(ci.run("apply", "team").exitedWith(2).out()).contains("it has ended");
     ci.ok("purge", "ours-sums", "--all");

@@ -327,9 +327,9 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Switch(name, false, history(name).switches()));
   }
 
-  /** The names of a pipeline's inputs. */
-  public Set<String> inputs(String name) throws IOException {
-    return history(name).version().submission().inputs().keySet();
+  /** What a pipeline's newest version was given. */
+  public Submission running(String name) throws IOException {
+    return history(name).version().submission();
   }
 
   /** The present URL of each output that would go to another place under these URLs. */

@@ -3,6 +3,7 @@ package dev.reprise.client;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.UrlParts;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
@@ -55,7 +56,7 @@ public final class DeclarationDiff {
       throws IOException {
     var diff = new DeclarationDiff();
     diff.compareCode(history.version().submission(), wanted, file);
-    diff.compareSettings(history.version(), wanted);
+    diff.compareSettings(history, wanted);
     diff.compareOperation(history, wanted);
     return diff.found;
   }
@@ -78,14 +79,13 @@ public final class DeclarationDiff {
     return "%s (%.12s)".formatted(file.name(), file.digest());
   }
 
-  private void compareSettings(Version version, Declaration wanted) {
+  private void compareSettings(History history, Declaration wanted) {
+    Version version = history.version();
     Submission running = version.submission();
     wanted
         .inputs()
         .forEach((name, url) -> {
-          if (!Connectors.inputRules(url)
-              .inherited(url, false)
-              .equals(running.inputs().get(name))) {
+          if (!hasInput(history, name, url)) {
             compare("input " + name, running.inputs().get(name), url);
           }
         });
@@ -112,6 +112,20 @@ public final class DeclarationDiff {
     Retention retention = wanted.retentionAfter(running.retention());
     compare("retention", length(running.retention().millis()), length(retention.millis()));
     compare("capture-budget", budget(running.retention()), budget(retention));
+  }
+
+  /**
+   * Some options lapse once a version has had them, and {@code reprise answer} adds one of its own.
+   */
+  private static boolean hasInput(History history, String name, String url) {
+    String is =
+        UrlParts.of(history.version().submission().inputs().getOrDefault(name, ""))
+            .only(option -> !option.equals("answered"))
+            .toString();
+    return is.equals(url)
+        || (is.equals(Connectors.inputRules(url).inherited(url, false))
+            && history.versions().stream()
+                .anyMatch(it -> url.equals(it.submission().inputs().get(name))));
   }
 
   private void compareOperation(History history, Declaration wanted) {

@@ -9,6 +9,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Asks connectors whether a step back or a fork may have the inputs that it takes over. */
 final class InputHandover {
@@ -33,8 +34,12 @@ final class InputHandover {
       checkSharedInputs(
           start.version().submission(), job.name(), job.inputs(), InputRules::checkRewind);
     }
-    if (!job.name().equals(current.name())) {
-      new Sharing(job.name(), job.inputs()).make(client, store);
+    Map<String, String> changed = new TreeMap<>(job.inputs());
+    if (job.name().equals(current.name())) {
+      changed.entrySet().removeAll(current.inputs().entrySet());
+    }
+    if (!changed.isEmpty()) {
+      new Sharing(job.name(), changed).make(client, store);
     }
   }
 
@@ -43,7 +48,7 @@ final class InputHandover {
     @Override
     public long run(Store store, MarkSurvey.Reader marks) throws IOException {
       for (History other : OutputPlaces.everyPipeline(store)) {
-        if (!other.ended()) {
+        if (!other.ended() && !other.version().submission().name().equals(pipeline)) {
           checkSharedInputs(
               other.version().submission(), pipeline, inputs, InputRules::checkSharing);
         }

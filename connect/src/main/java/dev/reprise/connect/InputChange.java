@@ -35,8 +35,8 @@ public enum InputChange {
       return true;
     }
     InputRules rules = Connectors.inputRules(is);
-    Map<String, String> before = Options.all(was);
-    Map<String, String> after = Options.all(is);
+    Map<String, String> before = UrlParts.of(was).options();
+    Map<String, String> after = UrlParts.of(is).options();
     return Location.of(was).mayBeOnItsServer(Location.of(is))
         && Connectors.inputRules(was).identity(was).equals(rules.identity(is))
         && Stream.concat(before.keySet().stream(), after.keySet().stream())

@@ -1,16 +1,11 @@
 package dev.reprise.connect;
 
-import static java.util.stream.Collectors.toMap;
-
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Takes Reprise's own options out of a URL, which may be a path with a question mark in it. */
 final class Options {
-  private static final Pattern ANY = Pattern.compile("[?&]([\\w.-]+)=([^&]*)");
-
   private String rest;
 
   Options(String url) {
@@ -45,13 +40,6 @@ final class Options {
       rest = rest.substring(0, option.start() + (more ? 1 : 0)) + rest.substring(option.end());
     }
     return value;
-  }
-
-  /** Each option of a URL, with its last value as it is spelt. */
-  static Map<String, String> all(String url) {
-    return ANY.matcher(url)
-        .results()
-        .collect(toMap(it -> it.group(1), it -> it.group(2), (_, last) -> last));
   }
 
   String rest() {

@@ -110,7 +110,8 @@ final class SubjectOptions {
       return GivenUrls.NONE;
     }
     Submission running = history.version().submission();
-    GivenUrls own = Urls.given(file.inputs(), file.outputs());
+    PipelineFile next = file.after(running, false);
+    GivenUrls own = Urls.given(next.inputs(), next.outputs());
     CodeFile ran = running.file();
     return ran != null && ran.digest().equals(script.digest())
         ? Urls.withoutMoves(own, running)

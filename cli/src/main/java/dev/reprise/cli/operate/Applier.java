@@ -118,7 +118,7 @@ final class Applier {
     String name = wanted.name();
     try {
       Submission running = new Manifest(store, name).read().version().submission();
-      PipelineFile code = compile(wanted.code());
+      PipelineFile code = compile(wanted.code()).after(running, false);
       var subject =
           new Trial.Subject(
               code.jar(),
@@ -246,7 +246,9 @@ final class Applier {
           upgrade(
               wanted,
               history.version().submission(),
-              remedies.contains(Remedy.NEW_CODE) ? compile(wanted.code()) : null);
+              remedies.contains(Remedy.NEW_CODE)
+                  ? compile(wanted.code()).after(history.version().submission(), false)
+                  : null);
       var _ = stops ? client.stopAndUpgrade(name, change) : client.upgrade(name, change);
     }
     if (remedies.contains(Remedy.RESCALE) && wanted.scaling() != null) {

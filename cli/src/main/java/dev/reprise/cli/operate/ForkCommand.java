@@ -45,9 +45,7 @@ public final class ForkCommand extends ControlCommand {
 
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    // The script's URL would give the fork the consumer group of the pipeline that it comes from.
-    PipelineFile code =
-        jar == null ? null : PipelineFile.of(jar).withoutInputs(client.inputs(name));
+    PipelineFile code = jar == null ? null : PipelineFile.of(jar).after(client.running(name), true);
     return options.send(code, change -> client.fork(name, fork, change, inputsWhole));
   }
 }

@@ -84,7 +84,8 @@ public final class UpgradeCommand extends ControlCommand {
     if (apply && repair == null) {
       throw new IllegalArgumentException("--apply goes with --repair DIR");
     }
-    PipelineFile code = jar == null ? null : PipelineFile.of(jar);
+    PipelineFile code =
+        jar == null ? null : PipelineFile.of(jar).after(client.running(name), false);
     if (code != null && !code.outputs().isEmpty()) {
       refuseUnaskedMoves(
           client, name, code, Pairs.of("--out", options.outputs).keySet(), "--out %s=URL");

@@ -1,12 +1,14 @@
 package dev.reprise.cli.sql;
 
 import dev.reprise.client.CodeFiles;
+import dev.reprise.client.ScriptUrls;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +48,16 @@ public record PipelineFile(
     return file == null ? null : of(file).jar;
   }
 
-  public PipelineFile withoutInputs(Set<String> names) {
-    Map<String, String> others = new TreeMap<>(inputs);
-    others.keySet().removeAll(names);
-    return new PipelineFile(jar, others, outputs, parallelism, epoch, script);
+  /** With the URLs that it would have in an upgrade or a fork of that version. */
+  public PipelineFile after(Submission running, boolean forks) {
+    GivenUrls urls = script == null ? GivenUrls.NONE : ScriptUrls.after(running, script, forks);
+    return new PipelineFile(
+        jar,
+        overridden(inputs, urls.inputs()),
+        overridden(outputs, urls.outputs()),
+        parallelism,
+        epoch,
+        script);
   }
 
   /** A script's URLs, with those from the command line in their place. */

@@ -3,6 +3,7 @@ package dev.reprise.cli.sql;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.client.CodeFiles;
+import dev.reprise.client.ScriptUrls;
 import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.plan.syntax.Place;
@@ -34,7 +35,7 @@ final class ScriptJars {
           compiled.outputs(),
           compiled.settings().parallelism(),
           epoch.isZero() ? null : epoch,
-          digest(script));
+          digest(script).withUrls(ScriptUrls.storable(compiled.inputs(), compiled.outputs())));
     } catch (SqlRefused e) {
       throw quoting(script + ": ", text, e);
     }

@@ -28,7 +28,12 @@ public final class PostgresCdcConnector implements Connector {
   public Optional<String> leftBehind(Address input) {
     var slot = ReplicationSlot.of(input);
     return Optional.of(
-        "its replication slot keeps the server's log for ever, and can fill its disk. Unless a fork is to carry on from it, drop it, and its publication if nothing else uses that: SELECT pg_drop_replication_slot('%s'); DROP PUBLICATION %s;"
-            .formatted(slot.name(), Sql.quote(slot.publication())));
+        "its replication slot keeps the server's log for ever, and can fill its disk. Unless a fork is to carry on from it, drop it: SELECT pg_drop_replication_slot('%s');"
+                .formatted(slot.name())
+            // A publication of another name than the slot's was made for someone else.
+            + (slot.publication().equals(slot.name())
+                ? " DROP PUBLICATION %s; -- unless a fork reads it too"
+                    .formatted(Sql.quote(slot.publication()))
+                : ""));
   }
 }

@@ -33,4 +33,14 @@ class SlotRulesTest {
         .isThrownBy(() -> RULES.checkRewind(PARENT, input("q", Map.of("snapshot", "false"))));
     RULES.checkRewind(PARENT, input("q", Map.of()));
   }
+
+  @Test
+  void aCancelledForkIsNotToldToDropItsParentsPublication() {
+    assertThat(
+            new PostgresCdcConnector()
+                .leftBehind(input("q", Map.of("slot", "copy", "publication", "live")))
+                .orElseThrow())
+        .contains("'copy'")
+        .doesNotContain("PUBLICATION");
+  }
 }

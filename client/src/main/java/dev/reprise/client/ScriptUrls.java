@@ -1,0 +1,102 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.InputChange;
+import dev.reprise.connect.UrlParts;
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
+import dev.reprise.store.manifest.Submission;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The URLs with which a script takes over from a version. What its author has edited changes, and
+ * what commands have changed since the last script stays.
+ */
+public final class ScriptUrls {
+  private final Submission running;
+  private final boolean forks;
+
+  /** What the running script said. Release 0.5.0 did not note it. */
+  private final GivenUrls said;
+
+  private final boolean isSameText;
+
+  private ScriptUrls(Submission running, CodeFile script, boolean forks) {
+    this.running = running;
+    this.forks = forks;
+    CodeFile ran = running.file();
+    said = ran == null ? GivenUrls.NONE : Objects.requireNonNullElse(ran.urls(), GivenUrls.NONE);
+    isSameText = ran != null && ran.sourceDigest().equals(script.sourceDigest());
+  }
+
+  /** Leaves out those that can't be stored, since a command must overrule them. */
+  public static GivenUrls storable(Map<String, String> inputs, Map<String, String> outputs) {
+    return new GivenUrls(storable("input", inputs), storable("output", outputs));
+  }
+
+  private static Map<String, String> storable(String role, Map<String, String> urls) {
+    Map<String, String> fit = new TreeMap<>();
+    urls.forEach((name, url) -> {
+      try {
+        fit.putAll(Urls.forNodes(role, Map.of(name, url)));
+      } catch (IllegalArgumentException _) {
+        // It is refused again if it is used.
+      }
+    });
+    return fit;
+  }
+
+  public static GivenUrls after(Submission running, CodeFile script, boolean forks) {
+    var merger = new ScriptUrls(running, script, forks);
+    GivenUrls says = Objects.requireNonNull(script.urls());
+    var merged = new GivenUrls(new TreeMap<>(says.inputs()), new TreeMap<>(says.outputs()));
+    merged.inputs().replaceAll(merger::input);
+    merged.outputs().replaceAll(merger::output);
+    return merged;
+  }
+
+  private String input(String name, String url) {
+    String inUse = running.inputs().get(name);
+    if (inUse == null) {
+      return url;
+    }
+    var has = UrlParts.of(InputHandover.inherited(running.name(), name, inUse, forks));
+    var says = asThisPipelines(url);
+    String before = said.inputs().get(name);
+    UrlParts last = before == null ? guess(has, says) : asThisPipelines(before);
+    return (last.place().equals(says.place()) ? has.edited(last, says) : says).toString();
+  }
+
+  /** A script's consumer group is that of the pipeline which was submitted, and no fork's. */
+  private UrlParts asThisPipelines(String url) {
+    boolean isFork = forks || running.ancestry() != null;
+    return UrlParts.of(isFork ? Connectors.inputRules(url).inherited(url, true) : url);
+  }
+
+  /** An option that decides which records are read is taken to have come from the last script. */
+  private UrlParts guess(UrlParts has, UrlParts says) {
+    UrlParts scripts =
+        has.only(option ->
+            !isSameText
+                && InputChange.between(
+                        has.toString(), has.only(it -> !it.equals(option)).toString())
+                    != InputChange.NONE);
+    return forks || isSameText ? new UrlParts(says.place(), scripts.options()) : scripts;
+  }
+
+  private String output(String name, String url) {
+    var says = UrlParts.of(url);
+    var has = UrlParts.of(running.outputs().getOrDefault(name, url));
+    String before = said.outputs().get(name);
+    // A fork of a trial must not fall back to the script's place, which may be production's.
+    boolean stays =
+        has.place().equals(says.place())
+            || (forks && before != null && UrlParts.of(before).place().equals(says.place()));
+    if (!stays || (before == null && !isSameText)) {
+      return url;
+    }
+    return has.edited(UrlParts.of(before == null ? says.place() : before), says).toString();
+  }
+}

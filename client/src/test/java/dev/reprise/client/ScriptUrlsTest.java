@@ -1,0 +1,90 @@
+package dev.reprise.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScriptUrlsTest {
+  private static GivenUrls after(@Nullable String said, String has, String says, boolean forks) {
+    var running =
+        new Submission(
+                "p",
+                Checked.describe("code", ByteBuffer.allocate(0)),
+                Map.of(),
+                Map.of("t", has),
+                Map.of("t", has),
+                1,
+                List.of(),
+                Retention.DEFAULT,
+                null,
+                null,
+                null)
+            .withFile(script("old", said));
+    return ScriptUrls.after(running, script("new", says), forks);
+  }
+
+  private static CodeFile script(String digest, @Nullable String url) {
+    return new CodeFile(
+        "a.sql", digest, url == null ? null : new GivenUrls(Map.of("t", url), Map.of("t", url)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          # The last script, the pipeline, the new script, and the result.
+          /in?follow=true, /in?follow=true&repeats=new, /in?follow=true, /in?follow=true&repeats=new
+          , /in?follow=true&repeats=new&idle=1s, /in?follow=true, /in?follow=true&repeats=new
+          /in?idle=1s, /in?idle=5s&files=*.json, /in?idle=1s, /in?idle=5s&files=*.json
+          /in?idle=1s, /in?idle=5s&files=*.json, /in?idle=2s, /in?idle=2s&files=*.json
+          /in?idle=1s, /in?idle=1s&files=*.json, /in, /in?files=*.json
+          /in, /staging?, /in, /staging?
+          /in, /in?files=*.json, /other, /other
+          /in?follow=true, /in?follow=true&lost=a, /in?follow=true, /in?follow=true
+          db://h/t?slot=live, db://h/t?slot=copy&publication=live, db://h/t?slot=live, db://h/t?slot=copy&publication=live
+          """)
+  void anInputChangesOnlyAsItsScriptHas(
+      @Nullable String said, String has, String says, String result) {
+    assertThat(after(said, has, says, false).inputs()).containsEntry("t", result);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      value = {"/in", "unknown"},
+      nullValues = "unknown")
+  void aForkKeepsItsParentsPlaceButGetsItsScriptsNewOptions(@Nullable String said) {
+    assertThat(after(said, "/staging", "/in?partitions=headers", true).inputs())
+        .containsEntry("t", "/staging?partitions=headers");
+  }
+
+  @Test
+  void anOutputKeepsACommandsOptionsOnlyInItsPlace() {
+    assertThat(after("q://h/t", "q://h/t?prefix=a", "q://h/t", false).outputs())
+        .containsEntry("t", "q://h/t?prefix=a");
+    assertThat(after("q://h/t", "q://h/u?prefix=a", "q://h/t", false).outputs())
+        .containsEntry("t", "q://h/t");
+  }
+
+  @Test
+  void aForkDoesNotFallBackToAPlaceThatItsParentOverruled() {
+    assertThat(after("/live", "/trial", "/live", true).outputs()).containsEntry("t", "/trial");
+    assertThat(after("/live", "/trial", "/new", true).outputs()).containsEntry("t", "/new");
+  }
+
+  @Test
+  void aScriptsCredentialsAreNotNoted() {
+    assertThat(ScriptUrls.storable(Map.of("t", "db://h/t?password=x"), Map.of()))
+        .isEqualTo(GivenUrls.NONE);
+  }
+}
