@@ -10,6 +10,6 @@
 
 **Test.** `RedirectingLoaderTest`, which failed before the fix.
 
-**What failed on the way.** Mending `getResourceAsStream` alone would have left `getResource(...).openStream()`, whose failure libraries swallow.
+**What failed on the way.** Mending `getResourceAsStream` alone would have left `getResource(...).openStream()`, whose failure libraries swallow. The first fix gave code such URLs always, and a new tester found that they had no content type and could not resolve `/x`. Now they are given only once the file has gone.
 
 **Cost.** One more open file for each loaded jar.

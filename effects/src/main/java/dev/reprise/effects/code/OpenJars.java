@@ -35,13 +35,20 @@ final class OpenJars extends URLStreamHandler implements Closeable {
     }
   }
 
+  private @Nullable JarFile holding(URL resource) {
+    return byUrl.get(resource.toString().replaceFirst("^jar:(.*?)!/.*", "$1"));
+  }
+
+  /** The JDK's own URL can do more, so code gets that for as long as it leads anywhere. */
+  URL tieIfLost(URL resource) {
+    JarFile jar = holding(resource);
+    return jar == null || new File(jar.getName()).exists() ? resource : tie(resource);
+  }
+
   /** The same resource, as a URL that reads the open copy. */
   URL tie(URL resource) {
     try {
-      return byUrl.keySet().stream()
-              .anyMatch(jar -> resource.toString().startsWith("jar:" + jar + "!/"))
-          ? URL.of(URI.create(resource.toString()), this)
-          : resource;
+      return holding(resource) == null ? resource : URL.of(URI.create(resource.toString()), this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -106,13 +106,13 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   @Override
   public @Nullable URL findResource(String name) {
     URL found = super.findResource(name);
-    return found == null ? null : open.tie(found);
+    return found == null ? null : open.tieIfLost(found);
   }
 
   @Override
   public Enumeration<URL> findResources(String name) throws IOException {
     return Collections.enumeration(
-        Collections.list(super.findResources(name)).stream().map(open::tie).toList());
+        Collections.list(super.findResources(name)).stream().map(open::tieIfLost).toList());
   }
 
   /** The JDK's loaders share one open copy of a jar, which the first to be closed closes. */
@@ -123,7 +123,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
       return null;
     }
     try {
-      URLConnection connection = url.openConnection();
+      URLConnection connection = open.tie(url).openConnection();
       connection.setUseCaches(false);
       return connection.getInputStream();
     } catch (IOException e) {
@@ -142,7 +142,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
       throw new ClassNotFoundException(name);
     }
     try {
-      URLConnection connection = url.openConnection();
+      URLConnection connection = open.tie(url).openConnection();
       connection.setUseCaches(false); // A cached jar would stay open for good.
       try (InputStream in = connection.getInputStream()) {
         byte[] bytes = rewrite(name, in.readAllBytes());

@@ -31,6 +31,12 @@ class RedirectingLoaderTest {
     Path jar = jarIn(folder);
     try (var loader = new RedirectingLoader(false, jar.toUri().toURL())) {
       assertThat(loader.getResourceAsStream("absent")).isNull();
+      assertThat(
+              requireNonNull(loader.getResource("resource"))
+                  .openConnection()
+                  .getClass()
+                  .getModule())
+          .isEqualTo(URL.class.getModule());
       Files.delete(jar);
       assertThat(loader.getResourceAsStream("resource")).hasBinaryContent(new byte[] {1, 2, 3});
       assertThat(requireNonNull(loader.getResource("resource")).openStream())
