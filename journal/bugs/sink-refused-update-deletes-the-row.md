@@ -20,4 +20,6 @@ Covers `sink-refused-update-deletes-the-row.sh` and `sink-deletes-first-and-casc
 
 A new tester, a model, broke it in four ways. To make way for a row, the search ran deletions that were half of an update. That cascaded to other tables, let a bad row oust a sound one, and got round a trigger. The first of those was new, and silent. Putting deletions last for any table with a foreign key also made a reload of 3,000 rows take minutes.
 
-`RowSieve` now runs only the deletions that last, and tries a row that clashed again after the others. Rows may still swap a unique value by deletions, but only all together, and only if the table has no trigger, foreign key or column of its own. Deletions come first again, unless the server's counts show that they changed other rows of the table. The last five cases of `PostgresSinkTest` hold this.
+`RowSieve` now runs only the deletions that last, and tries a row that clashed again after the others. Rows may still swap a unique value by deletions, but only all together, and only if the table has no trigger, foreign key or column of its own. Deletions come first again, unless the server's counts show that they changed other rows of the table. Five more cases of `PostgresSinkTest` hold this, and four of them failed before.
+
+A second tester found that a deletion which made way could still cascade to a row that was waiting to move. Such a deletion is now refused. It also found that a foreign key to another table barred a swap, and that shifting a thousand unique values took over a minute. Only references to the table count now, and the whole epoch is first tried as a replacement. Two cases were added after these fixes. A long shift is still slow in a table whose rows can't be replaced.

@@ -29,6 +29,9 @@ final class RowLoader {
   /** The state of the refusal of a deletion that may not spread. */
   static final String SPREADS = "23R01";
 
+  private static final String PARTS =
+      "(SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)";
+
   final ColumnFit fit;
   private final Connection connection;
   private final PostgresTable table;
@@ -130,10 +133,7 @@ final class RowLoader {
           (row, copy) -> copy.add(row, fit));
       return;
     }
-    Sql.run(connection, "TRUNCATE " + STAGING);
-    turn = 0;
-    deletes = false;
-    CopyWriter.copy(connection, STAGING, rows, this::stage);
+    stage(rows);
     boolean spreads = deletes && !deleteUnlessItSpreads();
     if (spreads && !maySpread) {
       throw new SQLException("a deletion changes other rows", SPREADS);
@@ -173,8 +173,9 @@ final class RowLoader {
             connection,
             """
             SELECT sum(pg_stat_get_xact_tuples_deleted(oid) + pg_stat_get_xact_tuples_updated(oid))
-            FROM (SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)\
-            """,
+            FROM %s\
+            """
+                .formatted(PARTS),
             row -> row.getLong(1),
             table.oid(),
             table.oid())
@@ -182,11 +183,39 @@ final class RowLoader {
   }
 
   /** Whether it writes every column, and nothing else depends on a row. */
-  boolean ownsItsRows() {
-    return !hasTriggers && fit.columns().size() == table.columns().size();
+  boolean ownsItsRows() throws SQLException {
+    return fit.columns().size() == table.columns().size()
+        && Sql.texts(
+                connection,
+                """
+                SELECT 1 FROM %s JOIN pg_class USING (oid) WHERE relhasrules
+                  OR oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)
+                  OR oid IN (SELECT confrelid FROM pg_constraint WHERE confdeltype NOT IN ('a', 'r'))\
+                """
+                    .formatted(PARTS),
+                table.oid(),
+                table.oid())
+            .isEmpty();
   }
 
-  private void stage(TableRow row, CopyWriter copy) {
+  /** How many of these rows' keys the table has. */
+  long countPresent(CopyWriter.Rows rows) throws SQLException, IOException {
+    stage(rows);
+    return Sql.query(
+            connection,
+            "SELECT count(*) FROM %s JOIN %s USING (%s)".formatted(STAGING, table.quoted(), key),
+            row -> row.getLong(1))
+        .getFirst();
+  }
+
+  private void stage(CopyWriter.Rows rows) throws SQLException, IOException {
+    Sql.run(connection, "TRUNCATE " + STAGING);
+    turn = 0;
+    deletes = false;
+    CopyWriter.copy(connection, STAGING, rows, this::stageRow);
+  }
+
+  private void stageRow(TableRow row, CopyWriter copy) {
     boolean deleted = row.change() == TableRow.Change.DELETE;
     deletes |= deleted;
     copy.add(row, fit);

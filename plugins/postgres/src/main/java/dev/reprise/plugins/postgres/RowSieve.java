@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,15 @@ final class RowSieve {
     for (Sink.Part part : parts) {
       part.readRows(this::noteDeletion);
     }
+    if (replace(
+        List.copyOf(outlived.values()),
+        receiver -> {
+          for (Sink.Part part : parts) {
+            part.readLastRows(receiver);
+          }
+        })) {
+      return;
+    }
     for (Sink.Part part : parts) {
       part.readRows(this::hold);
     }
@@ -73,8 +83,13 @@ final class RowSieve {
         }
       }
     }
+    for (TableRow deletion : stillWaiting(true)) {
+      String reason = deleteSparingTheWaiting(deletion);
+      if (reason != null) {
+        refusal.of(deletion, reason);
+      }
+    }
     loadByHalves(stillWaiting(false), false);
-    loadByHalves(stillWaiting(true), false);
   }
 
   private static boolean deletes(TableRow row) {
@@ -155,21 +170,46 @@ final class RowSieve {
     }
   }
 
-  /**
-   * Rows that swap a unique value can be deleted and added again, if nothing could tell that from
-   * an update.
-   */
   private boolean replaceTogether() throws SQLException, IOException {
     List<TableRow> rows =
         stillWaiting(false).stream().filter(it -> outlived.containsKey(it.key())).toList();
-    List<TableRow> deleted =
-        rows.stream().map(it -> requireNonNull(outlived.get(it.key()))).toList();
-    if (rows.isEmpty() || !loader.ownsItsRows() || !wouldLoadAfter(deleted, rows)) {
+    return replace(
+            rows.stream().map(it -> requireNonNull(outlived.get(it.key()))).toList(), each(rows))
+        && waiting.keySet().removeAll(rows.stream().map(TableRow::key).collect(Collectors.toSet()));
+  }
+
+  /**
+   * Rows that swap unique values can all be deleted and added again, if nothing could tell that
+   * from an update.
+   */
+  private boolean replace(List<TableRow> deleted, CopyWriter.Rows rows)
+      throws SQLException, IOException {
+    if (deleted.isEmpty() || !loader.ownsItsRows()) {
       return false;
     }
-    loadByHalves(deleted, false);
-    loadByHalves(rows, false);
-    return true;
+    Sql.run(connection, "SAVEPOINT trial");
+    return endTrial(tryToLoad(deleted, true) == null && loader.tryToLoad(rows, true) == null);
+  }
+
+  private boolean endTrial(boolean keep) throws SQLException {
+    Sql.run(connection, keep ? "RELEASE trial" : "ROLLBACK TO trial; RELEASE trial");
+    return keep;
+  }
+
+  /** Runs a deletion that may spread, or says why it can't be run. */
+  private @Nullable String deleteSparingTheWaiting(TableRow deletion)
+      throws SQLException, IOException {
+    CopyWriter.Rows spared = each(stillWaiting(false));
+    long before = loader.countPresent(spared);
+    Sql.run(connection, "SAVEPOINT trial");
+    SQLException refused = tryToLoad(List.of(deletion), true);
+    if (endTrial(refused == null && loader.countPresent(spared) == before)) {
+      waiting.remove(deletion.key());
+      return null;
+    }
+    return refused == null
+        ? "deleting it would also delete a row that the epoch can't move away first"
+        : Sql.reason(refused);
   }
 
   /** Loads a row after just those of the waiting deletions that it needs, if any help. */
@@ -188,11 +228,10 @@ final class RowSieve {
           tooFew = middle;
         }
       }
-      TableRow needed = deletions.get(enough - 1);
-      if (tryToLoad(List.of(needed), true) == null) {
-        waiting.remove(needed.key());
-        loadByHalves(List.of(row), true);
+      if (deleteSparingTheWaiting(deletions.get(enough - 1)) != null) {
+        return;
       }
+      loadByHalves(List.of(row), true);
     }
   }
 
@@ -200,20 +239,20 @@ final class RowSieve {
       throws SQLException, IOException {
     Sql.run(connection, "SAVEPOINT trial");
     boolean loads = tryToLoad(deleted, true) == null && tryToLoad(rows, true) == null;
-    Sql.run(connection, "ROLLBACK TO trial; RELEASE trial");
+    endTrial(false);
     return loads;
   }
 
   private @Nullable SQLException tryToLoad(List<TableRow> rows, boolean maySpread)
       throws SQLException, IOException {
-    return rows.isEmpty()
-        ? null
-        : loader.tryToLoad(
-            receiver -> {
-              for (TableRow row : rows) {
-                receiver.accept(row);
-              }
-            },
-            maySpread);
+    return rows.isEmpty() ? null : loader.tryToLoad(each(rows), maySpread);
+  }
+
+  private static CopyWriter.Rows each(List<TableRow> rows) {
+    return receiver -> {
+      for (TableRow row : rows) {
+        receiver.accept(row);
+      }
+    };
   }
 }

@@ -544,4 +544,29 @@ class PostgresSinkTest {
     change(sink("t"), Node.gone(4), Node.gone(2), new Node(5, 1L));
     assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|", "5|1", "6|5");
   }
+
+  @Test
+  void aParentIsNotReplacedAtTheCostOfTheRowsThatMoveToTheNewOne() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, link int REFERENCES t ON DELETE CASCADE);
+        CREATE UNIQUE INDEX one_root ON t ((true)) WHERE link IS NULL;
+        INSERT INTO t VALUES (1, NULL), (2, 1), (3, 2)
+        """);
+    change(sink("t", "refused", "set-aside"), new Node(9, null), new Node(2, 9L), Node.gone(1));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|", "2|1", "3|2");
+    assertThat(server.sql("TABLE reprise_refused")).hasSize(3);
+  }
+
+  @Test
+  void rowsThatOnlyReferToAnotherTableMaySwapAUniqueValue() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1), (2);
+        CREATE TABLE t (id int PRIMARY KEY, link int UNIQUE REFERENCES seats);
+        INSERT INTO t VALUES (1, 1), (2, 2)
+        """);
+    change(sink("t"), Node.gone(1), Node.gone(2), new Node(1, 2L), new Node(2, 1L));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|2", "2|1");
+  }
 }
