@@ -109,7 +109,7 @@ final class RowSieve {
 
   private void hold(TableRow row) throws IOException {
     TableRow end = lasting.get(row.key());
-    if (end == null ? deletes(row) : !end.id().equals(row.id())) {
+    if (deletes(row) && (end == null || !end.id().equals(row.id()))) {
       return;
     }
     held.add(row);
@@ -163,7 +163,7 @@ final class RowSieve {
         waiting.remove(row.key());
       } else if (mayWait && row.key() != null && CLASHES.contains(refused.getSQLState())) {
         waiting.putLast(row.key(), row);
-      } else {
+      } else if (deletes(row) || !lasting.containsKey(row.key())) {
         waiting.remove(row.key(), row);
         refusal.of(row, Sql.reason(refused));
       }

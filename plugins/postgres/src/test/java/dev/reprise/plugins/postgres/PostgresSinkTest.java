@@ -556,6 +556,9 @@ class PostgresSinkTest {
     change(sink("t", "refused", "set-aside"), new Node(9, null), new Node(2, 9L), Node.gone(1));
     assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|", "2|1", "3|2");
     assertThat(server.sql("TABLE reprise_refused")).hasSize(3);
+
+    change(sink("t"), new Node(1, 1L), new Node(9, null), new Node(2, 9L), Node.gone(1));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("2|9", "3|2", "9|");
   }
 
   @Test
