@@ -2,7 +2,7 @@ package dev.reprise.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.api.internal.LossyText;
+import dev.reprise.api.internal.text.LossyText;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.LastValues;
 import dev.reprise.client.Upgrade;
-import dev.reprise.cluster.pipelines.Filing;
+import dev.reprise.cluster.pipelines.HardOnFiles;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
@@ -40,7 +40,7 @@ class RollingGuardsTest {
   void start() throws Exception {
     cluster = new TestCluster(dir, 1);
     client = cluster.client;
-    table = new Table(dir, Filing.class);
+    table = new Table(dir, HardOnFiles.class);
     rolling = table.folder + "?roll=0s";
   }
 

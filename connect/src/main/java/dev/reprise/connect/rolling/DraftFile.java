@@ -30,7 +30,7 @@ final class DraftFile implements RollingFiles.OpenFile {
   private final Place place;
   private final String name;
   private final Consumer<Draft> done;
-  private final Spool file = new Spool(Path.of(System.getProperty("java.io.tmpdir")));
+  private final DraftBytes file = new DraftBytes(Path.of(System.getProperty("java.io.tmpdir")));
 
   DraftFile(
       Place place,

@@ -2,7 +2,7 @@ package dev.reprise.formats.decoding;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
-import dev.reprise.api.internal.LossyText;
+import dev.reprise.api.internal.text.LossyText;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.Rule;

@@ -45,7 +45,7 @@ record Reordering(Translation t) {
         t.flow(held, copy.formatted(results, held.token(), held.create(row.values("r"))));
     List<Integer> own = keys.stream().filter(it -> !results.isOfWindow(it)).distinct().toList();
     String ordered =
-        "KeyOrder.byTime(%s, %s, %s)"
+        "InKeyOrder.byTime(%s, %s, %s)"
             .formatted(
                 RowKey.keyBy(copies, own),
                 t.orderingOperator(
@@ -78,9 +78,9 @@ record Reordering(Translation t) {
         t.source()
             .member(
                 "Numbered",
-                "public record #(@Nullable Long number, @Nullable Long watermark, @Nullable %s row, boolean last) implements KeyOrder.Result<%1$s> {}"
+                "public record #(@Nullable Long number, @Nullable Long watermark, @Nullable %s row, boolean last) implements InKeyOrder.Result<%1$s> {}"
                     .formatted(result.type().name()));
-    return "KeyOrder.byNumber(TemporalJoins.numberedLookup(%1$s, %2$s.class, (a, row, last) -> new %2$s(a.%3$snumber(), a.%3$swatermark(), row, last)), %4$s, %2$s.class, %5$s)"
+    return "InKeyOrder.byNumber(TemporalJoins.numberedLookup(%1$s, %2$s.class, (a, row, last) -> new %2$s(a.%3$snumber(), a.%3$swatermark(), row, last)), %4$s, %2$s.class, %5$s)"
         .formatted(
             arguments(numbered, type, result, name),
             labelled,
@@ -112,7 +112,7 @@ record Reordering(Translation t) {
     RowClass wider = t.source().record(PlanStep.concat(row.fields(), fields), row.weighted());
     return t.flow(
         new RowClass(t.source(), wider.name(), row.fields(), row.accessors(), row.weighted()),
-        "KeyOrder.numbered(%s, r -> %s, %s, %s, (r, number, watermark) -> %s)"
+        "InKeyOrder.numbered(%s, r -> %s, %s, %s, (r, number, watermark) -> %s)"
             .formatted(
                 flow,
                 OrderCode.hash(

@@ -102,13 +102,13 @@ public final class TemporalJoins {
     return withWholeTable(records, table, name, rule, rule.resultType(), rule::joinAll);
   }
 
-  /** Makes a {@link KeyOrder.Result}. */
+  /** Makes a {@link InKeyOrder.Result}. */
   @FunctionalInterface
   public interface Labelling<L, O, P> {
     P of(L record, @Nullable O row, boolean last);
   }
 
-  /** A {@link #lookup} whose results are for {@link KeyOrder#byNumber}. */
+  /** A {@link #lookup} whose results are for {@link InKeyOrder#byNumber}. */
   public static <K, L, R, O, P> Flow<P> numberedLookup(
       KeyedFlow<K, L> records,
       KeyedFlow<K, R> table,

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key's rows reach whatever depends on their order in that order, however tasks interleave. */
 @Tag("slow")
-class KeyOrderTest {
+class InKeyOrderTest {
   private static final int PAGES = 6;
   private static final int MINUTES = 8;
   private static final String TABLES =

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Gathers a file's bytes on the node's disk. That is only a cache, so whatever it does not take
  * stays in memory.
  */
-final class Spool extends OutputStream {
-  private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+final class DraftBytes extends OutputStream {
+  private static final Logger LOG = LoggerFactory.getLogger(DraftBytes.class);
 
   private final Path folder;
   private final List<ByteBuffer> rest = new ArrayList<>();
@@ -30,7 +30,7 @@ final class Spool extends OutputStream {
   private long onDisk;
   private long inMemory;
 
-  Spool(Path folder) {
+  DraftBytes(Path folder) {
     this.folder = folder;
   }
 

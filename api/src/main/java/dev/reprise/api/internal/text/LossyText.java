@@ -1,4 +1,4 @@
-package dev.reprise.api.internal;
+package dev.reprise.api.internal.text;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -11,12 +11,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class SpoolTest {
+class DraftBytesTest {
   @ParameterizedTest
   @CsvSource({"., 0", "gone, 3"})
   void whatTheDiskDoesNotTakeStaysInMemory(String folder, long inMemory, @TempDir Path dir)
       throws IOException {
-    try (var spool = new Spool(dir.resolve(folder));
+    try (var spool = new DraftBytes(dir.resolve(folder));
         Arena arena = Arena.ofConfined()) {
       spool.write(new byte[] {0, 1, 2, 0}, 1, 2);
       spool.write(3);

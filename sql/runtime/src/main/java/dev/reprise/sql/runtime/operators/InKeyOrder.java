@@ -13,11 +13,11 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts rows back in order after an operator that divided them among tasks by another key. */
-public final class KeyOrder {
+public final class InKeyOrder {
   /** Rows are numbered in this many groups, and all rows of a key are in one. */
   private static final long GROUPS = 256;
 
-  private KeyOrder() {}
+  private InKeyOrder() {}
 
   /** Makes a copy of a row that has its number, and the watermark when it got that. */
   @FunctionalInterface
