@@ -8,9 +8,9 @@ import dev.reprise.client.ClusterClient;
 import dev.reprise.client.LastValues;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.HardOnFiles;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
-import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
@@ -144,7 +144,14 @@ class RollingGuardsTest {
             Map.of("out", "rolling://" + rolling),
             1,
             List.of());
-    assertThat(LastValues.count(dir, new Version(1, "first", submission, new Plan(1, List.of()))))
+    assertThat(
+            LastValues.count(
+                dir,
+                new Version(
+                    1,
+                    "first",
+                    submission,
+                    Dataflow.of(new HardOnFiles(), Map.of("output", "out")).plan(1, Map.of()))))
         .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L), Map.of()));
   }
 
