@@ -139,7 +139,7 @@ final class FollowedFile extends FileReader {
         && now.modifiedMillis() == read.traits().modifiedMillis()
         && source.isAnotherFile(name, read.traits(), now, moved)) {
       return true; // So a move to another disk looks, if it leaves the input's own folder as it
-                   // was.
+      // was.
     }
     if (watch.repeatsAreNew() && watch.seen.sawChanged(name)) {
       return !source.isAnotherFile(name, read.traits(), now, moved);
