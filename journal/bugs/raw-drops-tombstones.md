@@ -12,6 +12,6 @@ Scripts: `field/raw-copy-drops-tombstones.sh`, `functions/raw-kafka-table-drops-
 
 **Test.** `MessagesTest`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** A tester found that a `NOT NULL` column then stopped at a tombstone. Such a table passes over them, as it did before.
 
 **Cost.** A `raw` table now has a row for each tombstone.

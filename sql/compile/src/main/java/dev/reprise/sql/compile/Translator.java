@@ -263,6 +263,21 @@ final class Translator implements Translation {
   }
 
   private RowFlow normalize(PlanStep.Normalize step, boolean upsertsWillDo) {
+    if (!step.folders().isEmpty()) {
+      RowFlow changes = translate(step.input());
+      String name = operator("latest", "each key's row");
+      correctRetractions.add(name);
+      return flow(
+              changes.row(),
+              "Changelogs.acrossFolders(%s, %s, r -> %s, %s)"
+                  .formatted(
+                      RowKey.keyBy(changes, step.key()),
+                      name,
+                      RowKey.of(
+                          changes.row(), step.folders(), RowKey.type(changes, step.folders())),
+                      changes.row().token()))
+          .withRoles(changes.roles(), null);
+    }
     RowFlow upserts = upserts(step.input(), new TreeSet<>(step.key()));
     if (upsertsWillDo) {
       return upserts;

@@ -1,8 +1,10 @@
 package dev.reprise.sql.compile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.api.Message;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.junit.TestPipeline;
 import java.io.IOException;
@@ -71,6 +73,40 @@ class ChangeStreamsTest {
             .isTrue();
       }
       assertThat(result).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected.values());
+    }
+  }
+
+  /** Each change is its folder, its operation and its value. */
+  @ParameterizedTest
+  @CsvSource({
+    "a c 2;b c 1;b d 1, 2",
+    "a c 1;a d 1;b c 2, 2",
+    "a c 1;b u 2;c u 3, 3",
+    "a c 1;b u 2;b d 2, 0",
+    "a c 1;b d 1, 0"
+  })
+  void aKeysChangesMayLieInSeveralPartitions(String changes, int last) {
+    String table =
+        TABLE.replace("WITH", "PARTITIONED BY (p) WITH").replace("n INT", "n INT, p STRING");
+    try (var test = TestPipeline.of(SqlScript.of(table + "SELECT n FROM t"))) {
+      for (String change : changes.split(";", -1)) {
+        String[] words = change.split(" ", -1);
+        String value =
+            "{\"op\":\"%s\",\"before\":{\"id\":1},\"after\":{\"id\":1,\"n\":%s}}"
+                .formatted(words[1], words[2]);
+        test.send(
+            "t",
+            new Message(
+                null,
+                value.getBytes(UTF_8),
+                List.of(new Message.Header("p", words[0].getBytes(UTF_8))),
+                0));
+      }
+      assertThat(
+              test.lines("result").stream()
+                  .mapToInt(it -> Integer.parseInt(it.replaceAll("[^-\\d]", "")))
+                  .sum())
+          .isEqualTo(last);
     }
   }
 

@@ -32,6 +32,8 @@ class MessagesTest {
             + " 'EXCEPT_KEY'";
     assertThat(run(copy("k STRING, v STRING", KAFKA + keyed), "a=1", "a=-", "-=2", "b="))
         .containsExactly("a=1", "a=-", "-=2", "b=");
+    assertThat(run(copy("v BYTES NOT NULL", KAFKA + "'format' = 'raw'"), "a=1", "a=-"))
+        .containsExactly("-=1");
     assertThat(run(copy("v BYTES", KAFKA + "'format' = 'raw'"), "a=1", "a=-"))
         .containsExactly("-=1", "-=-");
   }

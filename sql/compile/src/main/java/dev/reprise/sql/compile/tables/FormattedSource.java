@@ -110,10 +110,11 @@ final class FormattedSource implements RecordSource {
                     envelope.get("v", "before"),
                     envelope.get("v", "after"))
             : "";
-    // A raw message with no value is a row with NULL.
+    // A raw message with no value is a row with NULL, if its column can hold that.
     boolean keepsEmpty =
         topic != null
             && rows.format instanceof RawTableFormat
+            && layout.value().getFirst().type().isNullable()
             && table.changes() == Table.Changes.INSERTS;
     String present = keepsEmpty ? "v == null ? " + value.create(List.of("null")) + " : v" : "v";
     if (!whole && keepsEmpty) {

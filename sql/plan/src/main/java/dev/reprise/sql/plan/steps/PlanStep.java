@@ -97,6 +97,23 @@ public sealed interface PlanStep {
       METADATA
     }
 
+    /**
+     * The columns by which folders divide a key's changes, so that only each one's are in order.
+     */
+    public List<Integer> folders() {
+      PlanStep step = input;
+      while (step instanceof Unary unary) {
+        step = unary.input();
+      }
+      List<String> named =
+          need == Need.INEXACT && step instanceof Scan scan
+              ? scan.table().partitionColumns()
+              : List.of();
+      return Rex.range(0, fields().size()).stream()
+          .filter(it -> named.contains(fields().get(it).name()) && !key.contains(it))
+          .toList();
+    }
+
     /** Whether it only corrects its input's retractions. Its rows then never expire. */
     public boolean onlyCorrects() {
       return need != Need.DECLARED;

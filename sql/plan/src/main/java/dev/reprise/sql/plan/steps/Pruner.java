@@ -147,7 +147,7 @@ public final class Pruner {
               && needed.stream().map(scan.columns()::get).noneMatch(scan.table()::isOfTheChange) ->
           exactly(scan, needed);
       case PlanStep.Normalize it -> {
-        Pruned in = exactly(it.input(), needed, it.key());
+        Pruned in = exactly(it.input(), needed, PlanStep.concat(it.key(), it.folders()));
         yield new Pruned(
             new PlanStep.Normalize(origin, in.step, in.at(it.key()), it.need()), in.kept);
       }

@@ -7,6 +7,7 @@ import dev.reprise.api.StateField;
 import dev.reprise.sql.runtime.Weighted;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
 public final class Changelogs {
@@ -40,6 +41,40 @@ public final class Changelogs {
             state.remove();
           }
         });
+  }
+
+  /**
+   * As {@link #normalize}, for a partitioned table that is read a folder at a time. A row that has
+   * moved may be met before its past in another folder, so it comes back if that past ends in a
+   * deletion. A deletion of what its folder never added takes the key's row, as in folders by date.
+   */
+  public static <K, R extends Weighted<R>> Flow<R> acrossFolders(
+      KeyedFlow<K, R> changes, String name, Function<R, ?> folder, Class<R> type) {
+    StateField<ListState<R>> hidden = StateField.list("hidden", type);
+    return changes
+        .keeping(hidden)
+        .process(
+            name,
+            type,
+            type,
+            (row, state, out) -> {
+              R shown = state.get();
+              if (shown != null) {
+                out.emit(shown.withWeight(-1));
+                if (!folder.apply(shown).equals(folder.apply(row))) {
+                  state.get(hidden).clear();
+                  if (row.weight() > 0) {
+                    state.get(hidden).add(shown);
+                  }
+                }
+              }
+              R next = row.weight() > 0 ? row : state.get(hidden).removeFirst();
+              if (next == null) {
+                state.remove();
+              } else {
+                out.emit(state.set(next));
+              }
+            });
   }
 
   /**
