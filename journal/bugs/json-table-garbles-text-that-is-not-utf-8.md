@@ -14,4 +14,6 @@ Script: `functions/json-table-garbles-text-that-is-not-utf-8.sh`.
 
 **What failed on the way.** Nothing.
 
+A tester saw that a line which was cut within a character then stopped a table with `ignore-parse-errors`. An unclosed object or a short CSV row that ends so is passed over.
+
 **Cost.** One such line stops a pipeline that ignores parse errors.

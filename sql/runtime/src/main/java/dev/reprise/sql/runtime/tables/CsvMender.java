@@ -1,6 +1,7 @@
 package dev.reprise.sql.runtime.tables;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +51,15 @@ public record CsvMender(char separator, int columns, boolean ignoring)
     sound &= !inQuotes;
     if (sound && cells == columns + 1 && row.charAt(row.length() - 1) == separator) {
       return row.substring(0, row.length() - 1).getBytes(ISO_8859_1);
+    } else if (ignoring && sound && cells < columns && endsWithinACharacter(row)) {
+      return null;
     } else if (ignoring && sound && cells <= columns) {
       return (row + (separator + MISSING).repeat(columns - cells)).getBytes(ISO_8859_1);
     }
     return ignoring && !row.contains("\n") ? null : bytes;
+  }
+
+  private static boolean endsWithinACharacter(String row) {
+    return new String(row.getBytes(ISO_8859_1), UTF_8).matches("[^\uFFFD\n]*\uFFFD");
   }
 }

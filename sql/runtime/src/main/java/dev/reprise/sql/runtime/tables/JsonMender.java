@@ -28,6 +28,9 @@ public interface JsonMender {
   default Function<byte[], byte @Nullable []> ofRecords(boolean ignoring) {
     var how = new Mending(ignoring, Map.of());
     return bytes -> {
+      if (ignoring && isCutShort(bytes)) {
+        return null;
+      }
       String text = decoded(bytes);
       try {
         return JsonTree.print(mend(requireNonNull(JsonTree.parse(text)), how)).getBytes(UTF_8);
@@ -37,6 +40,11 @@ public interface JsonMender {
         return ignoring && !isLaidOutOtherwise(text.strip()) ? null : bytes;
       }
     };
+  }
+
+  /** An object that is not closed is bad in any encoding, and may end within a character. */
+  private static boolean isCutShort(byte[] bytes) {
+    return new String(bytes, UTF_8).strip().matches("\\{[^\\x00\\r\uFFFD]*\uFFFD");
   }
 
   private static String decoded(byte[] bytes) {

@@ -54,4 +54,11 @@ class MendersTest {
     assertThat(List.of("1,\"a\"b,2", "1, \"a,b\",2", "1,2,3,4", "1,\"a"))
         .allMatch(it -> mended(CSV, it).equals("passed over"));
   }
+
+  @Test
+  void aLineThatIsCutWithinACharacterIsPassedOver() {
+    assertThat(ROW.ofRecords(true).apply("{\"s\":\"KÃ".getBytes(ISO_8859_1))).isNull();
+    assertThat(CSV.apply("1,KÃ".getBytes(ISO_8859_1))).isNull();
+    assertThat(CSV.apply("1,2,café".getBytes(ISO_8859_1))).isNotNull();
+  }
 }
