@@ -16,6 +16,16 @@
 
 **Tests.** `BacklogAndBarrierTest` on real tasks, `SlowConsumerTest` and `SlowRecordsTest` by a clock that the work moves, and `EpochLengthTest` in the simulation.
 
+**Measured** on three busy cores, with a backlog of 200,000 records for an operator with timers. Pauses were sampled every 0.3 s.
+
+| Work for a record | First output | Longest pause after that | `rescale` |
+|---|---|---|---|
+| 100 ms, on two nodes | 6 s, after a restart | 2 s, among the short epochs | 2 s |
+| 5 ms | 6 s, after a restart | 14.7 s | 2 s |
+| 1 ms | 17 s | 14.5 s | 2 s |
+
+At 1 ms the first read is whole, and its queue is too short to count as swamped. So that one epoch outlasts the manual's 15 s.
+
 **Cost.** Each batch is now answered with its credit. Throughput was not measured. A slow pipeline restarts once unless it began small, and repeats that epoch's lookups. Its batches are smaller from then on, so more of the records that are out of order by more than the lag are late.
 Below feature level 6, queues between nodes keep their whole megabyte, which 0.5.0 narrowed to an eighth, and no epoch runs again.
 
