@@ -41,11 +41,20 @@ public record TypedKey(String text) {
     return keys;
   }
 
+  /** The same, with the other forms in which a script may have stored it. */
+  public List<byte[]> formsIn(Plan.Operator operator) {
+    if (operator.keySchema() == null) {
+      return List.of();
+    }
+    Schema schema = new Schema.Parser().parse(operator.keySchema());
+    return in(operator).stream().flatMap(it -> ScriptKeys.formsOf(it, schema).stream()).toList();
+  }
+
   /** The same, with those that stand for it where hot keys were added up by so many tasks. */
   public List<byte[]> in(Plan plan, Plan.Operator operator, Set<Integer> widths) {
-    List<byte[]> keys = new ArrayList<>(in(operator));
+    List<byte[]> keys = new ArrayList<>(formsIn(operator));
     Plan.Operator window = plan.spreadBy(operator);
-    for (byte[] own : window == null ? List.<byte[]>of() : in(window)) {
+    for (byte[] own : window == null ? List.<byte[]>of() : formsIn(window)) {
       for (int width : widths) {
         for (int task = 0; task < width; task++) {
           var key = new ByteWriter();

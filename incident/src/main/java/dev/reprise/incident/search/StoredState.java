@@ -96,11 +96,11 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
         // It has only the hot keys, each under a number for every task that ever added it up.
         Describer keys = describer(window);
         List<JsonNode> wanted =
-            key.in(window).stream().map(it -> Trees.of(keys.key(Bytes.of(it)))).toList();
+            key.formsIn(window).stream().map(it -> Trees.of(keys.key(Bytes.of(it)))).toList();
         scan(each.name(), row -> !wanted.contains(row.key) || rows.add(row));
       }
       try {
-        for (byte[] own : key.in(each)) {
+        for (byte[] own : key.formsIn(each)) {
           Optional.ofNullable(reader(each).get(own)).flatMap(rows(each)).ifPresent(rows::add);
         }
       } catch (NoSuchFileException e) {
