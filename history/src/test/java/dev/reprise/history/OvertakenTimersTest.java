@@ -27,7 +27,7 @@ class OvertakenTimersTest {
   public static final class Echoes extends Bank {
     @Override
     public void define(Pipeline pipeline) {
-      var _ = pipeline.parameter("unused", "");
+      String changed = pipeline.parameter("changed", "");
       var pings = pipeline.read("in", Ping.class).eventTime(Ping::time, Duration.ofSeconds(1));
       List.of("large", "running", "turnover").forEach(pings.filter(_ -> false)::writeTo);
       pings
@@ -37,7 +37,7 @@ class OvertakenTimersTest {
               Long.class,
               String.class,
               (ping, state, _) -> {
-                state.set(ping.time());
+                state.set(ping.key().equals(changed) ? 0 : ping.time());
                 state.wakeAt(ping.time() - 5000);
               },
               (key, _, out) -> {
@@ -49,8 +49,8 @@ class OvertakenTimersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void timersSetInThePastKeepTheirPlaces(boolean otherCode, @TempDir Path dir) throws Exception {
+  @ValueSource(strings = {"", "no key", "a0"})
+  void timersSetInThePastKeepTheirPlaces(String changed, @TempDir Path dir) throws Exception {
     Path pings = Files.createDirectory(dir.resolve("pings"));
     append(pings, 1);
     try (var run =
@@ -61,7 +61,8 @@ class OvertakenTimersTest {
       append(pings, 4000);
       run.awaitLines(8002).commitAfter(0).pause().commitAfter(0).stop();
       var subject =
-          new Trial.Subject(null, new Answers().set(otherCode ? Map.of("unused", "x") : Map.of()));
+          new Trial.Subject(
+              null, new Answers().set(changed.isEmpty() ? Map.of() : Map.of("changed", changed)));
 
       Trial trial =
           Trial.run(
@@ -72,7 +73,9 @@ class OvertakenTimersTest {
               dir.resolve("corrections"),
               Progress.NONE);
 
-      assertThat(trial.toString()).startsWith("identical");
+      assertThat(trial.toString())
+          .startsWith(changed.equals("a0") ? "diverged" : "identical")
+          .contains("changes no published line");
     }
   }
 

@@ -92,6 +92,8 @@ final class KeyedRun extends TaskRun {
   /** Read only once the state has changed. */
   private @Nullable ClockVisits clockVisits;
 
+  private @Nullable RecordedTimers recordedTimers;
+
   /** The number of production's next event. */
   private long nextEvent;
 
@@ -150,6 +152,7 @@ final class KeyedRun extends TaskRun {
     nextEvent = 0;
     capture = run.capture();
     clockVisits = null;
+    recordedTimers = null;
     scheduler().beginEpoch(run.traffic(), departures().clock);
     beginUnplaced();
     if (driver != null) {
@@ -254,9 +257,21 @@ final class KeyedRun extends TaskRun {
    * log, and the rest wait behind them. Those that were set for a time already past don't show in
    * the watermark that production emitted.
    */
-  private boolean hasProductionsDueTimers() {
+  private boolean hasProductionsDueTimers() throws IOException {
     long both = Math.min(task().watermark(), EndOfInput.plain(scheduler().recordedWatermark()));
-    return !changed && task().timersDue() && state().firstDue(both, dueKey) != KeyedState.NO_WAKE;
+    long first = task().timersDue() ? state().firstDue(both, dueKey) : KeyedState.NO_WAKE;
+    return first != KeyedState.NO_WAKE && (!changed || wasOverdue(Bytes.of(dueKey), first));
+  }
+
+  /** Whether production had this very timer, for a time that it had already passed on. */
+  private boolean wasOverdue(Bytes key, long time) throws IOException {
+    if (recorded == null || time > wasEmitted) {
+      return false;
+    }
+    if (recordedTimers == null) {
+      recordedTimers = new RecordedTimers(requireNonNull(capture), recorded, scratch);
+    }
+    return recordedTimers.wasStillToFire(key, time, nextEvent);
   }
 
   private void begin(Step step, boolean isProductions) throws IOException {
@@ -518,7 +533,7 @@ final class KeyedRun extends TaskRun {
   /** Fires the timers that are due, but for those that production too left for a later step. */
   private void settle() throws IOException {
     if (!hasProductionsDueTimers()) {
-      fire(productionIsBehind() ? wasEmitted : Long.MAX_VALUE);
+      fire(productionIsBehind() ? wasEmitted : Long.MAX_VALUE, true);
     }
     tell();
   }
@@ -543,9 +558,16 @@ final class KeyedRun extends TaskRun {
 
   /** Fires timers for which production's log has no place. */
   private void fire(long upTo) throws IOException {
+    fire(upTo, false);
+  }
+
+  private void fire(long upTo, boolean untilProductions) throws IOException {
     for (Step timer; mayFire() && (timer = played(() -> player().fireFirst(upTo, 0))) != null; ) {
       changed = true;
       departures().add(handled(timer), _ -> -1);
+      if (untilProductions && hasProductionsDueTimers()) {
+        return;
+      }
     }
     if (mayFire() && task().outbox().events() == 0) {
       // A task that has just been built learns that nothing is due only from a cause.
