@@ -9,8 +9,8 @@ groups:
           summary: No node answers. Run reprise nodes.
       - alert: RepriseNotCommitting
         expr: >
-          time() - reprise_last_commit_timestamp_seconds > 3 * reprise_epoch_interval_seconds + 60
-          and time() - reprise_started_timestamp_seconds > 3 * reprise_epoch_interval_seconds + 60
+          (time() - reprise_started_timestamp_seconds > 3 * reprise_epoch_interval_seconds + 60
+          unless time() - reprise_last_commit_timestamp_seconds <= 3 * reprise_epoch_interval_seconds + 60)
           and on (pipeline) reprise_pipeline_state{state=~"starting|running|restarting|ending"}
         labels: {severity: page}
         annotations:
@@ -26,7 +26,7 @@ groups:
         annotations:
           summary: "{{ $labels.pipeline }} keeps failing. Run reprise status {{ $labels.pipeline }}."
       - alert: RepriseOutputStuck
-        expr: reprise_unpublished_epochs > 3 and reprise_output_age_seconds > reprise_epoch_interval_seconds
+        expr: reprise_overdue_epochs > 3 and reprise_output_age_seconds > reprise_epoch_interval_seconds
         for: 2m
         labels: {severity: page}
         annotations:

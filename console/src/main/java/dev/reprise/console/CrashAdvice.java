@@ -1,5 +1,6 @@
 package dev.reprise.console;
 
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.manifest.Crash;
@@ -34,7 +35,7 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
               ? new Step(
                   "to set it aside and go on",
                   "reprise dead-letter " + name + " --out dead-letters=FOLDER")
-              : new Step("to go on with fixed code", "reprise upgrade " + name + " FIXED.jar"));
+              : new Step("to go on with fixed code", "reprise upgrade " + name + (isScript(status) ? " FIXED.sql" : " FIXED.jar")));
     }
     return new CrashAdvice(crash, over, steps);
   }
@@ -46,4 +47,9 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
         && (status.state() == PipelineStatus.State.RESTARTING
             || (status.state() == PipelineStatus.State.RUNNING && status.problem() != null));
   }
+
+private static boolean isScript(PipelineStatus status) {
+CodeFile file = status.submission() == null ? null : status.submission().file();
+return file != null && file.name().endsWith(".sql");
+}
 }

@@ -25,8 +25,9 @@ final class Metrics {
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
   private final long nowMillis;
 
-  Metrics(List<PipelineStatus> pipelines, Reply.Cluster cluster, long nowMillis) {
-    this.nowMillis = nowMillis;
+  Metrics(long nowMillis) { this.nowMillis = nowMillis; }
+
+Metrics(List<PipelineStatus> pipelines, Reply.Cluster cluster, long nowMillis) { this(nowMillis);
     gauge("nodes", "Live nodes.", Labels.EMPTY, cluster.nodes().size());
     gauge("sick_nodes", "Live nodes that are unfit for work.", Labels.EMPTY, cluster.sick().size());
     gauge(
@@ -46,7 +47,7 @@ final class Metrics {
     pipelines.forEach(this::add);
   }
 
-  private void add(PipelineStatus status) {
+  void add(PipelineStatus status) {
     Labels of = Labels.of("pipeline", status.name());
     gauge(
         "pipeline_state",
@@ -106,7 +107,9 @@ final class Metrics {
         of,
         status.samples().stream().mapToLong(Sampling.Result::samples).sum());
     PipelineStatus.OutputFreshness fresh = status.freshness();
-    if (fresh != null) {
+    gauge("overdue_epochs", "Committed epochs that an output lacks, unless it gathers them by choice.", of,
+fresh == null ? 0 : status.epoch() - fresh.lagging().values().stream().reduce(status.epoch(), Math::min));
+if (fresh != null) {
       gauge(
           "output_age_seconds",
           "How long input has waited whose output is not published.",
@@ -130,9 +133,9 @@ final class Metrics {
     }
     gauge("parallelism", "The tasks of each operator.", of, status.parallelism());
     PipelineStatus.Pace pace = status.pace();
-    if (pace != null) {
-      gauge(
-          "epoch_interval_seconds", "The time between barriers.", of, pace.intervalMillis() / 1e3);
+    long intervalMillis = pace != null ? pace.intervalMillis() : Objects.requireNonNull(status.submission()).longestEpochMillis();
+gauge("epoch_interval_seconds", "The time between barriers.", of, intervalMillis / 1e3);
+if (pace != null) {
       gauge(
           "epoch_duration_seconds",
           "From the last epoch's start to its commit.",

@@ -1,5 +1,6 @@
 package dev.reprise.console;
 
+import java.util.stream.Stream;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.replay.bundle.Plurals;
@@ -34,10 +35,18 @@ record PipelinePage(
                     ? ""
                     : ", " + Plurals.of(status.lateRecords(), "late record"),
                 Plurals.ofBytes(status.captureBytes())),
-        Troubles.of(status),
+        Stream.concat(Troubles.of(status).stream(), waitingOutputs(status, history)).toList(),
         CrashAdvice.of(status),
         Chart.of(trend),
         Graph.of(history.version().plan(), status.operators(), history.snapshots()),
         EpochTimeline.of(status.name(), history, upToEpoch));
   }
+
+/** With no problem, an output that lags is only in the midst of a large batch. */
+private static Stream<String> waitingOutputs(PipelineStatus status, History history) {
+if (status.freshness() == null || status.problem() == null) { return Stream.empty(); }
+return status.freshness().lagging().entrySet().stream().map(it ->
+"The output '%s' lacks %s".formatted(it.getKey(), Plurals.of(status.epoch() - it.getValue(), "epoch"))
+ + history.epoch(it.getValue() + 1).map(first -> ", since " + QuantityText.time(first.commitMillis())).orElse(""));
+}
 }

@@ -38,7 +38,7 @@ final class GroupMember {
   /** It is also the name of the assignment protocol, which no ordinary consumer shares. */
   static final String INSTANCE_ID = "reprise";
 
-  /** A commit counts as a heartbeat. If epochs are longer than this, each commit joins again. */
+  /** A commit counts as a heartbeat. Between epochs, {@link GroupWriter} repeats the last. */
   private static final int SESSION_MILLIS = 45_000;
 
   private final BrokerClient client;

@@ -604,7 +604,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             inEpoch,
             self.operator().name(),
             self.index(),
-            Thrown.explain(thrown),
+            event == null ? Thrown.explain(thrown) : ScriptLine.explain(thrown, owner.loader.get()),
             event,
             crash,
             ahead,

@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import java.util.stream.Collectors;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
@@ -84,7 +85,7 @@ final class EmbeddedNode implements AutoCloseable {
             return;
           }
           throw new IOException(
-              status.problem() + (crash == null ? "" : "\n  on " + crash.event()));
+              status.problem() + (crash == null ? "" : crash.exception().lines().skip(1).map(it -> "\n  " + it).collect(Collectors.joining()) + "\n  on " + crash.event()));
         }
         if (status.delayed() && Instant.now().isAfter(quietUntil)) {
           LOG.error("The job is held up: {}", status.problem());

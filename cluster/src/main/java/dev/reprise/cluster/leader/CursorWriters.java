@@ -47,10 +47,10 @@ final class CursorWriters {
         .toList();
   }
 
-  /** Tells each input of the last commit. One that fails hears of a later commit instead. */
-  void committed(History history) {
-    for (String input : inputs(history)) {
-      try {
+  /** Tells each input of the last commit. It returns whether all have heard. */
+boolean committed(History history) {
+    failing.retainAll(inputs(history));
+for (String input : inputs(history)) { try {
         writer(history, input).committed(cursors(history, input), leadership(history));
         failing.remove(input);
       } catch (IOException | IllegalArgumentException e) {
@@ -62,12 +62,10 @@ final class CursorWriters {
               history.version().submission().name(),
               e.toString());
         }
-        close(input);
-      }
-    }
-  }
+        close(input); } }
+return failing.isEmpty(); }
 
-  /** Tells each input where the pipeline has come to rest, and closes the writers. */
+/** Tells each input where the pipeline has come to rest, and closes the writers. */
   void settle(History history) throws IOException {
     try {
       for (String input : inputs(history)) {

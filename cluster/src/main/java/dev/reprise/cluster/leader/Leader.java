@@ -270,7 +270,7 @@ public final class Leader {
     }
     publisher.step(now, tasksRun());
     if (now.state() != History.State.ABSENT) {
-      age.observe(now, publisher);
+      age.observe(now, publisher, backlog.status(now));
     }
     if (attempt != null) {
       stepAttempt(attempt, now);

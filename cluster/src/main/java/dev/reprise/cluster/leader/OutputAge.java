@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.store.manifest.Crash;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.manifest.History;
@@ -29,7 +30,11 @@ final class OutputAge {
   /** In monotonic time. */
   private static final class Timing {
     long inputAt = UNKNOWN;
-    long barrierAt = UNKNOWN;
+    
+/** How long that input had waited to be read. */
+long waitedMillis;
+
+long barrierAt = UNKNOWN;
     long committedAt = UNKNOWN;
 
     /** As if it had not queued behind the epoch before, which shorter epochs would only worsen. */
@@ -54,6 +59,12 @@ final class OutputAge {
   private long published = -1;
   private boolean outputsAreAway;
 
+/** How long the input that is now being handled has waited. */
+private long waitedMillis;
+
+/** The time of day at which the pipeline first failed on an event that it has yet to get past. */
+private long stuckSince = UNKNOWN;
+
   /** The slowest of the recent epochs that met no fault. */
   private @Nullable Timing slowest;
 
@@ -65,14 +76,17 @@ final class OutputAge {
   /** An epoch that is run again keeps the time at which it first had input. */
   void inputCame(long epoch) {
     Timing timing = timing(epoch);
-    timing.inputAt = Math.min(timing.inputAt, context.env.monotonicMillis());
+    if (timing.inputAt == UNKNOWN) { timing.inputAt = context.env.monotonicMillis(); timing.waitedMillis = waitedMillis; }
   }
 
   void barrierSent(long epoch) {
     timing(epoch).barrierAt = context.env.monotonicMillis();
   }
 
-  void observe(History history, Publisher publisher) {
+  void observe(History history, Publisher publisher, PipelineStatus.@Nullable Behind behind) {
+waitedMillis = behind == null || behind.byMillis() == null ? 0 : behind.byMillis();
+OptionalLong crashed = history.crashes().stream().filter(it -> !it.isOver(history.lastEpoch())).mapToLong(Crash::timeMillis).min();
+stuckSince = crashed.isEmpty() ? UNKNOWN : Math.min(stuckSince, crashed.getAsLong());
     long now = context.env.monotonicMillis();
     targetMillis = history.version().submission().longestEpochMillis();
     outputsAreAway = publisher.allAreAway(history);
@@ -140,9 +154,10 @@ final class OutputAge {
 
   PipelineStatus.OutputFreshness status(
       History history, Publisher publisher, PipelineStatus.@Nullable Behind behind) {
-    long waited = behind == null || behind.byMillis() == null ? 0 : behind.byMillis();
+    
     long awaited = publisher.publishedAsDue(history) + 1;
-    long age = waited + unpublishedMillis(history, awaited);
+    long waited = Math.max(waitedMillis, context.env.wallMillis() - stuckSince);
+long age = Math.max(waited, unpublishedMillis(history, awaited));
     if (history.version().submission().epochMillis() != Submission.BY_WORK) {
       return new PipelineStatus.OutputFreshness(age, null, null, publisher.lagging(history));
     }
@@ -178,7 +193,7 @@ final class OutputAge {
     long now = context.env.monotonicMillis();
     return now
         - epochs.tailMap(first).values().stream()
-            .mapToLong(it -> it.inputAt)
+            .mapToLong(it -> it.inputAt - it.waitedMillis)
             .reduce(now, Math::min);
   }
 

@@ -201,17 +201,17 @@ final class FileFate {
         && entry.length() >= file.read.offset()
         // An object does not grow as it is renamed.
         && (!source.remote || !file.read.all() || entry.length() == file.read.offset())
-        && mayStartAlike(other)
+        && mayStartAlike(file, other, listing)
         && file.read.startsFile(source.folder, other);
   }
 
   /** Thousands of files may have gone and thousands come, so no pair of them costs a read. */
-  private boolean mayStartAlike(String other) throws IOException {
+  static boolean mayStartAlike(FollowedFile file, String other, FolderListing listing) throws IOException {
     byte[] head = listing.heads.get(other);
     if (head == null) {
       var start = ByteBuffer.allocate(HEAD_BYTES);
       try {
-        int got = source.folder.read(other, 0, start);
+        int got = file.source.folder.read(other, 0, start);
         head = Arrays.copyOf(start.array(), got);
       } catch (NoSuchFileException _) {
         head = new byte[0];

@@ -63,6 +63,7 @@ final class FolderWatch {
   private final RecentlyDeleted deleted;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
+  private final SlowRenames slowRenames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
   private final List<String> gone = new ArrayList<>();
   private final Queue<FollowedFile> toPatrol = new ConcurrentLinkedQueue<>();
@@ -115,6 +116,7 @@ final class FolderWatch {
     this.means = means;
     this.seen = means.seen();
     this.owns = share::has;
+    this.slowRenames = new SlowRenames(source);
     Ledger ledger = means.ledger();
     ledger.restore(restored, share);
     this.deleted =
@@ -378,6 +380,7 @@ final class FolderWatch {
       noteIfMovedWhileEmpty(file, now);
       if (!waitsFor(file.name) && !stays(file, recent)) {
         boolean inPlace = file.showsOverwritingIn(listing);
+        slowRenames.left(file, listing);
         retire(file, now);
         if (inPlace) {
           arrivals.cameInPlace(file.name);
@@ -533,6 +536,7 @@ final class FolderWatch {
     grown.look(listing, deleted.files());
     grown.addNotices(listing, notices);
     arrivals.addNotices(notices);
+    slowRenames.addNotices(notices);
     String question = arrivals.firstQuestion();
     notice = question != null ? question : notices.values().stream().findFirst().orElse(null);
     return found;

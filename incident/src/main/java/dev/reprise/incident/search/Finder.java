@@ -1,5 +1,8 @@
 package dev.reprise.incident.search;
 
+import java.util.LinkedHashMap;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteWriter;
@@ -170,6 +173,9 @@ public final class Finder {
   private final SearchTerms terms;
   private final List<String> notes = new ArrayList<>();
 
+/** The gaps that have matches, by their operator and the captures around them. */
+private final Map<String, SortedSet<Long>> gaps = new LinkedHashMap<>();
+
   private final Queue<ByteWriter> buffers = new ConcurrentLinkedQueue<>();
   private Unsearched unsearched = new Unsearched();
   private long matches;
@@ -237,7 +243,8 @@ public final class Finder {
     if (!limited) {
       unsearched.addExpired(archive.history(), query.span.fromMillis(), query.span.toMillis());
     }
-    List<String> missed = unsearched.notes();
+    gaps.forEach((around, numbers) -> notes.add(numbers.size() == 1 ? "epoch %s is a gap for %s".formatted(numbers.first(), around) : "epochs %s to %s are gaps for %s".formatted(numbers.first(), numbers.last(), around)));
+List<String> missed = unsearched.notes();
     notes.addAll(missed);
     return new Summary(matches, searched, limited, missed.isEmpty(), notes);
   }
@@ -362,13 +369,8 @@ public final class Finder {
     matches++;
     found.accept(match);
     if (match.status.equals("gap")) {
-      String note =
-          "epoch %s is a gap for %s. %s"
-              .formatted(match.epoch, match.operator, archive.nearest(match.epoch, match.operator));
-      if (!notes.contains(note)) {
-        notes.add(note);
-      }
-    }
+gaps.computeIfAbsent(match.operator + ". " + archive.nearest(match.epoch, match.operator), _ -> new TreeSet<>()).add(match.epoch);
+}
   }
 
   private List<Scan> scans(Epoch epoch, List<OutputPart> parts) {

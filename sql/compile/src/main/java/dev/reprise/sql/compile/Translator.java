@@ -74,7 +74,7 @@ final class Translator implements Translation {
     inserts.forEach(orderNeeds::add);
     for (InsertPlan insert : inserts) {
       settings = insert.settings();
-      insert.place().blame(() -> write(insert));
+      source.at(insert.place(), () -> write(insert));
     }
   }
 
@@ -221,7 +221,7 @@ final class Translator implements Translation {
     RowFlow flow = translated.get(identity);
     if (flow == null) {
       underWay.push(new Frame(step, new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>()));
-      flow = step.origin().place().blame(() -> dispatch(step, upsertKey, exact));
+      flow = source.at(step.origin().place(), () -> dispatch(step, upsertKey, exact));
       note(underWay.pop(), flow);
       translated.put(identity, flow);
       if (!flow.updates()) {
@@ -435,7 +435,7 @@ final class Translator implements Translation {
 
   @Override
   public void statement(String code) {
-    statements.add("    " + code + ";\n");
+    statements.add(source.marked("    " + code + ";"));
   }
 
   String java() {

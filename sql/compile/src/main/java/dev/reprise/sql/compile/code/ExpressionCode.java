@@ -41,7 +41,7 @@ public final class ExpressionCode {
     this.arithmetic = new ArithmeticCode(source, casts);
     this.json = new JsonCode(source, casts, calls);
     this.columns = columns;
-    this.repeated = new RepeatedCalls(source, it -> Place.of(it).blame(() -> call(it)));
+    this.repeated = new RepeatedCalls(source, it -> source.at(Place.of(it), () -> call(it)));
   }
 
   public CastCode casts() {

@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile.code;
 
+import java.util.function.Supplier;
+import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -37,7 +39,12 @@ public final class JavaSource {
   /** Each member's name, by its text, in which # stands for that name. */
   private final Map<String, String> members = new LinkedHashMap<>();
 
-  private final Set<Class<?>> userClasses = new LinkedHashSet<>();
+  /** The lines of the script that use each member, by its text. */
+private final Map<String, Set<Integer>> users = new HashMap<>();
+
+private Place place = Place.UNKNOWN;
+
+private final Set<Class<?>> userClasses = new LinkedHashSet<>();
 
   /** For the code of a ROW value, what gives one of its fields without making the row. */
   final Map<String, IntFunction<JavaValue>> shortcuts = new HashMap<>();
@@ -80,7 +87,8 @@ public final class JavaSource {
    * one.
    */
   public String member(String prefix, String text) {
-    return members.computeIfAbsent(text, _ -> prefix + digest(text));
+    users.computeIfAbsent(text, _ -> new TreeSet<>()).add(place.line());
+return members.computeIfAbsent(text, _ -> prefix + digest(text));
   }
 
   /**
@@ -275,7 +283,22 @@ public final class JavaSource {
 
   public String members() {
     return members.entrySet().stream()
-        .map(it -> "  " + it.getKey().replace("#", it.getValue()) + "\n")
+        .map(it -> marked("  " + it.getKey().replace("#", it.getValue()), users.getOrDefault(it.getKey(), Set.of())))
         .collect(joining());
   }
+
+/** Translates what the script has at a place. Refusals, and crashes of the code, then name it. */
+public <T> T at(Place inScript, Supplier<T> work) {
+Place outer = place;
+place = inScript.orElse(outer);
+try { return inScript.blame(work); } finally { place = outer; }
+}
+
+/** Code for the place that is being translated, with the comment that {@code ScriptLine} reads. */
+public String marked(String code) { return marked(code, Set.of(place.line())); }
+
+private static String marked(String code, Set<Integer> lines) {
+List<Integer> known = lines.stream().filter(it -> it > 0).toList();
+return (code + "\n").replace("\n", known.isEmpty() ? "\n" : " // line " + list(known) + "\n");
+}
 }
