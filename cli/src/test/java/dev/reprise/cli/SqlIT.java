@@ -58,7 +58,12 @@ class SqlIT {
                 .out())
         .startsWith("+I[a\\u001b]\n")
         .contains("operator result-group", "keeps");
-    assertThat(shell.run("sql", "-e", "SELECT n,\nn + 1,\n1 / n FROM (VALUES 0) AS v (n)").exitedWith(4).err()).contains("/ by zero", "at line 3 of the script");
+    assertThat(
+            shell
+                .run("sql", "-e", "SELECT n,\nn + 1,\n1 / n FROM (VALUES 0) AS v (n)")
+                .exitedWith(4)
+                .err())
+        .contains("/ by zero", "at line 3 of the script");
     assertThat(shell.run("sql", "-e", "SELECT\n nope").exitedWith(2).err())
         .contains("line 2, column 2", "\n   nope\n   ^");
   }

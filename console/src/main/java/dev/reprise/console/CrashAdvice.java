@@ -1,8 +1,8 @@
 package dev.reprise.console;
 
-import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Crash;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,9 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
               ? new Step(
                   "to set it aside and go on",
                   "reprise dead-letter " + name + " --out dead-letters=FOLDER")
-              : new Step("to go on with fixed code", "reprise upgrade " + name + (isScript(status) ? " FIXED.sql" : " FIXED.jar")));
+              : new Step(
+                  "to go on with fixed code",
+                  "reprise upgrade " + name + (isScript(status) ? " FIXED.sql" : " FIXED.jar")));
     }
     return new CrashAdvice(crash, over, steps);
   }
@@ -48,8 +50,8 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
             || (status.state() == PipelineStatus.State.RUNNING && status.problem() != null));
   }
 
-private static boolean isScript(PipelineStatus status) {
-CodeFile file = status.submission() == null ? null : status.submission().file();
-return file != null && file.name().endsWith(".sql");
-}
+  private static boolean isScript(PipelineStatus status) {
+    CodeFile file = status.submission() == null ? null : status.submission().file();
+    return file != null && file.name().endsWith(".sql");
+  }
 }

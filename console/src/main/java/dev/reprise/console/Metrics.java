@@ -25,9 +25,12 @@ final class Metrics {
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
   private final long nowMillis;
 
-  Metrics(long nowMillis) { this.nowMillis = nowMillis; }
+  Metrics(long nowMillis) {
+    this.nowMillis = nowMillis;
+  }
 
-Metrics(List<PipelineStatus> pipelines, Reply.Cluster cluster, long nowMillis) { this(nowMillis);
+  Metrics(List<PipelineStatus> pipelines, Reply.Cluster cluster, long nowMillis) {
+    this(nowMillis);
     gauge("nodes", "Live nodes.", Labels.EMPTY, cluster.nodes().size());
     gauge("sick_nodes", "Live nodes that are unfit for work.", Labels.EMPTY, cluster.sick().size());
     gauge(
@@ -107,9 +110,14 @@ Metrics(List<PipelineStatus> pipelines, Reply.Cluster cluster, long nowMillis) {
         of,
         status.samples().stream().mapToLong(Sampling.Result::samples).sum());
     PipelineStatus.OutputFreshness fresh = status.freshness();
-    gauge("overdue_epochs", "Committed epochs that an output lacks, unless it gathers them by choice.", of,
-fresh == null ? 0 : status.epoch() - fresh.lagging().values().stream().reduce(status.epoch(), Math::min));
-if (fresh != null) {
+    gauge(
+        "overdue_epochs",
+        "Committed epochs that an output lacks, unless it gathers them by choice.",
+        of,
+        fresh == null
+            ? 0
+            : status.epoch() - fresh.lagging().values().stream().reduce(status.epoch(), Math::min));
+    if (fresh != null) {
       gauge(
           "output_age_seconds",
           "How long input has waited whose output is not published.",
@@ -133,9 +141,12 @@ if (fresh != null) {
     }
     gauge("parallelism", "The tasks of each operator.", of, status.parallelism());
     PipelineStatus.Pace pace = status.pace();
-    long intervalMillis = pace != null ? pace.intervalMillis() : Objects.requireNonNull(status.submission()).longestEpochMillis();
-gauge("epoch_interval_seconds", "The time between barriers.", of, intervalMillis / 1e3);
-if (pace != null) {
+    long intervalMillis =
+        pace != null
+            ? pace.intervalMillis()
+            : Objects.requireNonNull(status.submission()).longestEpochMillis();
+    gauge("epoch_interval_seconds", "The time between barriers.", of, intervalMillis / 1e3);
+    if (pace != null) {
       gauge(
           "epoch_duration_seconds",
           "From the last epoch's start to its commit.",

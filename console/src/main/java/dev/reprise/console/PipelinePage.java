@@ -1,6 +1,5 @@
 package dev.reprise.console;
 
-import java.util.stream.Stream;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.replay.bundle.Plurals;
@@ -9,6 +8,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The page of one pipeline. */
@@ -42,11 +42,18 @@ record PipelinePage(
         EpochTimeline.of(status.name(), history, upToEpoch));
   }
 
-/** With no problem, an output that lags is only in the midst of a large batch. */
-private static Stream<String> waitingOutputs(PipelineStatus status, History history) {
-if (status.freshness() == null || status.problem() == null) { return Stream.empty(); }
-return status.freshness().lagging().entrySet().stream().map(it ->
-"The output '%s' lacks %s".formatted(it.getKey(), Plurals.of(status.epoch() - it.getValue(), "epoch"))
- + history.epoch(it.getValue() + 1).map(first -> ", since " + QuantityText.time(first.commitMillis())).orElse(""));
-}
+  /** With no problem, an output that lags is only in the midst of a large batch. */
+  private static Stream<String> waitingOutputs(PipelineStatus status, History history) {
+    if (status.freshness() == null || status.problem() == null) {
+      return Stream.empty();
+    }
+    return status.freshness().lagging().entrySet().stream()
+        .map(it ->
+            "The output '%s' lacks %s"
+                    .formatted(it.getKey(), Plurals.of(status.epoch() - it.getValue(), "epoch"))
+                + history
+                    .epoch(it.getValue() + 1)
+                    .map(first -> ", since " + QuantityText.time(first.commitMillis()))
+                    .orElse(""));
+  }
 }

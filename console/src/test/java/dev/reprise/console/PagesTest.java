@@ -34,7 +34,7 @@ class PagesTest {
   private History history = History.EMPTY;
   private List<Reply.Trend.Point> trend = List.of();
   private PipelineStatus.OutputFreshness freshness;
-private long upToEpoch = Long.MAX_VALUE;
+  private long upToEpoch = Long.MAX_VALUE;
 
   @BeforeEach
   void submit() throws IOException {
@@ -61,35 +61,42 @@ private long upToEpoch = Long.MAX_VALUE;
         new Entry.Gap(epoch, Map.of("read", "it is not captured")));
   }
 
-  private PipelineStatus status(String problem, Crash crash, long late) { return
-        new PipelineStatus(
-            "p",
-            PipelineStatus.State.RUNNING,
-            "node",
-            List.of("node"),
-            1,
-            history.attempt(),
-            history.lastEpoch(), freshness == null ? history.lastEpoch() : 0, 0,
-            List.of(),
-            0,
-            0,
-            late,
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            0,
-            null,
-            List.of(),
-            List.of(),
-            null,
-            null,
-            Setbacks.NONE,
-            problem,
-            crash, freshness, history.version().submission(), false); }
+  private PipelineStatus status(String problem, Crash crash, long late) {
+    return new PipelineStatus(
+        "p",
+        PipelineStatus.State.RUNNING,
+        "node",
+        List.of("node"),
+        1,
+        history.attempt(),
+        history.lastEpoch(),
+        freshness == null ? history.lastEpoch() : 0,
+        0,
+        List.of(),
+        0,
+        0,
+        late,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        0,
+        null,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        Setbacks.NONE,
+        problem,
+        crash,
+        freshness,
+        history.version().submission(),
+        false);
+  }
 
-private String pipelinePage(String problem, Crash crash, long late) throws IOException { var status = status(problem, crash, late);
+  private String pipelinePage(String problem, Crash crash, long late) throws IOException {
+    var status = status(problem, crash, late);
     var html = new ByteArrayOutputStream();
     PipelinePage page = PipelinePage.of(store, status, trend, upToEpoch);
     Pages.send(_ -> html, 200, "pipeline", new Pages.Frame("p", "p", true), page);
@@ -206,26 +213,36 @@ private String pipelinePage(String problem, Crash crash, long late) throws IOExc
             "0,100 90,100 360,100");
   }
 
-@Test void alertsHaveTheirMetricsBeforeAnyCommitAndLeaveOutEpochsThatAreGathered() throws IOException {
-assertThat(metrics()).contains("reprise_epoch_interval_seconds{pipeline=\"p\"} 30.0");
-for (int epoch = 1; epoch <= 6; epoch++) { commit(); }
-freshness = new PipelineStatus.OutputFreshness(0, null, null, Map.of());
-assertThat(metrics()).contains("reprise_unpublished_epochs{pipeline=\"p\"} 6.0", "reprise_overdue_epochs{pipeline=\"p\"} 0.0");
-freshness = new PipelineStatus.OutputFreshness(0, null, null, Map.of("out", 2L));
-assertThat(metrics()).contains("reprise_overdue_epochs{pipeline=\"p\"} 4.0");
-}
+  @Test
+  void alertsHaveTheirMetricsBeforeAnyCommitAndLeaveOutEpochsThatAreGathered() throws IOException {
+    assertThat(metrics()).contains("reprise_epoch_interval_seconds{pipeline=\"p\"} 30.0");
+    for (int epoch = 1; epoch <= 6; epoch++) {
+      commit();
+    }
+    freshness = new PipelineStatus.OutputFreshness(0, null, null, Map.of());
+    assertThat(metrics())
+        .contains(
+            "reprise_unpublished_epochs{pipeline=\"p\"} 6.0",
+            "reprise_overdue_epochs{pipeline=\"p\"} 0.0");
+    freshness = new PipelineStatus.OutputFreshness(0, null, null, Map.of("out", 2L));
+    assertThat(metrics()).contains("reprise_overdue_epochs{pipeline=\"p\"} 4.0");
+  }
 
-private String metrics() throws IOException {
-var text = new ByteArrayOutputStream();
-var metrics = new Metrics(1_000);
-metrics.add(status(null, null, 0));
-metrics.send(_ -> text);
-return text.toString(UTF_8);
-}
+  private String metrics() throws IOException {
+    var text = new ByteArrayOutputStream();
+    var metrics = new Metrics(1_000);
+    metrics.add(status(null, null, 0));
+    metrics.send(_ -> text);
+    return text.toString(UTF_8);
+  }
 
-@Test void anOutputThatIsDownIsNamedWithWhatItLacks() throws IOException {
-commit(); commit(); commit();
-freshness = new PipelineStatus.OutputFreshness(0, null, null, Map.of("copy", 1L));
-assertThat(pipelinePage("can't publish", null, 0)).containsPattern("copy.* lacks 2 epochs, since ");
-}
+  @Test
+  void anOutputThatIsDownIsNamedWithWhatItLacks() throws IOException {
+    commit();
+    commit();
+    commit();
+    freshness = new PipelineStatus.OutputFreshness(0, null, null, Map.of("copy", 1L));
+    assertThat(pipelinePage("can't publish", null, 0))
+        .containsPattern("copy.* lacks 2 epochs, since ");
+  }
 }

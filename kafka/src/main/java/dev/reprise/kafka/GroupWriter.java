@@ -1,17 +1,17 @@
 package dev.reprise.kafka;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
-import java.time.Duration;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Source.Cursor;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
@@ -34,22 +34,25 @@ final class GroupWriter implements CursorWriter {
   private static final int MOST_TRIES = 4;
 
   /** Offsets are the member's heartbeats, and a quiet epoch lasts far longer than its session. */
-private static final Duration RENEWAL = Duration.ofSeconds(10);
+  private static final Duration RENEWAL = Duration.ofSeconds(10);
 
-private record Told(Map<String, Cursor> cursors, Leadership leadership) {}
+  private record Told(Map<String, Cursor> cursors, Leadership leadership) {}
 
-private final String pipeline;
+  private final String pipeline;
   private final String group;
   private final boolean named;
   private final Topics topics;
   private final BrokerClient client;
   private @Nullable GroupMember member;
-private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("kafka-group").factory());
+  private final ScheduledExecutorService renewals =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("kafka-group").factory());
 
-/** The last cursors of a running pipeline, and whether they came since the last renewal was due. */
-private @Nullable Told told;
+  /**
+   * The last cursors of a running pipeline, and whether they came since the last renewal was due.
+   */
+  private @Nullable Told told;
 
-private boolean toldLately;
+  private boolean toldLately;
 
   GroupWriter(Address address) {
     var settings = new Settings(address, KafkaSource.OPTIONS);
@@ -58,34 +61,42 @@ private boolean toldLately;
     named = !settings.option("group", "").isEmpty();
     topics = new Topics(settings);
     client = new BrokerClient(settings);
-var _ = renewals.scheduleWithFixedDelay(this::renew, RENEWAL.toSeconds(), RENEWAL.toSeconds(), TimeUnit.SECONDS);
+    var _ =
+        renewals.scheduleWithFixedDelay(
+            this::renew, RENEWAL.toSeconds(), RENEWAL.toSeconds(), TimeUnit.SECONDS);
   }
 
   @Override
-  public synchronized void committed(Map<String, Cursor> cursors, Leadership leadership) throws IOException {
+  public synchronized void committed(Map<String, Cursor> cursors, Leadership leadership)
+      throws IOException {
     told = null;
-write(cursors, leadership, /* last= */ false);
-told = member == null ? null : new Told(cursors, leadership);
-toldLately = true;
-}
+    write(cursors, leadership, /* last= */ false);
+    told = member == null ? null : new Told(cursors, leadership);
+    toldLately = true;
+  }
 
-private synchronized void renew() {
-if (told != null && !toldLately) {
-try {
-write(told.cursors, told.leadership, /* last= */ false);
-} catch (IOException | RuntimeException e) {
-LOG.debug("The group of {} was not renewed: {}", pipeline, e.getClass());
-// It may have joined for a leader that has been replaced, and must then never write.
-try { leave(); } catch (IOException | RuntimeException _) {
-// Its session will end by itself.
-}
-}}
-toldLately = false;
-}
+  private synchronized void renew() {
+    if (told != null && !toldLately) {
+      try {
+        write(told.cursors, told.leadership, /* last= */ false);
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("The group of {} was not renewed: {}", pipeline, e.getClass());
+        // It may have joined for a leader that has been replaced, and must then never write.
+        try {
+          leave();
+        } catch (IOException | RuntimeException _) {
+          // Its session will end by itself.
+        }
+      }
+    }
+    toldLately = false;
+  }
 
   /** Returns once the group has the cursors and no member, or Kafka has refused them. */
   @Override
-  public synchronized void settle(Map<String, Cursor> cursors, Leadership leadership) throws IOException { told = null;
+  public synchronized void settle(Map<String, Cursor> cursors, Leadership leadership)
+      throws IOException {
+    told = null;
     try {
       write(cursors, leadership, /* last= */ true);
       leave();
@@ -206,7 +217,9 @@ toldLately = false;
   }
 
   @Override
-  public synchronized void close() throws IOException { told = null; renewals.shutdown();
+  public synchronized void close() throws IOException {
+    told = null;
+    renewals.shutdown();
     try (topics;
         client) {
       leave();

@@ -23,8 +23,12 @@ final class ScriptLine {
   static String explain(Throwable thrown, @Nullable ClassLoader code) {
     String explained = Thrown.explain(thrown);
     List<String> lines = linesOf(Thrown.printable(thrown), generatedBy(code));
-    return lines.isEmpty() ? explained
-        : explained.replaceFirst("\nat (script\\.Script|dev\\.reprise\\.sql\\.).*$", "") + "\nat line " + String.join(" or ", lines) + " of the script";
+    return lines.isEmpty()
+        ? explained
+        : explained.replaceFirst("\nat (script\\.Script|dev\\.reprise\\.sql\\.).*$", "")
+            + "\nat line "
+            + String.join(" or ", lines)
+            + " of the script";
   }
 
   /** Equal expressions share their code, so its callers narrow the choice. */
@@ -32,7 +36,8 @@ final class ScriptLine {
     List<String> lines = List.of();
     for (StackTraceElement frame : thrown.getStackTrace()) {
       int at = frame.getLineNumber();
-      boolean generated = frame.getClassName().startsWith("script.Script") && at > 0 && at <= java.size();
+      boolean generated =
+          frame.getClassName().startsWith("script.Script") && at > 0 && at <= java.size();
       Matcher mark = MARK.matcher(generated ? java.get(at - 1) : "");
       if (mark.find()) {
         List<String> users = List.of(mark.group(1).split(", "));

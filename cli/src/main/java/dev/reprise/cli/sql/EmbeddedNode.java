@@ -1,6 +1,5 @@
 package dev.reprise.cli.sql;
 
-import java.util.stream.Collectors;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
@@ -20,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +85,17 @@ final class EmbeddedNode implements AutoCloseable {
             return;
           }
           throw new IOException(
-              status.problem() + (crash == null ? "" : crash.exception().lines().skip(1).map(it -> "\n  " + it).collect(Collectors.joining()) + "\n  on " + crash.event()));
+              status.problem()
+                  + (crash == null
+                      ? ""
+                      : crash
+                              .exception()
+                              .lines()
+                              .skip(1)
+                              .map(it -> "\n  " + it)
+                              .collect(Collectors.joining())
+                          + "\n  on "
+                          + crash.event()));
         }
         if (status.delayed() && Instant.now().isAfter(quietUntil)) {
           LOG.error("The job is held up: {}", status.problem());

@@ -48,9 +48,10 @@ final class CursorWriters {
   }
 
   /** Tells each input of the last commit. It returns whether all have heard. */
-boolean committed(History history) {
+  boolean committed(History history) {
     failing.retainAll(inputs(history));
-for (String input : inputs(history)) { try {
+    for (String input : inputs(history)) {
+      try {
         writer(history, input).committed(cursors(history, input), leadership(history));
         failing.remove(input);
       } catch (IOException | IllegalArgumentException e) {
@@ -62,10 +63,13 @@ for (String input : inputs(history)) { try {
               history.version().submission().name(),
               e.toString());
         }
-        close(input); } }
-return failing.isEmpty(); }
+        close(input);
+      }
+    }
+    return failing.isEmpty();
+  }
 
-/** Tells each input where the pipeline has come to rest, and closes the writers. */
+  /** Tells each input where the pipeline has come to rest, and closes the writers. */
   void settle(History history) throws IOException {
     try {
       for (String input : inputs(history)) {

@@ -42,8 +42,8 @@ final class LastCursors {
   /** The last epoch that the inputs were offered while the pipeline ran. */
   private long offered = -1;
 
-/** After a failure, since the next commit of a quiet pipeline may be many minutes away. */
-private long offerAgainAt = Long.MAX_VALUE;
+  /** After a failure, since the next commit of a quiet pipeline may be many minutes away. */
+  private long offerAgainAt = Long.MAX_VALUE;
 
   /** The last epoch whose cursors this leader has settled. */
   private long told = -1;
@@ -77,10 +77,16 @@ private long offerAgainAt = Long.MAX_VALUE;
             return history.lastEpoch();
           },
           epoch -> told = epoch);
-    } else if (!due && history.cursorsOwed() && (offered != history.lastEpoch() || context.now() >= offerAgainAt)) {
+    } else if (!due
+        && history.cursorsOwed()
+        && (offered != history.lastEpoch() || context.now() >= offerAgainAt)) {
       CursorWriters open = begin(false);
       job.run(
-          () -> open.committed(history), heard -> { offered = history.lastEpoch(); offerAgainAt = heard ? Long.MAX_VALUE : context.now() + LONGEST_PAUSE_MILLIS; });
+          () -> open.committed(history),
+          heard -> {
+            offered = history.lastEpoch();
+            offerAgainAt = heard ? Long.MAX_VALUE : context.now() + LONGEST_PAUSE_MILLIS;
+          });
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.store.manifest.Crash;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.util.Comparator;
@@ -30,11 +30,11 @@ final class OutputAge {
   /** In monotonic time. */
   private static final class Timing {
     long inputAt = UNKNOWN;
-    
-/** How long that input had waited to be read. */
-long waitedMillis;
 
-long barrierAt = UNKNOWN;
+    /** How long that input had waited to be read. */
+    long waitedMillis;
+
+    long barrierAt = UNKNOWN;
     long committedAt = UNKNOWN;
 
     /** As if it had not queued behind the epoch before, which shorter epochs would only worsen. */
@@ -59,11 +59,11 @@ long barrierAt = UNKNOWN;
   private long published = -1;
   private boolean outputsAreAway;
 
-/** How long the input that is now being handled has waited. */
-private long waitedMillis;
+  /** How long the input that is now being handled has waited. */
+  private long waitedMillis;
 
-/** The time of day at which the pipeline first failed on an event that it has yet to get past. */
-private long stuckSince = UNKNOWN;
+  /** The time of day at which the pipeline first failed on an event that it has yet to get past. */
+  private long stuckSince = UNKNOWN;
 
   /** The slowest of the recent epochs that met no fault. */
   private @Nullable Timing slowest;
@@ -76,7 +76,10 @@ private long stuckSince = UNKNOWN;
   /** An epoch that is run again keeps the time at which it first had input. */
   void inputCame(long epoch) {
     Timing timing = timing(epoch);
-    if (timing.inputAt == UNKNOWN) { timing.inputAt = context.env.monotonicMillis(); timing.waitedMillis = waitedMillis; }
+    if (timing.inputAt == UNKNOWN) {
+      timing.inputAt = context.env.monotonicMillis();
+      timing.waitedMillis = waitedMillis;
+    }
   }
 
   void barrierSent(long epoch) {
@@ -84,9 +87,13 @@ private long stuckSince = UNKNOWN;
   }
 
   void observe(History history, Publisher publisher, PipelineStatus.@Nullable Behind behind) {
-waitedMillis = behind == null || behind.byMillis() == null ? 0 : behind.byMillis();
-OptionalLong crashed = history.crashes().stream().filter(it -> !it.isOver(history.lastEpoch())).mapToLong(Crash::timeMillis).min();
-stuckSince = crashed.isEmpty() ? UNKNOWN : Math.min(stuckSince, crashed.getAsLong());
+    waitedMillis = behind == null || behind.byMillis() == null ? 0 : behind.byMillis();
+    OptionalLong crashed =
+        history.crashes().stream()
+            .filter(it -> !it.isOver(history.lastEpoch()))
+            .mapToLong(Crash::timeMillis)
+            .min();
+    stuckSince = crashed.isEmpty() ? UNKNOWN : Math.min(stuckSince, crashed.getAsLong());
     long now = context.env.monotonicMillis();
     targetMillis = history.version().submission().longestEpochMillis();
     outputsAreAway = publisher.allAreAway(history);
@@ -154,10 +161,10 @@ stuckSince = crashed.isEmpty() ? UNKNOWN : Math.min(stuckSince, crashed.getAsLon
 
   PipelineStatus.OutputFreshness status(
       History history, Publisher publisher, PipelineStatus.@Nullable Behind behind) {
-    
+
     long awaited = publisher.publishedAsDue(history) + 1;
     long waited = Math.max(waitedMillis, context.env.wallMillis() - stuckSince);
-long age = Math.max(waited, unpublishedMillis(history, awaited));
+    long age = Math.max(waited, unpublishedMillis(history, awaited));
     if (history.version().submission().epochMillis() != Submission.BY_WORK) {
       return new PipelineStatus.OutputFreshness(age, null, null, publisher.lagging(history));
     }

@@ -115,28 +115,31 @@ class FreshnessTest {
     assertThat(rig.status("p").freshness().missed()).contains("has yet to be published");
   }
 
-@Test void theOutputAgesWhileAnInputIsStuckAtARecord() {
-rig.world.crashChance = 1;
-rig.world.crashWithinMillis = 10;
-rig.world.crashesAtABadLine = true;
-rig.world.inputPaused = true;
-start(1_000);
-rig.time.run(600_000);
-assertThat(rig.status("p").freshness().ageMillis()).isBetween(600_000L, 610_000L);
-}
+  @Test
+  void theOutputAgesWhileAnInputIsStuckAtARecord() {
+    rig.world.crashChance = 1;
+    rig.world.crashWithinMillis = 10;
+    rig.world.crashesAtABadLine = true;
+    rig.world.inputPaused = true;
+    start(1_000);
+    rig.time.run(600_000);
+    assertThat(rig.status("p").freshness().ageMillis()).isBetween(600_000L, 610_000L);
+  }
 
-@Test void theAgeOfOutputCountsNoTimeTwice() {
-rig.world.loads.put("p", 0.5);
-rig.world.live = true;
-rig.world.watermark = rig::wall;
-start(60_000);
-long since = rig.wall();
-rig.world.behind = true;
-rig.world.watermark = () -> since;
-rig.time.run(30_000);
-for (int look = 0; look < 20; look++) {
-rig.time.run(10_000);
-assertThat(rig.status("p").freshness().ageMillis()).isBetween(rig.wall() - since - 2_000, rig.wall() - since + (look < 6 ? 60_000 : 2_000));
-}
-}
+  @Test
+  void theAgeOfOutputCountsNoTimeTwice() {
+    rig.world.loads.put("p", 0.5);
+    rig.world.live = true;
+    rig.world.watermark = rig::wall;
+    start(60_000);
+    long since = rig.wall();
+    rig.world.behind = true;
+    rig.world.watermark = () -> since;
+    rig.time.run(30_000);
+    for (int look = 0; look < 20; look++) {
+      rig.time.run(10_000);
+      assertThat(rig.status("p").freshness().ageMillis())
+          .isBetween(rig.wall() - since - 2_000, rig.wall() - since + (look < 6 ? 60_000 : 2_000));
+    }
+  }
 }

@@ -108,13 +108,14 @@ class LastCursorsTest {
         .isEqualTo(ModelQueue.committed(ledger.history()));
   }
 
-@Test void anInputThatMissedACommitIsToldAgainThoughNoOtherComes() {
-world.queues.down = true;
-rig.status(World.submission(NAME, 2, Rig.ENDLESS, 120_000, World.OPERATORS, Retention.DEFAULT));
-rig.timeUntil(() -> ledger.history().lastEpoch() == 1);
-rig.time.run(20_000);
-world.queues.down = false;
-rig.time.run(60_000);
-assertToldOfTheLastCommit();
-}
+  @Test
+  void anInputThatMissedACommitIsToldAgainThoughNoOtherComes() {
+    world.queues.down = true;
+    rig.status(World.submission(NAME, 2, Rig.ENDLESS, 120_000, World.OPERATORS, Retention.DEFAULT));
+    rig.timeUntil(() -> ledger.history().lastEpoch() == 1);
+    rig.time.run(20_000);
+    world.queues.down = false;
+    rig.time.run(60_000);
+    assertToldOfTheLastCommit();
+  }
 }

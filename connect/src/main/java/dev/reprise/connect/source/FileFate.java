@@ -206,7 +206,8 @@ final class FileFate {
   }
 
   /** Thousands of files may have gone and thousands come, so no pair of them costs a read. */
-  static boolean mayStartAlike(FollowedFile file, String other, FolderListing listing) throws IOException {
+  static boolean mayStartAlike(FollowedFile file, String other, FolderListing listing)
+      throws IOException {
     byte[] head = listing.heads.get(other);
     if (head == null) {
       var start = ByteBuffer.allocate(HEAD_BYTES);

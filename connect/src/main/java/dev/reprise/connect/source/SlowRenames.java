@@ -1,6 +1,7 @@
 package dev.reprise.connect.source;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.reprise.connect.source.FolderListing.Entry;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,14 +13,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Names the objects that may have been read twice, as the copies in slow renames. Until its original
- * goes, such a copy is just like a second batch, and so has been read.
+ * Names the objects that may have been read twice, as the copies in slow renames. Until its
+ * original goes, such a copy is just like a second batch, and so has been read.
  */
 final class SlowRenames {
   private static final Logger LOG = LoggerFactory.getLogger(SlowRenames.class);
   private static final long NAMED_NANOS = Duration.ofHours(1).toNanos();
 
-  /** A copy may have another ETag, but rows of fixed width give all of a feed's objects one length. */
+  /**
+   * A copy may have another ETag, but rows of fixed width give all of a feed's objects one length.
+   */
   private static final int MOST_COMPARED = 4;
 
   private record Notice(String text, long sinceNanos) {}
@@ -37,16 +40,27 @@ final class SlowRenames {
       return;
     }
     FileTraits was = file.read.traits();
-    List<String> likeliest = listing.inputs.entrySet().stream()
-        .filter(it -> it.getValue().length() == file.read.offset() && it.getValue().modifiedMillis() >= was.modifiedMillis())
-        .sorted(Comparator.comparing((Map.Entry<String, Entry> it) -> !it.getValue().version().equals(was.id()))
-            .thenComparingLong(it -> -it.getValue().modifiedMillis()))
-        .limit(MOST_COMPARED).map(Map.Entry::getKey).toList();
+    List<String> likeliest =
+        listing.inputs.entrySet().stream()
+            .filter(it ->
+                it.getValue().length() == file.read.offset()
+                    && it.getValue().modifiedMillis() >= was.modifiedMillis())
+            .sorted(
+                Comparator.comparing(
+                        (Map.Entry<String, Entry> it) -> !it.getValue().version().equals(was.id()))
+                    .thenComparingLong(it -> -it.getValue().modifiedMillis()))
+            .limit(MOST_COMPARED)
+            .map(Map.Entry::getKey)
+            .toList();
     for (String other : likeliest) {
-      boolean sameTag = was.id().isKnown() && requireNonNull(listing.entry(other)).version().equals(was.id());
-if (sameTag || (FileFate.mayStartAlike(file, other, listing) && file.read.isLastIn(source.folder, other))) {
-        String text = "%s in %s came with the bytes of %s, which has now gone. If that was a rename and not a second batch, its records are read twice. Put each object under its final name"
-            .formatted(other, source.folder.url(), file.name);
+      boolean sameTag =
+          was.id().isKnown() && requireNonNull(listing.entry(other)).version().equals(was.id());
+      if (sameTag
+          || (FileFate.mayStartAlike(file, other, listing)
+              && file.read.isLastIn(source.folder, other))) {
+        String text =
+            "%s in %s came with the bytes of %s, which has now gone. If that was a rename and not a second batch, its records are read twice. Put each object under its final name"
+                .formatted(other, source.folder.url(), file.name);
         LOG.warn("{}", text);
         byCopy.put(other, new Notice(text, System.nanoTime()));
         return;

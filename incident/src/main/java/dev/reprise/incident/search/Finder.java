@@ -1,8 +1,5 @@
 package dev.reprise.incident.search;
 
-import java.util.LinkedHashMap;
-import java.util.TreeSet;
-import java.util.SortedSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteWriter;
@@ -30,11 +27,14 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -173,8 +173,8 @@ public final class Finder {
   private final SearchTerms terms;
   private final List<String> notes = new ArrayList<>();
 
-/** The gaps that have matches, by their operator and the captures around them. */
-private final Map<String, SortedSet<Long>> gaps = new LinkedHashMap<>();
+  /** The gaps that have matches, by their operator and the captures around them. */
+  private final Map<String, SortedSet<Long>> gaps = new LinkedHashMap<>();
 
   private final Queue<ByteWriter> buffers = new ConcurrentLinkedQueue<>();
   private Unsearched unsearched = new Unsearched();
@@ -243,8 +243,13 @@ private final Map<String, SortedSet<Long>> gaps = new LinkedHashMap<>();
     if (!limited) {
       unsearched.addExpired(archive.history(), query.span.fromMillis(), query.span.toMillis());
     }
-    gaps.forEach((around, numbers) -> notes.add(numbers.size() == 1 ? "epoch %s is a gap for %s".formatted(numbers.first(), around) : "epochs %s to %s are gaps for %s".formatted(numbers.first(), numbers.last(), around)));
-List<String> missed = unsearched.notes();
+    gaps.forEach((around, numbers) ->
+        notes.add(
+            numbers.size() == 1
+                ? "epoch %s is a gap for %s".formatted(numbers.first(), around)
+                : "epochs %s to %s are gaps for %s"
+                    .formatted(numbers.first(), numbers.last(), around)));
+    List<String> missed = unsearched.notes();
     notes.addAll(missed);
     return new Summary(matches, searched, limited, missed.isEmpty(), notes);
   }
@@ -369,8 +374,11 @@ List<String> missed = unsearched.notes();
     matches++;
     found.accept(match);
     if (match.status.equals("gap")) {
-gaps.computeIfAbsent(match.operator + ". " + archive.nearest(match.epoch, match.operator), _ -> new TreeSet<>()).add(match.epoch);
-}
+      gaps.computeIfAbsent(
+              match.operator + ". " + archive.nearest(match.epoch, match.operator),
+              _ -> new TreeSet<>())
+          .add(match.epoch);
+    }
   }
 
   private List<Scan> scans(Epoch epoch, List<OutputPart> parts) {

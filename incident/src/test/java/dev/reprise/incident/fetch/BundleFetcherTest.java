@@ -266,10 +266,12 @@ class BundleFetcherTest {
     }
   }
 
-@Test void aSearchHasOneNoteForNeighbouringGaps(@TempDir Path own) throws Exception {
-try (var gaps = new Recording(own, 2).start(1, Set.of())) {
-gaps.feed(50, 10).commit().feed(50, 10).commit().feed(50, 10).commit().stop();
-var summary = Finder.find(gaps.store, "bank", new Finder.Query("{", null, 10_000), _ -> {});
-assertThat(summary.notes()).anyMatch(it -> it.startsWith("epochs 1 to 3 are gaps for"));
-}}
+  @Test
+  void aSearchHasOneNoteForNeighbouringGaps(@TempDir Path own) throws Exception {
+    try (var gaps = new Recording(own, 2).start(1, Set.of())) {
+      gaps.feed(50, 10).commit().feed(50, 10).commit().feed(50, 10).commit().stop();
+      var summary = Finder.find(gaps.store, "bank", new Finder.Query("{", null, 10_000), _ -> {});
+      assertThat(summary.notes()).anyMatch(it -> it.startsWith("epochs 1 to 3 are gaps for"));
+    }
+  }
 }

@@ -1,7 +1,5 @@
 package dev.reprise.faults.kafka;
 
-import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
-import java.util.concurrent.Semaphore;
 import static dev.reprise.faults.kafka.Rig.eventually;
 import static dev.reprise.faults.kafka.Rig.items;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -35,9 +33,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
@@ -302,22 +302,29 @@ class KafkaIT {
   }
 
   @Test
-@ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-void aQuietInputKeepsItsGroup() throws Exception {
-rig.topics("hushed", 1);
-try (var writer = new KafkaConnector().cursorWriter(rig.address("hushed-in", Map.of("group", "hushed"), "in"))) {
-var joins = new Semaphore(0);
-writer.committed(Map.of("hushed-in-0", new Cursor(3, "")), joins::release);
-var admin = rig.kafka.admin();
-// This stands for the end of the member's session.
-admin.removeMembersFromConsumerGroup("hushed", new RemoveMembersFromConsumerGroupOptions()).all().get();
-joins.acquire(2);
-assertThat(admin.describeConsumerGroups(List.of("hushed")).all().get().get("hushed").members()).hasSize(1);
-}
-assertThat(offsetOf("hushed", "hushed-in")).isEqualTo(3);
-}
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aQuietInputKeepsItsGroup() throws Exception {
+    rig.topics("hushed", 1);
+    try (var writer =
+        new KafkaConnector()
+            .cursorWriter(rig.address("hushed-in", Map.of("group", "hushed"), "in"))) {
+      var joins = new Semaphore(0);
+      writer.committed(Map.of("hushed-in-0", new Cursor(3, "")), joins::release);
+      var admin = rig.kafka.admin();
+      // This stands for the end of the member's session.
+      admin
+          .removeMembersFromConsumerGroup("hushed", new RemoveMembersFromConsumerGroupOptions())
+          .all()
+          .get();
+      joins.acquire(2);
+      assertThat(
+              admin.describeConsumerGroups(List.of("hushed")).all().get().get("hushed").members())
+          .hasSize(1);
+    }
+    assertThat(offsetOf("hushed", "hushed-in")).isEqualTo(3);
+  }
 
-private static long offsetOf(String group, String topic) {
+  private static long offsetOf(String group, String topic) {
     var offsets = rig.kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
     var at = offsets.toCompletionStage().toCompletableFuture().join().get(partition(topic));
     return at == null ? -1 : at.offset();

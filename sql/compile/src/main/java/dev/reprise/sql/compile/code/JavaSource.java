@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile.code;
 
-import java.util.function.Supplier;
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -19,9 +17,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -40,11 +40,11 @@ public final class JavaSource {
   private final Map<String, String> members = new LinkedHashMap<>();
 
   /** The lines of the script that use each member, by its text. */
-private final Map<String, Set<Integer>> users = new HashMap<>();
+  private final Map<String, Set<Integer>> users = new HashMap<>();
 
-private Place place = Place.UNKNOWN;
+  private Place place = Place.UNKNOWN;
 
-private final Set<Class<?>> userClasses = new LinkedHashSet<>();
+  private final Set<Class<?>> userClasses = new LinkedHashSet<>();
 
   /** For the code of a ROW value, what gives one of its fields without making the row. */
   final Map<String, IntFunction<JavaValue>> shortcuts = new HashMap<>();
@@ -88,7 +88,7 @@ private final Set<Class<?>> userClasses = new LinkedHashSet<>();
    */
   public String member(String prefix, String text) {
     users.computeIfAbsent(text, _ -> new TreeSet<>()).add(place.line());
-return members.computeIfAbsent(text, _ -> prefix + digest(text));
+    return members.computeIfAbsent(text, _ -> prefix + digest(text));
   }
 
   /**
@@ -283,22 +283,33 @@ return members.computeIfAbsent(text, _ -> prefix + digest(text));
 
   public String members() {
     return members.entrySet().stream()
-        .map(it -> marked("  " + it.getKey().replace("#", it.getValue()), users.getOrDefault(it.getKey(), Set.of())))
+        .map(it ->
+            marked(
+                "  " + it.getKey().replace("#", it.getValue()),
+                users.getOrDefault(it.getKey(), Set.of())))
         .collect(joining());
   }
 
-/** Translates what the script has at a place. Refusals, and crashes of the code, then name it. */
-public <T> T at(Place inScript, Supplier<T> work) {
-Place outer = place;
-place = inScript.orElse(outer);
-try { return inScript.blame(work); } finally { place = outer; }
-}
+  /** Translates what the script has at a place. Refusals, and crashes of the code, then name it. */
+  public <T> T at(Place inScript, Supplier<T> work) {
+    Place outer = place;
+    place = inScript.orElse(outer);
+    try {
+      return inScript.blame(work);
+    } finally {
+      place = outer;
+    }
+  }
 
-/** Code for the place that is being translated, with the comment that {@code ScriptLine} reads. */
-public String marked(String code) { return marked(code, Set.of(place.line())); }
+  /**
+   * Code for the place that is being translated, with the comment that {@code ScriptLine} reads.
+   */
+  public String marked(String code) {
+    return marked(code, Set.of(place.line()));
+  }
 
-private static String marked(String code, Set<Integer> lines) {
-List<Integer> known = lines.stream().filter(it -> it > 0).toList();
-return (code + "\n").replace("\n", known.isEmpty() ? "\n" : " // line " + list(known) + "\n");
-}
+  private static String marked(String code, Set<Integer> lines) {
+    List<Integer> known = lines.stream().filter(it -> it > 0).toList();
+    return (code + "\n").replace("\n", known.isEmpty() ? "\n" : " // line " + list(known) + "\n");
+  }
 }
