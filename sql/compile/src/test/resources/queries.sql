@@ -153,3 +153,13 @@ CREATE TABLE t (s STRING NOT NULL, d DECIMAL(5, 0) NOT NULL) WITH ('connector' =
 SELECT COUNT(SUBSTRING(s, 1, -1)), COUNT(CAST(d AS DECIMAL(2, 0))), COUNT(x) FROM (SELECT *, CAST(d AS DECIMAL(1, 0)) AS x FROM t);
 -- in: abc,12345
 --> [0, 0, 0]
+
+CREATE TABLE t (id INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY ts DESC) AS n
+  FROM SESSION(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) WHERE n = 1;
+-- in: {"id":1,"ts":"1999-01-01 10:00:00"}
+-- in: {"id":2,"ts":"1999-01-01 10:00:00"}
+--> [2]
+
+SELECT STDDEV_SAMP(n), VAR_SAMP(n) FROM (VALUES 5, 5, 3, 5) AS v (n);
+--> [1, 1]

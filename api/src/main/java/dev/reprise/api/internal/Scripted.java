@@ -1,6 +1,7 @@
 package dev.reprise.api.internal;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,13 @@ public interface Scripted {
       boolean byKey) {}
 
   List<Part> parts();
+
+  /**
+   * The operators that hold records until their first watermark, and the input that each waits for.
+   */
+  default Map<String, String> awaitedInputs() {
+    return Map.of();
+  }
 
   /** The operators that keep a change stream's rows, though the script did not ask for that. */
   default Set<String> correctRetractions() {

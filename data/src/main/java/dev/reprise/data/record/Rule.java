@@ -65,6 +65,8 @@ public enum Rule {
   MESSAGE_TEXT(5),
   /** The guards on an output's values know of its conversions. */
   CONVERSIONS(6),
+  /** A script's lookup waits for its table, and for no watermark of its other input. */
+  LOOKUP_WAIT(6),
   /**
    * A change is seen in an Avro fixed, in a list that a record made, and in a session's late
    * record.

@@ -230,6 +230,11 @@ public final class Dataflow {
         : Set.of();
   }
 
+  /** See {@link Scripted#awaitedInputs}. */
+  public @Nullable String inputAwaitedBy(String operator) {
+    return script == null ? null : script.awaitedInputs().get(operator);
+  }
+
   /** See {@link Scripted#askOnlyWhetherLate}. */
   public boolean asksOnlyWhetherLate(String operator) {
     return askOnlyWhetherLate.contains(operator);

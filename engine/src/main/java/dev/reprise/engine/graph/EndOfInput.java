@@ -16,6 +16,12 @@ import java.util.Arrays;
  * Only a task's input has the first two forms. What it emits at the end is the third.
  */
 public final class EndOfInput {
+  /**
+   * The watermark of a lookup whose table has ended while its other input has none. It is no time,
+   * and is never emitted.
+   */
+  public static final long OF_TABLE = Long.MIN_VALUE + 1;
+
   private static final long BASE = 4 * Logic.MAX_TIME;
 
   /** A watermark may be the longest lag and a millisecond behind the earliest time. */
@@ -40,7 +46,7 @@ public final class EndOfInput {
   /** A real watermark itself, or the last before an end, or {@link Long#MIN_VALUE}. */
   public static long last(long watermark) {
     if (!is(watermark)) {
-      return watermark;
+      return watermark == OF_TABLE ? Long.MIN_VALUE : watermark;
     }
     return saysLast(watermark) && watermark - BASE > NONE ? watermark - BASE : Long.MIN_VALUE;
   }

@@ -73,7 +73,7 @@ public final class EventSlot {
     if (!keepsLast || !EndOfInput.is(to)) {
       watermark = Math.max(watermark, to);
     } else if (!ended()) {
-      beforeEnd = Math.max(watermark, EndOfInput.last(to));
+      beforeEnd = Math.max(EndOfInput.last(watermark), EndOfInput.last(to));
       watermark = Long.MAX_VALUE;
     }
   }

@@ -17,6 +17,7 @@ import dev.reprise.data.record.Records;
 import dev.reprise.effects.AnswerPending;
 import dev.reprise.engine.graph.BroadcastTable;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
@@ -67,6 +68,7 @@ public final class KeyedTask implements Task {
   private final Schema inputSchema;
   private final Schema keySchema;
   private final boolean timersEmit;
+  private final boolean looksUp;
   private long emittedWatermark;
   private boolean timersDue = true;
   private boolean stamping;
@@ -95,6 +97,7 @@ public final class KeyedTask implements Task {
     }
     this.state = state;
     this.timersEmit = timersEmit(keyed);
+    this.looksUp = dataflow.inputAwaitedBy(start.operator()) != null;
     this.slot = new EventSlot(state, start);
     this.outbox = chain.outbox;
     this.trace = outbox.trace();
@@ -306,7 +309,9 @@ public final class KeyedTask implements Task {
 
   private void advance(long firstDue) {
     timersDue = firstDue != NO_WAKE;
-    emittedWatermark = Math.max(emittedWatermark, timersDue ? before(firstDue) : slot.watermark);
+    if (!looksUp || slot.watermark != EndOfInput.OF_TABLE) {
+      emittedWatermark = Math.max(emittedWatermark, timersDue ? before(firstDue) : slot.watermark);
+    }
   }
 
   private long before(long timer) {

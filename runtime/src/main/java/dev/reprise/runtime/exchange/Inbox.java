@@ -128,6 +128,10 @@ public final class Inbox {
     unheard.clear(channel);
   }
 
+  void noteLookedUp(int channel) {
+    watermarks.noteLookedUp(channel);
+  }
+
   IntStream channelsOf(String sender) {
     return IntStream.range(0, channels.size())
         .filter(channel -> channels.get(channel).producer().operator().name().equals(sender));

@@ -2,6 +2,7 @@ package dev.reprise.runtime.exchange;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Stamps;
@@ -89,6 +90,14 @@ public final class KeyedDriver {
     }
     for (Plan.Operator table : TableCopies.timeless(dataflow, plan, operator)) {
       inbox.channelsOf(table.name()).forEach(inbox::ignoreTimeOf);
+    }
+    String lookupTable = dataflow.inputAwaitedBy(operator.name());
+    if (lookupTable != null && Rule.LOOKUP_WAIT.isIn(sendersRules)) {
+      senders.stream()
+          .map(Plan.Operator::name)
+          .filter(it -> !it.equals(lookupTable))
+          .flatMapToInt(inbox::channelsOf)
+          .forEach(inbox::noteLookedUp);
     }
     boolean allThroughAdder =
         Logic.PassingLate.isInLine(operator, sendersRules)

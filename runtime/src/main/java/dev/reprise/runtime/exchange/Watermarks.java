@@ -80,6 +80,11 @@ final class Watermarks {
     tables.set(channel);
   }
 
+  /** Lets the watermark show that all other channels have ended, even if this one has none. */
+  void noteLookedUp(int channel) {
+    byChannel[channel] = Math.max(byChannel[channel], EndOfInput.OF_TABLE);
+  }
+
   void noteLeading(int channel) {
     leading.set(channel);
   }

@@ -57,6 +57,7 @@ final class Translator implements Translation {
   private final List<String> askOnlyWhetherLate = new ArrayList<>();
   private final List<String> correctRetractions = new ArrayList<>();
   private final Set<String> upsertedOutputs = new TreeSet<>();
+  private final List<String> awaitedInputs = new ArrayList<>();
   private ScriptSettings settings;
 
   private record NamedReader(String name, TableReader reader) {}
@@ -407,6 +408,15 @@ final class Translator implements Translation {
   }
 
   @Override
+  public String lookupOperator(Table table) {
+    String name = pacedOperator("lookup", "the whole right table");
+    awaitedInputs.add(
+        "Map.entry(%s, %s)"
+            .formatted(name, JavaSource.quote(requireNonNull(readers.get(table)).name)));
+    return name;
+  }
+
+  @Override
   public Set<Set<Integer>> orderedKeys() {
     return orderNeeds.of(underWay.element().step);
   }
@@ -475,6 +485,10 @@ final class Translator implements Translation {
         return Set.of(%s);
       }
 
+      public Map<String, String> awaitedInputs() {
+        return Map.ofEntries(%s);
+      }
+
       public Set<String> askOnlyWhetherLate() {
         return Set.of(%s);
       }
@@ -490,6 +504,7 @@ final class Translator implements Translation {
             String.join("", statements),
             outline.partsCode(),
             JavaSource.list(correctRetractions),
+            JavaSource.list(awaitedInputs),
             JavaSource.list(askOnlyWhetherLate),
             JavaSource.list(List.copyOf(upsertedOutputs)),
             source.members());

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key's rows reach whatever depends on their order in that order, however tasks interleave. */
@@ -77,6 +78,18 @@ class InKeyOrderTest {
       test.sendLines("names", name(0) + name(2)).sendLines("views", view(0, 0)).run();
       test.upgrade(SqlScript.of(script)).sendLines("views", view(1, 1) + view(1, 2));
       assertThat(test.finish().lines("latest")).containsExactlyInAnyOrder("+I[0, 0]", "+I[1, 2]");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', result", "INSERT INTO latest, latest"})
+  void aLookupWaitsOnlyForItsTable(String insert, String output) {
+    SqlScript script = SqlScript.of(TABLES + insert + " SELECT page, name FROM named");
+    try (var test = TestPipeline.of(script).partitions("views", 2)) {
+      test.sendLines("views", view(0, 1)).sendLines("names", name(1) + name(2));
+      assertThat(test.lines(output)).isEmpty();
+      test.advanceWatermark("names", Long.MAX_VALUE).sendLines("views", view(0, 2));
+      assertThat(test.lines(output)).containsExactly("+I[0, 1]", "+I[0, 2]");
     }
   }
 

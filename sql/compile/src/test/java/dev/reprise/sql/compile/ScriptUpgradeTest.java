@@ -184,6 +184,18 @@ class ScriptUpgradeTest {
     }
   }
 
+  @Test
+  void timesInStateMustKeepTheirDelay() {
+    String query =
+        "SELECT COUNT(*) OVER (ORDER BY ts) FROM (SELECT /*+ NAME('within%d') */ a.ts FROM bid a"
+            + " JOIN bid b ON b.ts BETWEEN a.ts AND a.ts + INTERVAL '%1$d' HOUR)";
+    try (var test = running(query.formatted(2))) {
+      SqlScript next = SqlScript.of(BIDS + query.formatted(1));
+      assertThatThrownBy(() -> test.upgrade(next, "within2-join"))
+          .hasMessageContaining("result-over can't carry on");
+    }
+  }
+
   record Sum(long sum) {}
 
   record CountedSum(long count, long sum) {}

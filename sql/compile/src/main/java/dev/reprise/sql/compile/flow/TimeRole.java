@@ -24,6 +24,9 @@ public record TimeRole(Kind kind, long delayMillis, boolean exact, boolean zoned
    */
   public static final TimeRole ARRIVAL = of(Kind.ARRIVAL);
 
+  /** An event time that a session has held for any length of time. It only settles ties. */
+  public static final TimeRole HELD_EVENT_TIME = of(Kind.HELD_EVENT_TIME);
+
   public static final TimeRole WINDOW_START = of(Kind.WINDOW_START);
   public static final TimeRole WINDOW_END = of(Kind.WINDOW_END);
 
@@ -32,6 +35,7 @@ public record TimeRole(Kind kind, long delayMillis, boolean exact, boolean zoned
     EVENT_TIME,
     PROCESSING_TIME,
     ARRIVAL,
+    HELD_EVENT_TIME,
     WINDOW_START,
     WINDOW_END,
     WINDOW_TIME
@@ -49,7 +53,7 @@ public record TimeRole(Kind kind, long delayMillis, boolean exact, boolean zoned
   }
 
   public boolean isOfWindow() {
-    return kind != Kind.EVENT_TIME && !servesAs(ARRIVAL);
+    return kind == Kind.WINDOW_START || kind == Kind.WINDOW_END || kind == Kind.WINDOW_TIME;
   }
 
   public TimeRole behind(long newDelayMillis, boolean stillExact) {

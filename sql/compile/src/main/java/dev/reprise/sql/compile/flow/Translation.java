@@ -6,6 +6,7 @@ import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
+import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,9 @@ public interface Translation {
    * columns that the step which is being translated has.
    */
   Set<Set<Integer>> orderedKeys();
+
+  /** Names an operator that holds rows until the input of this table has ended. */
+  String lookupOperator(Table table);
 
   /** Names a lookup in this table, and returns the name as a literal. */
   String lookupName(String table);

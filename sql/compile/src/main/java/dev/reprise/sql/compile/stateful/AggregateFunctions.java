@@ -180,7 +180,8 @@ record AggregateFunctions(
             null);
     totals.when(counts, "%s = %1$s.add(%s, w)".formatted(moments, t.casts().cast(value(), real)));
     String method =
-        (call.function().startsWith("VAR") ? ".variance(" : ".deviation(")
+        (SqlTypeUtil.isIntType(type()) ? ".ofWholeNumbers()" : "")
+            + (call.function().startsWith("VAR") ? ".variance(" : ".deviation(")
             + !call.function().endsWith("_POP")
             + ")";
     return all ->

@@ -90,7 +90,11 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
                     replaces,
                     result.token(),
                     result.ofKind(upserts)))
-        .withRoles(laterWins() && !isByHeldTime() ? input.roles() : Map.of(), input.window())
+        .withRoles(
+            laterWins() && (isBy(TimeRole.PROCESSING_TIME) || isBy(TimeRole.EVENT_TIME))
+                ? input.roles()
+                : Map.of(),
+            input.window())
         .asUpserts(upserts);
   }
 
@@ -127,7 +131,10 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
 
   /** As in Flink, of two rows with the latest time, the last is the one that arrived later. */
   private boolean laterWins() {
-    return (isBy(TimeRole.PROCESSING_TIME) || isByHeldTime() || isBy(TimeRole.EVENT_TIME))
+    return (isBy(TimeRole.PROCESSING_TIME)
+            || isByHeldTime()
+            || isBy(TimeRole.EVENT_TIME)
+            || isBy(TimeRole.HELD_EVENT_TIME))
         && step.order().getFirst().descending();
   }
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates a join FOR SYSTEM_TIME AS OF: by event time with versions, and by processing time with
@@ -130,7 +131,8 @@ final class TemporalJoinTranslator {
   }
 
   private static RowFlow lookup(PlanStep.TemporalJoin step, RowFlow left, Translation t) {
-    if (!isFixed(step.right())) {
+    Table table = fixedTable(step.right());
+    if (table == null) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN,
           "a lookup in anything but a filesystem table that only appends, and has no WATERMARK or"
@@ -147,9 +149,7 @@ final class TemporalJoinTranslator {
     roles.replaceAll((_, role) -> role.behind(role.delayMillis(), false));
     return t.flow(
             result.type(),
-            new Reordering(t)
-                .lookup(
-                    sides, step.type(), result, t.pacedOperator("lookup", "the whole right table")))
+            new Reordering(t).lookup(sides, step.type(), result, t.lookupOperator(table)))
         .withRoles(roles, left.window());
   }
 
@@ -169,14 +169,16 @@ final class TemporalJoinTranslator {
             + " latest row and its time");
   }
 
-  private static boolean isFixed(PlanStep step) {
+  private static @Nullable Table fixedTable(PlanStep step) {
     return switch (step) {
-      case PlanStep.Calc it -> isFixed(it.input());
+      case PlanStep.Calc it -> fixedTable(it.input());
       case PlanStep.Scan it ->
           isBoundedFile(it.table())
-              && it.table().watermark() == null
-              && it.table().changes() == Table.Changes.INSERTS;
-      default -> false;
+                  && it.table().watermark() == null
+                  && it.table().changes() == Table.Changes.INSERTS
+              ? it.table()
+              : null;
+      default -> null;
     };
   }
 

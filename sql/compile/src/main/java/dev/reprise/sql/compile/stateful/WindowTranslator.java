@@ -75,7 +75,9 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
             PlanStep.concat(row.values("r"), isSession() ? boundsFromMillis() : bounds()),
             input.updates());
     String created = result.type().create(result.values(), row.weight("r"));
+    Map<Integer, TimeRole> roles = input.withArrivals(roles(row.fields().size(), false));
     if (isSession()) {
+      roles.put(time, TimeRole.HELD_EVENT_TIME);
       return t.flow(
               result.type(),
               "SessionWindows.assign(%s, %s, %s, %dL, %s, %s, (r, start, end) -> %s)"
@@ -87,9 +89,9 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
                       row.token(),
                       result.token(),
                       created))
-          .withRoles(input.withArrivals(roles(row.fields().size(), false)), spec);
+          .withRoles(roles, spec);
     }
-    Map<Integer, TimeRole> roles = input.withArrivals(roles(row.fields().size(), false));
+
     roles.put(
         time,
         role().isOfWindow()

@@ -20,6 +20,14 @@ public record Moments(long count, double mean, double squares) {
         total, next, total == 1 ? 0 : squares + weight * (value - mean) * (value - next));
   }
 
+  /**
+   * For whole numbers, the squares times the count are whole too. Without the error of rounding, a
+   * result of 1 is not cut down to 0.
+   */
+  public Moments ofWholeNumbers() {
+    return count == 0 ? this : new Moments(count, mean, Math.rint(squares * count) / count);
+  }
+
   /** Null if there are too few values. */
   public @Nullable Double variance(boolean ofSample) {
     long freedom = ofSample ? count - 1 : count;
