@@ -113,6 +113,19 @@ class SqlIT {
                 + " 00:00:00.005]\n");
   }
 
+  /** The rows have no watermark, and most of them come after the table has ended. */
+  @Test
+  void aLookupTakesRowsThatHaveNoWatermark() throws Exception {
+    Files.writeString(Files.createDirectory(dir.resolve("names")).resolve("a"), "{\"id\":0}\n");
+    String script =
+        """
+        CREATE TABLE t (n INT, seen AS PROCTIME()) WITH ('connector' = 'datagen', 'number-of-rows' = '20000');
+        CREATE TABLE names (id INT) WITH ('connector' = 'filesystem', 'path' = 'names', 'format' = 'json');
+        SELECT COUNT(*) FROM t JOIN names FOR SYSTEM_TIME AS OF t.seen ON id = n * 0
+        """;
+    assertThat(shell.ok("sql", "--final", "-e", script).out()).isEqualTo("[20000]\n");
+  }
+
   /** The reader rests for longer than a publisher may take before its delay is reported. */
   @Test
   void aSlowReaderGetsEveryRow() throws Exception {

@@ -128,6 +128,12 @@ public final class Inbox {
     unheard.clear(channel);
   }
 
+  /** Senders are told only real watermarks, since the lowest numbers are signals to them. */
+  private long forSenders() {
+    long merged = watermarks.merged();
+    return merged == EndOfInput.OF_TABLE ? Long.MIN_VALUE : merged;
+  }
+
   void noteLookedUp(int channel) {
     watermarks.noteLookedUp(channel);
   }
@@ -305,7 +311,7 @@ public final class Inbox {
     }
     if (anyIdle) {
       // A task with no partition needs to know what time a new one should have.
-      from.tell(watermarks.merged());
+      from.tell(forSenders());
     }
     if (barrier == null && !rose && watermarks.merged() == given) {
       return null;
@@ -367,7 +373,7 @@ public final class Inbox {
     }
     hear(next.channel, batch.watermark(), next.nanos);
     if (next.carriage == Carriage.DIRECT && senders != null) {
-      senders.took(next.channel, batch, watermarks.merged());
+      senders.took(next.channel, batch, forSenders());
     }
   }
 
