@@ -20,6 +20,8 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
 
 /**
  * Says what steps and their columns mean in terms of the tables' own columns, whatever a script
@@ -107,7 +109,8 @@ final class Meanings {
                   + Objects.requireNonNullElse(
                       it.table().stored().get(it.columns().get(index)).metadataKey(),
                       "." + field.name());
-          case PlanStep.Calc it -> Rex.text(it.values().get(index), inputs::get);
+          case PlanStep.Calc it ->
+              Rex.text(it.values().get(index), inputs::get) + revision(it.values().get(index));
           case PlanStep.Union it ->
               it.inputs().stream()
                   .map(in -> columns(in).get(index))
@@ -123,6 +126,18 @@ final class Meanings {
                   + work(step);
         };
     return abridged(meaning + " as " + SqlTypes.text(field.type()));
+  }
+
+  /** Marks an expression that gave other values in an earlier release. */
+  private static String revision(RexNode value) {
+    boolean namesZone =
+        Rex.parts(value)
+            .anyMatch(part ->
+                part instanceof RexCall call
+                    && call.getOperator().getName().equals("FROM_UNIXTIME")
+                    && call.getOperands().size() > 1
+                    && Rex.text(call.getOperands().get(1), _ -> "z").contains("z"));
+    return namesZone ? " with the names of zones" : "";
   }
 
   /** Which rows a step has: every filter, join and grouping on their way. */

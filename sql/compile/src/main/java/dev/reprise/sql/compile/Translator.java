@@ -175,8 +175,10 @@ final class Translator implements Translation {
             : upserts
                 ? meanings
                     .rows(query)
-                    .and(key.stream().map(meanings.columns(query)::get).toList().toString())
-                : meaning,
+                    .and(
+                        key.stream().map(meanings.columns(query)::get).toList()
+                            + writer.fittings(rows))
+                : meaning.and(writer.fittings(rows)),
         upserts);
     return rows;
   }

@@ -196,6 +196,28 @@ class ScriptUpgradeTest {
     }
   }
 
+  @Test
+  void aRetractionIsPaddedAsItsRowWas() {
+    String query =
+        "CREATE TABLE o (k %s, n BIGINT) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' ="
+            + " 'debezium-json');INSERT INTO o SELECT CAST(item AS STRING), COUNT(*) FROM bid GROUP"
+            + " BY item";
+    try (var test = running(query.formatted("STRING"))) {
+      SqlScript next = SqlScript.of(BIDS + query.formatted("CHAR(5)"));
+      assertThatThrownBy(() -> test.upgrade(next)).hasMessageContaining("o-group would retract");
+    }
+  }
+
+  @Test
+  void aKeyWithAZonesNameMeantSomethingElseInTheFirstRelease() {
+    var script =
+        (Scripted)
+            SqlScript.of(BIDS + "SELECT COUNT(*) FROM bid GROUP BY FROM_UNIXTIME(price, 'HH z')")
+                .get();
+    assertThat(script.parts().getFirst().meaning())
+        .isNotEqualTo("9e8143af167226818d348cf020ffe75c");
+  }
+
   record Sum(long sum) {}
 
   record CountedSum(long count, long sum) {}

@@ -114,8 +114,7 @@ public final class TableWriter {
     List<Field> fields = new ArrayList<>();
     for (Statement.Stored column : table.written()) {
       JavaValue value = rows.row().get("r", values.size());
-      if (SqlTypeUtil.isString(column.type())
-          && !translation.casts().fitsAsItIs(value.type(), column.type())) {
+      if (needsFitting(value, column)) {
         if (table.primaryKey().contains(table.stored().indexOf(column))) {
           String complaint =
               "%s.%s is given a longer value than its type holds, and is in the primary key"
@@ -139,6 +138,26 @@ public final class TableWriter {
         row,
         "%s.map(%s, r -> %s)"
             .formatted(rows, row.token(), row.create(values, rows.row().weight("r"))));
+  }
+
+  private boolean needsFitting(JavaValue value, Statement.Stored column) {
+    return SqlTypeUtil.isString(column.type())
+        && !translation.casts().fitsAsItIs(value.type(), column.type());
+  }
+
+  /** The types that the values are cut or padded to by which a change finds its row. */
+  public String fittings(RowFlow rows) {
+    var types = new StringBuilder();
+    for (int i = 0; i < table.written().size(); i++) {
+      Statement.Stored column = table.written().get(i);
+      boolean paddedKey =
+          table.primaryKey().contains(table.stored().indexOf(column))
+              && !SqlTypeUtil.isBoundedVariableWidth(column.type());
+      if (needsFitting(rows.row().get("r", i), column) && (paddedKey || !takesUpserts())) {
+        types.append(" %d as %s".formatted(i, SqlTypes.text(column.type())));
+      }
+    }
+    return types.toString();
   }
 
   private String print(RowFlow rows) {

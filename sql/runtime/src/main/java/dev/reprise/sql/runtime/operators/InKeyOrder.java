@@ -75,8 +75,9 @@ public final class InKeyOrder {
   }
 
   /**
-   * Gives results in the order in which their rows were numbered. A row that was set aside on the
-   * way has none, so no result waits once the watermark shows that all earlier ones have come.
+   * Gives results in the order in which their rows were numbered. A dropped operator may leave a
+   * gap in the numbers, so no result waits once the watermark shows that all earlier ones have
+   * come.
    */
   public static <O, P extends Result<O>> Flow<O> byNumber(
       Flow<P> results, String name, Class<P> type, Class<O> rowType) {
