@@ -218,6 +218,15 @@ class ScriptUpgradeTest {
         .isNotEqualTo("9e8143af167226818d348cf020ffe75c");
   }
 
+  @Test
+  void aCountOfWhatIsNeverNullIsStoredAsOneOfRows() {
+    String script = BIDS.replace("price INT", "price INT NOT NULL") + "SELECT COUNT(*) FROM bid";
+    try (var test = TestPipeline.of(SqlScript.of(script))) {
+      test.sendLines("bid", BID).upgrade(SqlScript.of(script.replace("(*)", "(ABS(price))")));
+      assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[2]");
+    }
+  }
+
   record Sum(long sum) {}
 
   record CountedSum(long count, long sum) {}

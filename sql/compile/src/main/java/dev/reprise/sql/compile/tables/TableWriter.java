@@ -11,6 +11,7 @@ import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.syntax.Statement;
 import dev.reprise.sql.plan.syntax.TypeParser;
+import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.type.SqlTypeUtil;

@@ -2,6 +2,7 @@ package dev.reprise.sql.plan.steps;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
@@ -10,6 +11,10 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Has a COUNT of what is never NULL count rows, which needs no column and no number of its own. */
 public final class PlainCounts {
+  /** Functions that are known to give NULL only for NULL. */
+  private static final Set<String> NEVER_NULL =
+      Set.of("ABS", "CHAR_LENGTH", "COALESCE", "CONCAT", "LOWER", "MD5", "TRIM", "UPPER");
+
   private PlainCounts() {}
 
   /** The same results, from an aggregate that {@link WindowGrouping} has seen. */
@@ -65,7 +70,8 @@ public final class PlainCounts {
             switch (part) {
               case RexCall call ->
                   SqlTypeUtil.isDecimal(call.getType())
-                      || call.getOperator() instanceof SqlFunction;
+                      || (call.getOperator() instanceof SqlFunction
+                          && !NEVER_NULL.contains(call.getOperator().getName()));
               case RexInputRef ref ->
                   step instanceof PlanStep.Calc calc
                       ? hidesNull(calc.values().get(ref.getIndex()), calc.input())
