@@ -10,6 +10,6 @@
 
 **Test.** `ScriptUrlsTest`, which can't run on the old code, and `TeamsIT`. The scripts showed the failures.
 
-**What failed on the way.** A list of the options that only operators give would have missed those that both can give.
+**What failed on the way.** A list of the options that only operators give would have missed those that both can give. A new tester then found three flaws in the merge, which are mended: a fork of a pipeline of 0.5.0 lost `files=`, so did a script that came to name the folder in use, and Kafka's options were merged into a folder's URL.
 
-**Cost.** A version holds its script's URLs. For a pipeline of 0.5.0, the first upgrade with an edited script must guess, and takes any option that decides the records for the script's.
+**Cost.** A version holds its script's URLs. For a pipeline of 0.5.0, the first upgrade with an edited script must guess, and takes the options that follow from a table's shape for the script's.

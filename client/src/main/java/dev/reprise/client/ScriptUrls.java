@@ -1,13 +1,13 @@
 package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
-import dev.reprise.connect.InputChange;
 import dev.reprise.connect.UrlParts;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Submission;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -15,6 +15,18 @@ import java.util.TreeMap;
  * what commands have changed since the last script stays.
  */
 public final class ScriptUrls {
+  /** Where the last script is unknown, these options are taken to have come from it. */
+  private static final Set<String> FROM_A_TABLES_SHAPE =
+      Set.of(
+          "follow",
+          "format",
+          "idle",
+          "isolation.level",
+          "partitions",
+          "place",
+          "snapshot",
+          "start");
+
   private final Submission running;
   private final boolean forks;
 
@@ -66,7 +78,14 @@ public final class ScriptUrls {
     var says = asThisPipelines(url);
     String before = said.inputs().get(name);
     UrlParts last = before == null ? guess(has, says) : asThisPipelines(before);
-    return (last.place().equals(says.place()) ? has.edited(last, says) : says).toString();
+    if (!says.place().equals(last.place()) && !says.place().equals(has.place())) {
+      return says.toString();
+    }
+    return (connectorOf(url).equals(connectorOf(inUse)) ? has.edited(last, says) : has).toString();
+  }
+
+  private static String connectorOf(String url) {
+    return Connectors.isFolder(url) ? "" : url.substring(0, url.indexOf(':'));
   }
 
   /** A script's consumer group is that of the pipeline which was submitted, and no fork's. */
@@ -75,14 +94,8 @@ public final class ScriptUrls {
     return UrlParts.of(isFork ? Connectors.inputRules(url).inherited(url, true) : url);
   }
 
-  /** An option that decides which records are read is taken to have come from the last script. */
   private UrlParts guess(UrlParts has, UrlParts says) {
-    UrlParts scripts =
-        has.only(option ->
-            !isSameText
-                && InputChange.between(
-                        has.toString(), has.only(it -> !it.equals(option)).toString())
-                    != InputChange.NONE);
+    UrlParts scripts = has.only(option -> !isSameText && FROM_A_TABLES_SHAPE.contains(option));
     return forks || isSameText ? new UrlParts(says.place(), scripts.options()) : scripts;
   }
 

@@ -51,6 +51,9 @@ class ScriptUrlsTest {
           /in?idle=1s, /in?idle=1s&files=*.json, /in, /in?files=*.json
           /in, /staging?, /in, /staging?
           /in, /in?files=*.json, /other, /other
+          , /in?files=*.json, /in, /in?files=*.json
+          /in, /real?files=*.json, /real, /real?files=*.json
+          q://h/t?poll=1, /in, q://h/t?poll=2, /in
           /in?follow=true, /in?follow=true&lost=a, /in?follow=true, /in?follow=true
           db://h/t?slot=live, db://h/t?slot=copy&publication=live, db://h/t?slot=live, db://h/t?slot=copy&publication=live
           """)
