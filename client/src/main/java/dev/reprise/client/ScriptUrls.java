@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
+import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Submission;
@@ -79,7 +80,10 @@ public final class ScriptUrls {
     String before = said.inputs().get(name);
     UrlParts last = before == null ? guess(has, says) : asThisPipelines(before);
     if (!says.place().equals(last.place()) && !says.place().equals(has.place())) {
-      return says.toString();
+      // Other brokers may lead to the same topic.
+      return UpgradeCheck.isSameInput(inUse, url)
+          ? new UrlParts(says.place(), has.edited(last, says).options()).toString()
+          : says.toString();
     }
     return (connectorOf(url).equals(connectorOf(inUse)) ? has.edited(last, says) : has).toString();
   }

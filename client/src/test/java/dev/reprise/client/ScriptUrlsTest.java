@@ -51,6 +51,7 @@ class ScriptUrlsTest {
           /in?idle=1s, /in?idle=1s&files=*.json, /in, /in?files=*.json
           /in, /staging?, /in, /staging?
           /in, /in?files=*.json, /other, /other
+          q://h/t, q://h/t?group=g, q://h/t/, q://h/t/?group=g
           , /in?files=*.json, /in, /in?files=*.json
           /in, /real?files=*.json, /real, /real?files=*.json
           q://h/t?poll=1, /in, q://h/t?poll=2, /in
