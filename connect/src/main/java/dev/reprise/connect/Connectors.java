@@ -66,6 +66,13 @@ public final class Connectors {
     return found == null ? Optional.empty() : found.leftBehind(written(input, url));
   }
 
+  /** As {@link Connector#discard}. */
+  public boolean discard(String input, String url) throws IOException {
+    Connector connector = connector(url);
+    Address address = address(input, InputUrl.parse(url).url());
+    return new ConnectorGuard(connector).call(() -> connector.discard(address));
+  }
+
   /** An input as {@link InputRules} are given it, with its secrets unresolved. */
   public Address written(String input, String url) {
     return isFolder(url)

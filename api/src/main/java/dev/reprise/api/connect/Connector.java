@@ -49,6 +49,15 @@ public interface Connector {
     return Optional.empty();
   }
 
+  /**
+   * Frees what an input has {@linkplain #leftBehind left behind}, if that is known to be its own.
+   * Its tasks have ended, its pipeline's name is unique, and nothing can carry on from it. Returns
+   * whether nothing is left.
+   */
+  default boolean discard(Address input) throws IOException {
+    return false;
+  }
+
   default Sink sink(Address address) throws IOException {
     throw new IllegalArgumentException(scheme() + ":// can't be an output");
   }

@@ -18,8 +18,13 @@ public record RowSchema(List<Field> columns, List<String> key) {
    * @param precision a decimal's digits, or 0 if the pipeline did not declare them
    * @param scale how many of those follow the point. Each value has just that scale
    * @param parts a row's fields, a list's {@code element}, or a map's {@code key} and {@code value}
+   * @param whole whether a decimal whose digits are not declared never has a fraction
    */
-  public record Type(TypeName name, int precision, int scale, List<Field> parts) {
+  public record Type(TypeName name, int precision, int scale, List<Field> parts, boolean whole) {
+    public Type(TypeName name, int precision, int scale, List<Field> parts) {
+      this(name, precision, scale, parts, false);
+    }
+
     public static Type of(TypeName name) {
       return new Type(name, 0, 0, List.of());
     }

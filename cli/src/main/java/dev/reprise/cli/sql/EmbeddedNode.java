@@ -4,6 +4,7 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.cluster.node.Node;
+import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.store.FileTrees;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ final class EmbeddedNode implements AutoCloseable {
   private int names;
   private volatile boolean cancelled;
   private boolean closed;
+  private volatile @Nullable Job running;
 
   EmbeddedNode() throws IOException {
     String url = dir.resolve("store").toString();
@@ -75,11 +78,11 @@ final class EmbeddedNode implements AutoCloseable {
     cancelled = false;
     try (var client = ClusterClient.connect(store)) {
       PipelineStatus status = client.submit(job);
+      running = job;
       Instant quietUntil = Instant.now().plus(QUIET_DELAY);
       while (status.state() != PipelineStatus.State.FINISHED) {
         if (cancelled || (status.problem() != null && !status.delayed())) {
           Crash crash = client.cancel(name).crash();
-          client.leftBehindBy(name).forEach(Terminal::note);
           // A reader such as head closes the pipe once it has seen enough.
           if (cancelled || String.valueOf(status.problem()).endsWith("IOException: Broken pipe")) {
             return;
@@ -106,6 +109,30 @@ final class EmbeddedNode implements AutoCloseable {
         Thread.sleep(LOOK_EVERY);
         status = client.status(name);
       }
+    } finally {
+      discardInputs();
+    }
+  }
+
+  /** Nothing can carry on from a job that has ended here, so its inputs need keep nothing. */
+  private synchronized void discardInputs() {
+    Job job = running;
+    running = null;
+    if (job != null) {
+      var connectors = new Connectors(job.name());
+      job.inputs()
+          .forEach((input, url) ->
+              connectors
+                  .leftBehind(input, url)
+                  .ifPresent(left -> {
+                    try {
+                      if (!connectors.discard(input, url)) {
+                        Terminal.note("input '%s': %s".formatted(input, left));
+                      }
+                    } catch (IOException e) {
+                      Terminal.note("input '%s': %s, so %s".formatted(input, e.getMessage(), left));
+                    }
+                  }));
     }
   }
 
@@ -118,6 +145,7 @@ final class EmbeddedNode implements AutoCloseable {
     if (!closed) {
       closed = true;
       node.close();
+      discardInputs();
       try {
         store.close();
         FileTrees.delete(dir);

@@ -82,7 +82,8 @@ record ColumnReader(Field field, Value value) {
         yield plain(
             name, TypeName.STRING, in -> symbols.get(Scalars.readIndex(in, symbols.size())));
       }
-      case DECIMAL, BIG_INTEGER -> decimal(name, decimals.apply(path));
+      case DECIMAL, BIG_INTEGER ->
+          decimal(name, shape.kind() == Kind.BIG_INTEGER, decimals.apply(path));
       default ->
           shape.shownAs() == null ? scalar(name, shape.kind()) : counted(name, shape.shownAs());
     };
@@ -160,9 +161,11 @@ record ColumnReader(Field field, Value value) {
     return Instant.EPOCH.plus(in.readZigzag(), ChronoUnit.MICROS);
   }
 
-  private static ColumnReader decimal(String name, OutputRows.@Nullable Precision declared) {
+  private static ColumnReader decimal(
+      String name, boolean whole, OutputRows.@Nullable Precision declared) {
     if (declared == null) {
-      return plain(name, TypeName.DECIMAL, in -> Scalars.read(Kind.DECIMAL, in));
+      var any = new RowSchema.Type(TypeName.DECIMAL, 0, 0, List.of(), whole);
+      return new ColumnReader(new Field(name, any, false), in -> Scalars.read(Kind.DECIMAL, in));
     }
     var type = new RowSchema.Type(TypeName.DECIMAL, declared.digits(), declared.scale(), List.of());
     return new ColumnReader(

@@ -2,6 +2,7 @@ package dev.reprise.faults.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.faults.kafka.accounts.Accounts;
 import dev.reprise.faults.rig.Wait;
@@ -45,6 +46,25 @@ class PostgresIT {
     try (var _ = server) {
       rig.close();
     }
+  }
+
+  @Test
+  void aQueryLeavesNoSlot() throws Exception {
+    server.sql(
+        "CREATE TABLE zeros (n int PRIMARY KEY); ALTER TABLE zeros REPLICA IDENTITY FULL; INSERT"
+            + " INTO zeros VALUES (0)");
+    String script =
+        """
+        CREATE TABLE zeros (n INT) WITH ('connector' = 'postgres-cdc', 'hostname' = '127.0.0.1', 'port' = '%d',
+          'database-name' = 'postgres', 'schema-name' = 'public', 'table-name' = 'zeros', 'username' = 'postgres');
+        SELECT 1 / n FROM zeros\
+        """
+            .formatted(server.port());
+    assertThatThrownBy(() -> reprise("sql", "-e", script)).hasMessageContaining("by zero");
+    assertThat(
+            server.sql(
+                "SELECT slot_name FROM pg_replication_slots; SELECT pubname FROM pg_publication"))
+        .noneMatch(it -> it.endsWith("zeros"));
   }
 
   @Test

@@ -259,6 +259,14 @@ final class ChangeSource implements Source {
     }
   }
 
+  void dropSlot() throws IOException {
+    try (Connection connection = connect(url, Map.of())) {
+      slot.drop(connection);
+    } catch (SQLException e) {
+      throw url.failure(e);
+    }
+  }
+
   @Override
   public Optional<String> holdUp() {
     return Optional.ofNullable(holdUp);

@@ -68,8 +68,8 @@ record ColumnFit(RowSchema schema, List<Column> columns) {
         || switch (type.name()) {
           case BOOLEAN -> name.equals("bool");
           case INT, LONG -> number;
-          case FLOAT, DOUBLE -> number && !name.startsWith("int");
-          case DECIMAL -> number && (type.scale() == 0 || !name.startsWith("int"));
+          case FLOAT, DOUBLE -> number && !column.isInteger();
+          case DECIMAL -> number && (type.scale() == 0 || !column.isInteger());
           case STRING -> !name.equals("bytea");
           case BYTES -> name.equals("bytea");
           case UUID -> name.equals("uuid");
@@ -79,6 +79,23 @@ record ColumnFit(RowSchema schema, List<Column> columns) {
           case LIST -> json || column.category().equals("A");
           case MAP, ROW, JSON -> json;
         };
+  }
+
+  /** A decimal whose digits are not declared may have any scale. */
+  void refuseFractions(PostgresTable table) {
+    for (int i = 0; i < schema.columns().size(); i++) {
+      RowSchema.Type type = schema.columns().get(i).type();
+      if (type.name() == TypeName.DECIMAL
+          && type.precision() == 0
+          && !type.whole()
+          && columns.get(i).isInteger()) {
+        throw refusal(
+            table,
+            columns.get(i),
+            "has the type %s, which can't hold a fraction; if there are none, declare a scale of 0 with Format.rows().decimal"
+                .formatted(columns.get(i).type()));
+      }
+    }
   }
 
   boolean hasId() {

@@ -14,6 +14,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ConnectionPool {
   private static final Map<Object, ConnectionPool> OPEN = new HashMap<>();
 
+  /** A statement that the server kept would keep its parameters' types when a column's changed. */
+  private static final Map<String, String> OPTIONS =
+      Map.of("stringtype", "unspecified", "prepareThreshold", "0");
+
+  private static final String SETTINGS =
+      "SET timezone = 'UTC'; SET extra_float_digits = 1; SET bytea_output = hex; SET array_nulls ="
+          + " on";
+
   interface Query<T> {
     T on(Connection connection) throws SQLException;
   }
@@ -47,13 +55,13 @@ final class ConnectionPool {
     }
     try {
       Connection kept = idle.poll();
-      Connection connection =
-          kept != null ? kept : url.connect(Map.of("stringtype", "unspecified"));
+      Connection connection = kept != null ? kept : url.connect(OPTIONS, SETTINGS);
       try {
         return query.on(connection);
       } finally {
         // After a restart of the server all are broken, and each would fail a try of its own.
         boolean broken = connection.isClosed();
+        Sql.cancelIfLost(connection);
         idle.add(connection);
         if (broken || users.get() == 0) {
           closeIdle();

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /**
  * The tables that Reprise keeps beside an output's: its last epoch, its marks and its refused rows.
@@ -125,6 +126,8 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
 
   void setAside(String publisher, TableRow row, RowSchema schema, String reason)
       throws SQLException {
+    String json = ValueText.jsonObject(row.values(), schema.columns());
+    String encoding = connection.unwrap(PGConnection.class).getParameterStatus("server_encoding");
     Sql.update(
         connection,
         "INSERT INTO %s VALUES (?, ?, ?, ?, ?, ?)".formatted(table.beside(REFUSED)),
@@ -132,7 +135,7 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
         publisher,
         row.id(),
         row.change().name(),
-        ValueText.jsonObject(row.values(), schema.columns()),
+        "UTF8".equals(encoding) ? json : ValueText.inAscii(json),
         reason);
   }
 }

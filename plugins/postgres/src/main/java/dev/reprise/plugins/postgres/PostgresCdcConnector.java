@@ -4,6 +4,7 @@ import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Source;
+import java.io.IOException;
 import java.util.Optional;
 
 /** Opens {@code postgres-cdc://HOST:PORT/DATABASE/TABLE}: a table's rows, and then its changes. */
@@ -35,5 +36,15 @@ public final class PostgresCdcConnector implements Connector {
                 ? " DROP PUBLICATION %s; -- unless a fork reads it too"
                     .formatted(Sql.quote(slot.publication()))
                 : ""));
+  }
+
+  /** A slot that the user has named may be another pipeline's. */
+  @Override
+  public boolean discard(Address input) throws IOException {
+    if (input.options().containsKey("slot")) {
+      return false;
+    }
+    new ChangeSource(input).dropSlot();
+    return true;
   }
 }

@@ -8,6 +8,7 @@ import dev.reprise.api.connect.RowFinder;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
@@ -54,12 +55,12 @@ final class PostgresFinder implements RowFinder {
   /** An expression whose JSON is that of the wanted type. A time with no zone counts as UTC. */
   private static String select(Column column, RowSchema.Type wanted) {
     String name = column.quoted();
-    boolean zoned = column.typeName().equals("timestamptz");
     return switch (wanted.name()) {
-      case STRING -> name + "::text";
+      // The cast of an inet adds a mask that the type's own text lacks.
+      case STRING -> column.typeName().equals("inet") ? "abbrev(" + name + ")" : name + "::text";
       case BYTES -> "translate(encode(%s, 'base64'), E'\\n', '')".formatted(name);
-      case TIMESTAMP -> zoned ? name + " AT TIME ZONE 'UTC'" : name + "::timestamp";
-      case INSTANT -> zoned ? name : name + "::timestamp AT TIME ZONE 'UTC'";
+      case TIMESTAMP -> name + "::timestamp";
+      case INSTANT -> name + "::timestamptz";
       default -> name;
     };
   }
@@ -72,8 +73,7 @@ final class PostgresFinder implements RowFinder {
       if (value == null || (value instanceof String text && text.indexOf(0) >= 0)) {
         return List.of();
       }
-      Object zoned = value instanceof LocalDateTime time ? time.toInstant(ZoneOffset.UTC) : value;
-      texts[i] = ValueText.of(zoned, question.columns().get(i).type(), matched.get(i));
+      texts[i] = text(value, question.columns().get(i).type(), matched.get(i));
     }
     return ask(connection -> {
       try {
@@ -86,6 +86,18 @@ final class PostgresFinder implements RowFinder {
         throw e;
       }
     });
+  }
+
+  /** The server does not read 5.0 as a whole number. */
+  private static String text(Object value, RowSchema.Type type, Column column) {
+    if (value instanceof Number number
+        && column.isInteger()
+        && Math.abs(number.doubleValue()) < 1e19) {
+      var exact = new BigDecimal(number.toString()).stripTrailingZeros();
+      return exact.scale() <= 0 ? exact.toPlainString() : exact.toString();
+    }
+    return ValueText.of(
+        value instanceof LocalDateTime time ? time.toInstant(ZoneOffset.UTC) : value, type, column);
   }
 
   /** No row has a value that its column's type can't hold, such as text that is no UUID. */

@@ -30,6 +30,7 @@ final class PostgresSink implements BatchSink, Sink.Marks {
       SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL timezone = 'UTC';
       SET LOCAL lock_timeout = '20s'; SET LOCAL jit = off; SET LOCAL work_mem = '64MB';
       SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
+      SET LOCAL client_min_messages = error; SET LOCAL statement_timeout = 0; SET LOCAL array_nulls = on;
       SELECT set_config('synchronous_commit', 'on', true)
       WHERE current_setting('synchronous_commit') = 'off'\
       """;
@@ -58,7 +59,13 @@ final class PostgresSink implements BatchSink, Sink.Marks {
 
   private <T> T use(Work<T> work) throws IOException {
     try {
-      return work.on(open());
+      try {
+        return work.on(open());
+      } finally {
+        if (connection != null) {
+          Sql.cancelIfLost(connection);
+        }
+      }
     } catch (SQLException e) {
       throw url.failure(e);
     }

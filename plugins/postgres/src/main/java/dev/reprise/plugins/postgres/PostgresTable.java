@@ -36,6 +36,14 @@ record PostgresTable(
     String quoted() {
       return Sql.quote(name);
     }
+
+    Column withType(String other) {
+      return new Column(name, other, typeName, category, notNull, defaulted, generated, typeId);
+    }
+
+    boolean isInteger() {
+      return category.equals("N") && typeName.startsWith("int");
+    }
   }
 
   /** {@code name} is spelt as in SQL. */

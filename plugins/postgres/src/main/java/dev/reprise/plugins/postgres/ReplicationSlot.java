@@ -153,4 +153,27 @@ record ReplicationSlot(String name, String publication) {
     return Sql.query(connection, "SELECT pg_current_wal_flush_lsn() - '0/0'", row -> row.getLong(1))
         .getFirst();
   }
+
+  /** Ends an earlier session that still has the slot, as a paused attempt's does, and waits. */
+  void evictEarlierReader(Connection connection) throws SQLException {
+    Sql.texts(
+        connection,
+        """
+        SELECT pg_terminate_backend(pid, 10000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+        WHERE slot_name = ? AND application_name = current_setting('application_name')\
+        """,
+        name);
+  }
+
+  /** Drops it, and the publication if that was named for it. */
+  void drop(Connection connection) throws SQLException {
+    evictEarlierReader(connection);
+    Sql.texts(
+        connection,
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+        name);
+    if (publication.equals(name)) {
+      Sql.run(connection, "DROP PUBLICATION IF EXISTS " + Sql.quote(publication));
+    }
+  }
 }

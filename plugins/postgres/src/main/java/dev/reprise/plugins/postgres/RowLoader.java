@@ -2,6 +2,7 @@ package dev.reprise.plugins.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.io.IOException;
@@ -14,17 +15,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies batches of rows to a table, within one transaction. Rows that are only added are copied
- * straight in. Of those with a key, each key's last goes by way of a temporary table.
+ * Applies batches of rows to a table, within one transaction. Rows that are only added are mostly
+ * copied straight in. Of those with a key, each key's last goes by way of a temporary table.
  */
 final class RowLoader {
   private static final String STAGING = "pg_temp.reprise_staging";
-
-  /**
-   * The classes of error that a row's values can cause: bad data, a constraint, a view's check, a
-   * value past a limit, and what a trigger raises.
-   */
-  private static final Set<String> CAUSED_BY_ROWS = Set.of("22", "23", "44", "54", "P0");
 
   /** The state of the refusal of a deletion that may not spread. */
   static final String SPREADS = "23R01";
@@ -41,6 +36,7 @@ final class RowLoader {
   /** Whether a deletion may change other rows, as by a foreign key. */
   private final boolean hasTriggers;
 
+  private final boolean stages;
   private int turn;
   private boolean deletes;
 
@@ -60,12 +56,18 @@ final class RowLoader {
                 table.oid(),
                 table.oid())
             .isEmpty();
-    if (stages()) {
+    List<Column> staged = stagedColumns();
+    stages =
+        !key.isEmpty()
+            || table.rowSecurity()
+            || !staged.equals(fit.columns())
+            || hasTriggersToStageFor();
+    if (stages) {
       // A deletion has nulls, which a domain might refuse. So the columns have their base types.
       Sql.run(
           connection,
           "CREATE TEMP TABLE %s ON COMMIT DROP AS SELECT %s, 0 AS reprise_turn, false AS reprise_deleted FROM %s WITH NO DATA"
-              .formatted(STAGING, each(fit.columns(), "%s::%s", ", "), table.quoted()));
+              .formatted(STAGING, each(staged, "%s::%s", ", "), table.quoted()));
     }
   }
 
@@ -76,12 +78,32 @@ final class RowLoader {
         .collect(joining(separator));
   }
 
-  private boolean stages() {
-    return !key.isEmpty() || table.rowSecurity();
+  /** The text of money is read by the server's locale, in which a point may part thousands. */
+  private List<Column> stagedColumns() {
+    List<Column> staged = new ArrayList<>(fit.columns());
+    for (int i = 0; i < fit.schema().columns().size(); i++) {
+      if (staged.get(i).typeName().equals("money")
+          && fit.schema().columns().get(i).type().name() != TypeName.STRING) {
+        staged.set(i, staged.get(i).withType("numeric"));
+      }
+    }
+    return staged;
+  }
+
+  /**
+   * Nothing is read during a copy, so a trigger that speaks for each row would block both sides.
+   */
+  private boolean hasTriggersToStageFor() throws SQLException {
+    return hasTriggers
+        && TableLimits.hasTriggerBeforeRows(connection, table)
+        && !Sql.texts(
+                connection, "SELECT 1 WHERE has_database_privilege(current_database(), 'TEMP')")
+            .isEmpty();
   }
 
   /** Has the server plan the statements, which checks the user's rights and the key's index. */
   void check() throws SQLException {
+    fit.refuseFractions(table);
     if (key.isEmpty()) {
       Sql.run(
           connection,
@@ -89,6 +111,7 @@ final class RowLoader {
               .formatted(table.quoted(), columns, each(fit.columns(), "DEFAULT", ", ")));
       return;
     }
+    refuseDeferrableKey();
     try {
       Sql.run(connection, "EXPLAIN " + upsert());
       Sql.run(connection, "EXPLAIN " + delete());
@@ -99,6 +122,24 @@ final class RowLoader {
                 .formatted(table.name(), fit.schema().key()));
       }
       throw e;
+    }
+  }
+
+  /** The server plans an upsert by such an index, and refuses it only at the first row. */
+  private void refuseDeferrableKey() throws SQLException {
+    List<Set<String>> deferrable =
+        Sql.query(
+            connection,
+            """
+            SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey))
+            FROM pg_constraint WHERE conrelid = ?::oid AND contype IN ('p', 'u') AND condeferrable\
+            """,
+            row -> Set.of((String[]) row.getArray(1).getArray()),
+            table.oid());
+    if (deferrable.contains(Set.copyOf(fit.key().stream().map(Column::name).toList()))) {
+      throw new IllegalArgumentException(
+          "the table %s has a DEFERRABLE constraint on the output's key, by which PostgreSQL can't replace rows; make it NOT DEFERRABLE"
+              .formatted(table.name()));
     }
   }
 
@@ -116,7 +157,7 @@ final class RowLoader {
       Sql.run(connection, "RELEASE batch");
       return null;
     } catch (SQLException e) {
-      if (!CAUSED_BY_ROWS.contains(Sql.errorClass(e))) {
+      if (!RowErrors.include(e)) {
         throw e;
       }
       Sql.run(connection, "ROLLBACK TO batch; RELEASE batch");
@@ -125,7 +166,7 @@ final class RowLoader {
   }
 
   private void load(CopyWriter.Rows rows, boolean maySpread) throws SQLException, IOException {
-    if (!stages()) {
+    if (!stages) {
       CopyWriter.copy(
           connection,
           table.quoted() + " (" + columns + ")",
@@ -159,7 +200,7 @@ final class RowLoader {
       long before = rowsChanged();
       alone = statement.executeLargeUpdate(delete()) == rowsChanged() - before;
     } catch (SQLException e) {
-      if (!CAUSED_BY_ROWS.contains(Sql.errorClass(e))) {
+      if (!RowErrors.include(e)) {
         throw e;
       }
     }
@@ -256,7 +297,7 @@ final class RowLoader {
 
   /** Makes way for a loader of other columns in the same transaction. */
   void finish() throws SQLException {
-    if (stages()) {
+    if (stages) {
       Sql.run(connection, "DROP TABLE " + STAGING);
     }
   }

@@ -15,9 +15,12 @@ final class SlotRules implements InputRules {
         : url + (url.contains("?") ? "&" : "?") + "slot=" + ReplicationSlot.of(parents).name();
   }
 
+  /** A new snapshot lacks the deletions that the outputs of the same pipeline still need. */
   @Override
   public void checkRewind(Address was, Address is) {
-    if (shareASlot(was, is) || "false".equals(is.options().get("snapshot"))) {
+    if (was.pipeline().equals(is.pipeline())
+        || shareASlot(was, is)
+        || "false".equals(is.options().get("snapshot"))) {
       throw new IllegalArgumentException(
           "input '%s' can't go back, since the slot %s keeps no change that has been committed. Use `reprise repair`, which needs no slot, or read the table anew, in a new pipeline or as a new input"
               .formatted(is.name(), ReplicationSlot.of(was).name()));

@@ -24,7 +24,7 @@ final class SlotStream {
     this.slot = slot;
     this.control = control;
     patience = Duration.ofMillis(replication.getNetworkTimeout());
-    evictEarlierReader();
+    slot.evictEarlierReader(control);
     Sql.run(replication, "SET wal_sender_timeout = " + patience.toMillis());
     stream =
         replication
@@ -39,17 +39,6 @@ final class SlotStream {
             .withSlotOption("messages", true)
             .withAutomaticFlush(false)
             .start();
-  }
-
-  /** Ends an earlier session that still has the slot, as a paused attempt's does, and waits. */
-  private void evictEarlierReader() throws SQLException {
-    Sql.texts(
-        control,
-        """
-        SELECT pg_terminate_backend(pid, 10000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-        WHERE slot_name = ? AND application_name = current_setting('application_name')\
-        """,
-        slot.name());
   }
 
   /** The next message, or null after a short pause. */

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -60,6 +61,23 @@ final class Sql {
       statement.setObject(i + 1, values[i]);
     }
     return statement;
+  }
+
+  /**
+   * Cancels the statement of a connection that has timed out or been interrupted. The server does
+   * not notice a closed socket while it waits for a lock or a standby, and would keep the session.
+   */
+  static void cancelIfLost(Connection connection) throws SQLException {
+    if (connection.isClosed()) {
+      boolean interrupted = Thread.interrupted(); // It would close the request's socket too.
+      try {
+        ((BaseConnection) connection).getQueryExecutor().sendQueryCancel();
+      } finally {
+        if (interrupted) {
+          Thread.currentThread().interrupt();
+        }
+      }
+    }
   }
 
   /** The first two characters of a failure's SQLSTATE. */

@@ -94,7 +94,7 @@ final class TableLimits {
     };
   }
 
-  private static boolean hasTriggerBeforeRows(Connection connection, PostgresTable table)
+  static boolean hasTriggerBeforeRows(Connection connection, PostgresTable table)
       throws SQLException {
     return !Sql.texts(
             connection,

@@ -18,7 +18,15 @@ import org.postgresql.PGProperty;
 /** A table, and how to reach its database. */
 final class TableUrl {
   private static final Map<String, String> USUAL =
-      Map.of("tcpKeepAlive", "true", "loginTimeout", "20", "socketTimeout", "30");
+      Map.of(
+          "tcpKeepAlive",
+          "true",
+          "loginTimeout",
+          "20",
+          "socketTimeout",
+          "30",
+          "socketFactory",
+          TimedSockets.class.getName());
 
   /** As it would be written in SQL, with or without its schema. */
   final String table;

@@ -98,6 +98,14 @@ final class ValueText {
     return object.toString();
   }
 
+  /** The same JSON, in characters that every database's encoding has. */
+  static String inAscii(String json) {
+    return json.chars()
+        .mapToObj(it ->
+            it < 0x80 ? Character.toString(it) : "\\u" + HexFormat.of().toHexDigits((char) it))
+        .collect(joining());
+  }
+
   static String jsonString(String text) {
     return appendJsonString(new StringBuilder(text.length() + 2), text).toString();
   }

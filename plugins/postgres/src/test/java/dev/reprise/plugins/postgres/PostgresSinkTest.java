@@ -24,11 +24,13 @@ import dev.reprise.junit.connectors.SinkKit;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,12 +75,15 @@ class PostgresSinkTest {
   }
 
   private static Sink sink(String table, String... options) {
+    return sinkAt(server.port() + "/postgres/" + table, options);
+  }
+
+  private static Sink sinkAt(String portAndPath, String... options) {
     Map<String, String> all = new HashMap<>(Map.of("user", "postgres"));
     for (int i = 0; i < options.length; i += 2) {
       all.put(options[i], options[i + 1]);
     }
-    return new PostgresConnector()
-        .sink(new Address("127.0.0.1:" + server.port() + "/postgres/" + table, all, "p", "out"));
+    return new PostgresConnector().sink(new Address("127.0.0.1:" + portAndPath, all, "p", "out"));
   }
 
   private static List<SinkKit.Item> items() throws IOException {
@@ -571,5 +576,139 @@ class PostgresSinkTest {
         """);
     change(sink("t"), Node.gone(1), Node.gone(2), new Node(1, 2L), new Node(2, 1L));
     assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|2", "2|1");
+  }
+
+  private void publishNames(Sink sink, String... names) throws IOException {
+    publish(
+        sink,
+        Format.json(),
+        Person.class,
+        Arrays.stream(names).map(it -> new Person(1, it)).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ltree, a.b, a..b",
+    "hstore, a=>b, a=b",
+    "tsquery, a, a b",
+    "regclass, pg_class, nope"
+  })
+  void textThatATypeCannotParseIsSetAside(String type, String good, String bad) throws IOException {
+    server.sql(
+        "CREATE EXTENSION ltree; CREATE EXTENSION hstore; CREATE TABLE t (id int8, name %s)"
+            .formatted(type));
+    publishNames(sink("t", "refused", "set-aside"), good, bad);
+    assertThat(
+            server.sql(
+                "SELECT count(*) FROM t; SELECT record::json ->> 'name' FROM reprise_refused"))
+        .containsExactly("1", bad);
+  }
+
+  @Test
+  void aRowThatAPolicyRefusesIsSetAsideButNoneForAMissingRightOrABrokenTrigger()
+      throws IOException {
+    server.sql(
+        """
+        CREATE USER policed PASSWORD 'p'; GRANT ALL ON SCHEMA public TO policed;
+        CREATE TABLE t (id int8, name text); GRANT ALL ON t TO policed;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (name = 'a');
+        CREATE TABLE u (LIKE t, n serial); GRANT ALL ON u TO policed; CREATE TABLE v (LIKE t);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM gone; END';
+        CREATE TRIGGER f BEFORE INSERT ON v FOR EACH ROW EXECUTE FUNCTION f()\
+        """);
+    String[] options = {"refused", "set-aside", "user", "policed", "password", "p"};
+    publishNames(sink("t", options), "a", "b");
+    assertThatIOException().isThrownBy(() -> publishNames(sink("u", options), "c"));
+    assertThatIOException().isThrownBy(() -> publishNames(sink("v", "refused", "set-aside"), "d"));
+    assertThat(
+            server.sql("SELECT name FROM t; SELECT record::json ->> 'name' FROM reprise_refused"))
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void aCharacterThatTheDatabaseLacksIsSetAside() throws IOException {
+    server.sql(
+        "CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0;\n"
+            + "\\c latin\n"
+            + "CREATE TABLE t (id int8, name text)");
+    publishNames(sinkAt(server.port() + "/latin/t", "refused", "set-aside"), "Oslo", "Gdańsk");
+    assertThat(server.sql("\\c latin\nSELECT name FROM t; SELECT record FROM reprise_refused"))
+        .containsExactly("Oslo", "{\"id\":1,\"name\":\"Gda\\u0144sk\"}");
+  }
+
+  @Test
+  void aConnectionThatFallsSilentDuringAWriteFails() throws IOException {
+    server.sql("CREATE TABLE t (id int8, name text)");
+    List<Person> rows = Collections.nCopies(100, new Person(1, "parcel".repeat(100_000)));
+    try (var link = new LosingLink(server.port(), "parcel", true)) {
+      assertThatIOException()
+          .isThrownBy(() ->
+              publish(
+                  sinkAt(link.port() + "/postgres/t", "socketTimeout", "2"),
+                  Format.json(),
+                  Person.class,
+                  rows));
+    }
+    assertThat(server.sql("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void aTriggerMaySpeakForEachRow() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int8, name text);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE INFO '%', NEW; RETURN NEW; END $$;
+        CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()\
+        """);
+    publish(
+        sink("t"),
+        Format.json(),
+        Person.class,
+        Collections.nCopies(3000, new Person(1, "x".repeat(10_000))));
+    assertThat(server.sql("SELECT count(*) FROM t")).containsExactly("3000");
+  }
+
+  @Test
+  void aCallThatTimesOutLeavesNoSessionWaiting() throws Exception {
+    server.sql("CREATE TABLE t (id int8, name text)");
+    publishNames(sink("t"), "a");
+    try (var lock = new HeldLock(server, "reprise_marks");
+        Sink sink = sink("t", "socketTimeout", "1")) {
+      assertThatIOException().isThrownBy(() -> sink.marks().write("family", "writer", "mark"));
+      lock.awaitWaiters(0);
+    }
+  }
+
+  record Whole(BigInteger price) {}
+
+  record Offer(BigDecimal price, List<@Nullable String> tags) {}
+
+  @Test
+  void aTableThatWouldStopAtItsFirstRowOrFractionIsRefused() throws IOException {
+    server.sql(
+        "CREATE TABLE t (id int8 PRIMARY KEY DEFERRABLE, name text); CREATE TABLE u (price int,"
+            + " tags text[])");
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> publish(sink("t"), Format.<Person>rows().key("id"), Person.class, List.of()))
+        .withMessageContaining("DEFERRABLE");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> publish(sink("u"), Format.<Offer>rows(), Offer.class, List.of()))
+        .withMessageContaining("fraction");
+    publish(sink("u"), Format.<Offer>rows().decimal("price", 9, 0), Offer.class, List.of());
+    publish(sink("u"), Format.<Whole>rows(), Whole.class, List.of(new Whole(BigInteger.TEN)));
+    assertThat(server.sql("SELECT price FROM u")).containsExactly("10");
+  }
+
+  @Test
+  void valuesDoNotDependOnHowTheServerReadsMoneyAndArrays() throws IOException {
+    server.sql("CREATE TABLE t (price money, tags text[])");
+    publish(
+        sink("t", "options", "-c array_nulls=off"),
+        Format.<Offer>rows(),
+        Offer.class,
+        List.of(new Offer(new BigDecimal("1.25E+7"), Arrays.asList("a", null))));
+    assertThat(server.sql("SELECT price::numeric, tags FROM t"))
+        .containsExactly("12500000.00|{a,NULL}");
   }
 }

@@ -27,7 +27,9 @@ class SlotRulesTest {
   }
 
   @Test
-  void onlyANewSnapshotThroughAnotherSlotMayGoBack() {
+  void onlyAForkWithANewSnapshotThroughAnotherSlotMayGoBack() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> RULES.checkRewind(PARENT, input("p", Map.of("slot", "new"))));
     assertThatIllegalArgumentException().isThrownBy(() -> RULES.checkRewind(PARENT, PARENT));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> RULES.checkRewind(PARENT, input("q", Map.of("snapshot", "false"))));

@@ -1,0 +1,43 @@
+package dev.reprise.plugins.postgres;
+
+import java.sql.SQLException;
+import java.util.Set;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Tells a row's refusal from a failure that any other row would have met too. */
+final class RowErrors {
+  /** Bad data, a constraint, a view's check, a value past a limit, and what a trigger raises. */
+  private static final Set<String> CLASSES = Set.of("22", "23", "44", "54", "P0");
+
+  /**
+   * What types such as ltree, hstore and regclass say of text that they can't parse. From a
+   * trigger, each means that it is broken.
+   */
+  private static final Set<String> OF_PARSERS =
+      Set.of("42601", "42602", "42622", "42704", "42883", "42P01", "3F000", "0A000", "XX000");
+
+  private RowErrors() {}
+
+  static boolean include(SQLException failure) {
+    if (CLASSES.contains(Sql.errorClass(failure))) {
+      return true;
+    }
+    ServerErrorMessage said =
+        failure instanceof PSQLException it ? it.getServerErrorMessage() : null;
+    return said != null && (isOfAPolicy(said) || isOfAParser(said));
+  }
+
+  /** It has the state of a missing right. */
+  private static boolean isOfAPolicy(ServerErrorMessage said) {
+    return "ExecWithCheckOptions".equals(said.getRoutine());
+  }
+
+  /** The innermost context is the copy itself, and no function that it called. */
+  private static boolean isOfAParser(ServerErrorMessage said) {
+    String context = said.getWhere();
+    return OF_PARSERS.contains(said.getSQLState())
+        && context != null
+        && context.lines().limit(1).anyMatch(it -> it.contains("COPY"));
+  }
+}

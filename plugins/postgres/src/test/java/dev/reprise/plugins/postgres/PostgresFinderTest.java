@@ -1,0 +1,108 @@
+package dev.reprise.plugins.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.RowFinder;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.RowSchema.TypeName;
+import dev.reprise.fixtures.PostgresServer;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.TimeZone;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+@EnabledIf(PostgresServer.INSTALLED)
+@Tag("slow")
+class PostgresFinderTest {
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = PostgresServer.start();
+    server.sql("ALTER DATABASE postgres SET extra_float_digits = 0");
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  /** Looks up the only column of a table that has this one value. */
+  private static RowFinder finder(String value, TypeName type) throws IOException {
+    server.sql("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT %s AS k".formatted(value));
+    var schema =
+        new RowSchema(List.of(new RowSchema.Field("k", RowSchema.Type.of(type), true)), List.of());
+    var address =
+        new Address(
+            "127.0.0.1:" + server.port() + "/postgres/t", Map.of("user", "postgres"), "p", "t");
+    return new PostgresConnector().finder(address, schema, schema);
+  }
+
+  @Test
+  void anAddressIsSpeltAsItsTypeSpellsIt() throws IOException {
+    try (RowFinder finder = finder("'192.0.2.1'::inet", TypeName.STRING)) {
+      assertThat(finder.find(List.of("192.0.2.1"))).containsExactly("{\"k\":\"192.0.2.1\"}");
+    }
+  }
+
+  @Test
+  void aDoubleKeepsItsDigits() throws IOException {
+    try (RowFinder finder = finder("0.1::float8 + 0.2", TypeName.DOUBLE)) {
+      assertThat(finder.find(List.of(0.1 + 0.2))).containsExactly("{\"k\":0.30000000000000004}");
+    }
+  }
+
+  @Test
+  void aWholeNumberIsFoundByADouble() throws IOException {
+    try (RowFinder finder = finder("50000000", TypeName.DOUBLE)) {
+      assertThat(finder.find(List.of(5e7))).hasSize(1);
+      assertThat(finder.find(List.of(5e7 + 0.25))).isEmpty();
+      assertThat(finder.find(List.of(Double.NaN))).isEmpty();
+    }
+  }
+
+  @Test
+  void aDateIsInUtcWhateverTheNodesZone() throws IOException {
+    TimeZone usual = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+    try (RowFinder finder = finder("'2027-01-31'::timestamptz", TypeName.DATE)) {
+      assertThat(finder.find(List.of(LocalDate.of(2027, 1, 31)))).hasSize(1);
+    } finally {
+      TimeZone.setDefault(usual);
+    }
+  }
+
+  @Test
+  void aColumnMayBeWidened() throws IOException {
+    try (RowFinder finder = finder("1", TypeName.LONG)) {
+      for (int i = 0; i < 20; i++) {
+        assertThat(finder.find(List.of(1L))).hasSize(1);
+        assertThat(finder.find(List.of(3_000_000_000L))).isEmpty();
+      }
+      server.sql("ALTER TABLE t ALTER k TYPE bigint; INSERT INTO t VALUES (3000000000)");
+      assertThat(finder.find(List.of(3_000_000_000L))).hasSize(1);
+    }
+  }
+
+  @Test
+  void aCallThatIsGivenUpLeavesNoSessionWaiting() throws Exception {
+    try (RowFinder finder = finder("1", TypeName.LONG);
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try (var lock = new HeldLock(server, "t")) {
+        var call = threads.submit(() -> finder.find(List.of(1L)));
+        lock.awaitWaiters(1);
+        call.cancel(true);
+        lock.awaitWaiters(0);
+      }
+      assertThat(finder.find(List.of(1L))).hasSize(1);
+    }
+  }
+}
