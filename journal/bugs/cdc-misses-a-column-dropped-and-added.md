@@ -10,7 +10,7 @@ Covers `cdc-misses-a-column-dropped-and-added.sh`, `cdc-misses-a-dropped-express
 
 **Fix.** `CatalogLook` reads all that decides what the rows are: columns by number, the labels and fields of their types, the key, children, persistence, and each way in which the publication has the table. `TableWatch` stops at any difference that is not known to be harmless, and no change is given before a look that follows its commit. A new file is known to be from `VACUUM FULL` if the table for large values is the same, or if a row is older than the last look. Tables with children or a deferrable key are refused, since their key does not tell rows apart in the log. The cursor keeps the new facts in a field that 0.5.0 takes for one digest, so this works at level 5.
 
-**Test.** `TableWatchTest`. Its new cases were written with the fix, and those of these bugs fail on the code before it.
+**Test.** `TableWatchTest`. Its new cases were written with the fix, and those of these bugs fail on the code before it. `RandomMigrationsTest` holds for 500 seeds. Five of them failed at first, because the test judged a quiet table in the half second before the next look. It now makes the reader look.
 
 **What failed on the way.** Leaving out a column's `xmin` when its default is written into the rows would miss `ALTER TYPE … USING` on that column. The first version took a new column with a default, followed by `VACUUM FULL`, for harmless.
 

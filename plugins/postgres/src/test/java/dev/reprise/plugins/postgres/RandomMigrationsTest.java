@@ -96,6 +96,9 @@ class RandomMigrationsTest extends FollowedTable {
     try (Connection connection = connect()) {
       migrate(connection);
       catchUp();
+      // With no change to give, the reader would look at the catalog only at its next pulse.
+      open(reader.cursor());
+      catchUp();
     } catch (IOException e) {
       if (!mayStop || !(e.getCause() instanceof IllegalArgumentException)) {
         throw e;
