@@ -627,10 +627,8 @@ class PostgresSinkTest {
 
   @Test
   void aCharacterThatTheDatabaseLacksIsSetAside() throws IOException {
-    server.sql(
-        "CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0;\n"
-            + "\\c latin\n"
-            + "CREATE TABLE t (id int8, name text)");
+    server.sql("CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0");
+    server.sql("\\c latin\nCREATE TABLE t (id int8, name text)");
     publishNames(sinkAt(server.port() + "/latin/t", "refused", "set-aside"), "Oslo", "Gdańsk");
     assertThat(server.sql("\\c latin\nSELECT name FROM t; SELECT record FROM reprise_refused"))
         .containsExactly("Oslo", "{\"id\":1,\"name\":\"Gda\\u0144sk\"}");
@@ -657,11 +655,12 @@ class PostgresSinkTest {
     server.sql(
         """
         CREATE TABLE t (id int8, name text);
+        CREATE USER adder PASSWORD 'p'; GRANT ALL ON SCHEMA public TO adder; GRANT INSERT ON t TO adder;
         CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE INFO '%', NEW; RETURN NEW; END $$;
         CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()\
         """);
     publish(
-        sink("t"),
+        sink("t", "user", "adder", "password", "p"),
         Format.json(),
         Person.class,
         Collections.nCopies(3000, new Person(1, "x".repeat(10_000))));
@@ -673,7 +672,7 @@ class PostgresSinkTest {
     server.sql("CREATE TABLE t (id int8, name text)");
     publishNames(sink("t"), "a");
     try (var lock = new HeldLock(server, "reprise_marks");
-        Sink sink = sink("t", "socketTimeout", "1")) {
+        Sink sink = sink("t", "socketTimeout", "3")) {
       assertThatIOException().isThrownBy(() -> sink.marks().write("family", "writer", "mark"));
       lock.awaitWaiters(0);
     }
