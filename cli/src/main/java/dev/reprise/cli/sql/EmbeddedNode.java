@@ -2,9 +2,9 @@ package dev.reprise.cli.sql;
 
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.InputDiscard;
 import dev.reprise.client.Job;
 import dev.reprise.cluster.node.Node;
-import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.store.FileTrees;
@@ -119,20 +119,7 @@ final class EmbeddedNode implements AutoCloseable {
     Job job = running;
     running = null;
     if (job != null) {
-      var connectors = new Connectors(job.name());
-      job.inputs()
-          .forEach((input, url) ->
-              connectors
-                  .leftBehind(input, url)
-                  .ifPresent(left -> {
-                    try {
-                      if (!connectors.discard(input, url)) {
-                        Terminal.note("input '%s': %s".formatted(input, left));
-                      }
-                    } catch (IOException e) {
-                      Terminal.note("input '%s': %s, so %s".formatted(input, e.getMessage(), left));
-                    }
-                  }));
+      InputDiscard.of(job).forEach(Terminal::note);
     }
   }
 
