@@ -12,6 +12,6 @@ Covers `sink-hangs-on-a-silent-connection.sh`, `sink-hangs-on-a-triggers-notices
 
 **Test.** `aConnectionThatFallsSilentDuringAWriteFails` and the two after it in `PostgresSinkTest`, and the last of `PostgresFinderTest`. They were written with the fixes, and fail on the code before them.
 
-**What failed on the way.** Two ideas fell on paper. Aborting the connection from a timer closes the TLS socket, which waits for the blocked write. `client_min_messages` does not hold back `RAISE INFO`. Neither TLS nor a user without `TEMPORARY` was tried.
+**What failed on the way.** Two ideas fell on paper. Aborting the connection from a timer closes the TLS socket, which waits for the blocked write. `client_min_messages` does not hold back `RAISE INFO`. TLS was tried only with no fault, and a user without `TEMPORARY` was not tried.
 
 **Cost.** A timer for each write, and a second pass over rows that meet such a trigger. Neither was timed. A URL with its own `socketFactory` has no limit on writes.
