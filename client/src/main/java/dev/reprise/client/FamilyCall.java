@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @JsonSubTypes.Type(RepeatCheck.class),
+  @JsonSubTypes.Type(MoveCheck.class),
   @JsonSubTypes.Type(ForgetCheck.class),
   @JsonSubTypes.Type(InputHandover.Sharing.class),
   @JsonSubTypes.Type(ForkClaim.Take.class),

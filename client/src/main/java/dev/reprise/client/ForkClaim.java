@@ -1,5 +1,7 @@
 package dev.reprise.client;
 
+import static dev.reprise.store.manifest.Ancestry.ATTEMPTS_A_FORK;
+
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
@@ -25,9 +27,6 @@ final class ForkClaim {
 
   /** The one line of the pipelines whose family is not known, as any two may be relatives. */
   private static final String OF_NO_FAMILY = "cluster/forks/";
-
-  /** A pipeline that did nothing but crash would take a year to use so many. */
-  private static final long ATTEMPTS_A_FORK = 1_000_000;
 
   /** An attempt has ten digits in the names of objects, so the numbers then come round again. */
   private static final long FORKS = 9_000;

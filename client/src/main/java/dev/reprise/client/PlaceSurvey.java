@@ -147,13 +147,24 @@ record PlaceSurvey(
     List<Footprint> marks =
         reader.marks(
             new MarkSurvey(submission.name(), place.code, place.output, place.url, family));
+    var last =
+        new MarkSurvey(
+            submission.name(),
+            place.code,
+            place.output,
+            place.url,
+            Ancestry.namesakesOf(submission));
+    boolean namesake =
+        !marks.isEmpty()
+            && !url.makesFiles()
+            && reader.marks(last).stream().anyMatch(it -> !it.stamp().family().equals(family));
     return marks.isEmpty()
         ? unmarked(place, "it has no mark of this pipeline")
         : new PlaceSurvey(
             place,
             marks.stream().map(it -> it.stamp().pipeline()).toList(),
             Footprint.foreign(store, history, marks),
-            null,
+            namesake ? "another pipeline of its name has written there since" : null,
             false);
   }
 

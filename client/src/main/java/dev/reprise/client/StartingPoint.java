@@ -22,6 +22,13 @@ import java.util.Objects;
 
 /** The snapshots that an epoch started from, and the version that took them. */
 record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) {
+  private static final String NAME = "the start of epoch ";
+
+  /** Whether an epoch is the copy of one, and not a repair's state or the work of tasks. */
+  static boolean isCopy(Epoch epoch) {
+    return epoch.gaps().values().stream().anyMatch(it -> it.startsWith(Epoch.RESTORED + NAME));
+  }
+
   static StartingPoint of(Store store, History history, long epoch) throws IOException {
     String pipeline = history.version().submission().name();
     long next = history.lastEpoch() + 1;
@@ -66,7 +73,7 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
   }
 
   Request.Origin copy(Store store, String pipeline, String request, Job job) throws IOException {
-    String name = "the start of epoch " + epoch + " of " + version.submission().name();
+    String name = NAME + epoch + " of " + version.submission().name();
     List<TaskSnapshot> copies =
         copyRuns(
             store,

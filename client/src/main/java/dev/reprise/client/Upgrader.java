@@ -25,6 +25,7 @@ import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -165,6 +166,8 @@ final class Upgrader {
         || !job.outputs().equals(current.submission().outputs())) {
       checkRestored(job);
     }
+    List<Stamp> deleted =
+        forks ? DeletedRelatives.check(client, store, history, job, change.republish()) : List.of();
     InputHandover.check(client, store, history, start, job);
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
@@ -205,7 +208,7 @@ final class Upgrader {
               .withFile(fileOf(job))
               .withAncestry(
                   forks
-                      ? Ancestry.ofFork(store, history, change.republish())
+                      ? Ancestry.ofFork(store, history, change.republish(), deleted)
                       : current.submission().ancestry());
       // A repair from the first epoch has none of the old code's state, so that may be of any kind.
       boolean keepsOldState = repair == null || !repair.isFromTheStart();
@@ -584,6 +587,9 @@ final class Upgrader {
       throws IOException {
     boolean carriesOn = carriesOn(start);
     if (!forks && carriesOn) {
+      if (!change.republish() && !job.outputs().equals(current.submission().outputs())) {
+        new MoveCheck(name, job.inputs(), job.outputs(), change.redirected()).make(client, store);
+      }
       return;
     }
     List<PlaceSurvey> surveys =

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Has an output folder remember the commits that its own marks would not show in time, for a store
  * that loses them. Those are the ones that read on in followed files, and the ones that go to a
- * sink which keeps no marks. Its calls block.
+ * sink which keeps no marks. If there is no plain folder, each place that keeps marks remembers the
+ * first kind. Its calls block.
  */
 final class CommitNotes {
   private static final Logger LOG = LoggerFactory.getLogger(CommitNotes.class);
@@ -71,12 +72,10 @@ final class CommitNotes {
       OutputSinks sinks)
       throws IOException {
     List<Target> folders = all.stream().filter(Target::isFolder).toList();
-    if (folders.isEmpty()) {
-      return false;
-    }
-    Target folder = own.isFolder() ? own : folders.getFirst();
-    List<Target> keepers = farAhead ? List.of(folder) : folders;
-    boolean vouches = due.contains(own.output()) && !keepsMarks(history, own, sinks);
+    Target keeper = (own.isFolder() || folders.isEmpty()) ? own : folders.getFirst();
+    List<Target> keepers = (farAhead || folders.isEmpty()) ? List.of(keeper) : folders;
+    boolean vouches =
+        !folders.isEmpty() && due.contains(own.output()) && !keepsMarks(history, own, sinks);
     boolean notesFiles =
         own.equals(keepers.getFirst())
             && !Objects.equals(commit.read(), noted)
@@ -85,16 +84,16 @@ final class CommitNotes {
       try {
         sinks.use(
             history,
-            folder,
+            keeper,
             sink -> {
-              guard.checkPlace(history, folder.to(), sink);
+              guard.checkPlace(history, keeper.to(), sink);
               sink.note(commit, own.output());
             });
       } catch (IOException | IllegalArgumentException e) {
         if (vouches || e instanceof ForeignEpoch) {
           throw e;
         }
-        LOG.warn("Can't note in {} which files were read: {}", folder.url(), e.toString());
+        LOG.warn("Can't note in '{}' which files were read: {}", keeper.output(), e.toString());
         return false;
       }
     }

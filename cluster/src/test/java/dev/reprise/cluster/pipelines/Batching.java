@@ -9,20 +9,26 @@ import dev.reprise.api.connect.Sink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Like {@link Tabling}, but its sink takes batches, and keeps only their last epoch, in the file
- * "epoch".
+ * Like {@link Tabling}, but its sink takes batches, and keeps only marks and their last epoch, in
+ * the folder "epoch".
  */
 public final class Batching implements PipelineDefinition, Connector {
   public record Row(long n) {}
 
   @Override
   public void define(Pipeline pipeline) {
-    pipeline.read("rows", Row.class).untimed().writeTo(pipeline.parameter("output"));
+    pipeline
+        .read("rows", Row.class)
+        .untimed()
+        .filter(row -> row.n() >= 0)
+        .writeTo(pipeline.parameter("output"));
   }
 
   @Override
@@ -35,13 +41,37 @@ public final class Batching implements PipelineDefinition, Connector {
     return new Table(Path.of(address.place(), "epoch"));
   }
 
-  private record Table(Path file) implements BatchSink {
+  private record Table(Path epochs) implements BatchSink, Sink.Marks {
+    @Override
+    public Marks marks() {
+      return this;
+    }
+
+    @Override
+    public List<String> read(String family) throws IOException {
+      List<String> marks = new ArrayList<>();
+      try (var files = Files.newDirectoryStream(epochs.getParent(), family + "@*")) {
+        for (Path each : files) {
+          marks.add(Files.readString(each));
+        }
+      }
+      return marks;
+    }
+
+    @Override
+    public void write(String family, String writer, String mark) throws IOException {
+      Path draft = Files.writeString(Files.createTempFile(epochs.getParent(), ".", ""), mark);
+      Files.move(
+          draft, epochs.resolveSibling(family + "@" + writer), StandardCopyOption.ATOMIC_MOVE);
+    }
+
     @Override
     public @Nullable PublishedEpoch lastPublished(String publisher) throws IOException {
-      if (Files.exists(file.resolveSibling("fails"))) {
+      if (Files.exists(epochs.resolveSibling("fails"))) {
         throw new IOException("the table is locked");
       }
-      List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
+      Path own = epochs.resolve(publisher);
+      List<String> lines = Files.exists(own) ? Files.readAllLines(own) : List.of();
       return lines.isEmpty()
           ? null
           : new PublishedEpoch(Long.parseLong(lines.get(0)), Instant.parse(lines.get(1)));
@@ -50,7 +80,9 @@ public final class Batching implements PipelineDefinition, Connector {
     @Override
     public void publishAll(@Nullable PublishedEpoch after, List<Output> outputs)
         throws IOException {
-      Files.writeString(file, outputs.getLast().epoch() + "\n" + outputs.getLast().committed());
+      Files.writeString(
+          Files.createDirectories(epochs).resolve(outputs.getLast().publisher()),
+          outputs.getLast().epoch() + "\n" + outputs.getLast().committed());
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.reprise.connect.OutputUrl;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.OutputRows;
@@ -36,11 +37,13 @@ public final class ConnectorSink implements PartSink {
   private final NodeOutputs here;
   private final LoadedSink.Opener opener;
   private final Submission submission;
+  private final Destination to;
   private final Executor threads;
   private final LoadedSink loaded;
   private final boolean atOnce;
   private final Sink.@Nullable Marks marks;
   private Sink.@Nullable Writer writer;
+  private boolean markedName;
 
   /** {@code submission} has the sink's code. */
   public ConnectorSink(
@@ -53,6 +56,7 @@ public final class ConnectorSink implements PartSink {
     this.here = here;
     this.opener = opener;
     this.submission = submission;
+    this.to = to;
     this.threads = threads;
     atOnce = OutputUrl.parse(to.url()).atOnce();
     loaded = opener.open(submission, to.output(), to.url());
@@ -101,7 +105,7 @@ public final class ConnectorSink implements PartSink {
     for (String mark : marks == null ? List.<String>of() : marks.read(family)) {
       found.add(new Footprint(Json.parse(mark.getBytes(UTF_8), Stamp.class), null));
     }
-    found.removeIf(it -> !it.stamp().family().equals(family));
+    found.removeIf(it -> !Ancestry.isAmong(it.stamp().family(), family));
     return found;
   }
 
@@ -219,13 +223,26 @@ public final class ConnectorSink implements PartSink {
     return prepared;
   }
 
+  @Override
+  public void note(Footprint commit, String output) throws IOException {
+    mark(to.ownVariantOf(submission.uniqueName(here.store)) + "-.commit", commit.stamp());
+  }
+
   private void mark(CommittedParts parts, Stamp stamp) throws IOException {
-    if (marks != null) {
-      marks.write(
-          stamp.family(),
-          parts.publisher() + "-" + stamp.output(),
-          new String(Json.bytes(stamp), UTF_8));
+    mark(parts.publisher() + "-" + stamp.output(), stamp);
+  }
+
+  private void mark(String writer, Stamp stamp) throws IOException {
+    if (marks == null) {
+      return;
     }
+    String text = new String(Json.bytes(stamp), UTF_8);
+    // A folder has a claim instead, which keeps namesakes out.
+    if (!markedName && stamp.hasOutput() && !OutputUrl.parse(to.url()).makesFiles()) {
+      marks.write(Ancestry.namesakesOf(submission), "last", text);
+      markedName = true;
+    }
+    marks.write(stamp.family(), writer, text);
   }
 
   private void sendShares(CommittedParts parts, PublishingNodes publishers) throws IOException {

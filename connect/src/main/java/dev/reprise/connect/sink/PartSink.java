@@ -49,8 +49,8 @@ public interface PartSink extends Closeable {
   default void checkKept(CommittedParts next) throws IOException {}
 
   /**
-   * * Has a folder remember a commit that {@code output} is about to get, whether or not that has
-   * records for the folder.
+   * * Has a place that keeps marks remember a commit that {@code output} is about to get, whether
+   * or not that has records for the place.
    */
   default void note(Footprint commit, String output) throws IOException {}
 

@@ -59,6 +59,11 @@ public record RollingFolderSink(Store store, FolderSink folder, ConnectorSink fi
   }
 
   @Override
+  public void note(Footprint commit, String output) throws IOException {
+    folder.note(commit, output);
+  }
+
+  @Override
   public void clear() throws IOException {
     folder.clear();
   }

@@ -4,6 +4,7 @@ import dev.reprise.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Where a fork comes from.
@@ -13,11 +14,24 @@ import java.util.List;
  * @param repeated the stamps of lost output that it is allowed to repeat
  */
 public record Ancestry(String family, List<String> ancestors, List<Stamp> repeated) {
-  /** With {@code republish}, the fork may repeat all that its parent's restores found lost. */
-  public static Ancestry ofFork(Store store, History parent, boolean republish) throws IOException {
+  /**
+   * Each fork numbers its attempts in a later block of so many. A pipeline that did nothing but
+   * crash would take a year to use one up.
+   */
+  public static final long ATTEMPTS_A_FORK = 1_000_000;
+
+  private static final String NAMESAKES = ".namesakes";
+
+  /**
+   * With {@code republish}, the fork may repeat all that its parent's restores found lost.
+   *
+   * @param deleted the stamps of deleted relatives that it may repeat too
+   */
+  public static Ancestry ofFork(Store store, History parent, boolean republish, List<Stamp> deleted)
+      throws IOException {
     Submission submission = parent.version().submission();
     List<String> ancestors = new ArrayList<>(List.of(submission.name()));
-    List<Stamp> repeated = new ArrayList<>();
+    List<Stamp> repeated = new ArrayList<>(deleted);
     if (submission.ancestry() != null) {
       ancestors.addAll(submission.ancestry().ancestors);
       repeated.addAll(submission.ancestry().repeated);
@@ -26,6 +40,18 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
       repeated.addAll(republish ? restore.lost() : restore.accepted());
     }
     return new Ancestry(familyOf(store, submission), ancestors, repeated);
+  }
+
+  /** Stands for all the families whose first pipelines had the name that this one's had. */
+  public static String namesakesOf(Submission submission) {
+    return Objects.requireNonNullElse(submission.family(), submission.name()) + NAMESAKES;
+  }
+
+  /** {@code wanted} is a family, or what {@link #namesakesOf} gave. */
+  public static boolean isAmong(String family, String wanted) {
+    return wanted.endsWith(NAMESAKES)
+        ? family.startsWith(wanted.substring(0, wanted.length() - NAMESAKES.length()) + "-")
+        : family.equals(wanted);
   }
 
   /** An id that a submitted pipeline shares with its forks and their forks, and with no other. */

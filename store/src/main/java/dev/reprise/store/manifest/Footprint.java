@@ -79,7 +79,16 @@ public record Footprint(Stamp stamp, @Nullable String read) {
     return fork.ancestry() != null
         && fork.ancestry().ancestors().contains(stamp.pipeline())
         && (namesake.state() == History.State.ABSENT
-            || !Ancestry.familyOf(store, namesake.version().submission()).equals(stamp.family()));
+            || !Ancestry.familyOf(store, namesake.version().submission()).equals(stamp.family())
+            || isALaterFork(namesake, stamp));
+  }
+
+  /** A restore leaps over blocks of attempts, after which they tell nothing. */
+  private static boolean isALaterFork(History namesake, Stamp stamp) {
+    return namesake.pedigree().restores().isEmpty()
+        && stamp.attempt() > 0
+        && stamp.attempt() / Ancestry.ATTEMPTS_A_FORK
+            < namesake.attempt() / Ancestry.ATTEMPTS_A_FORK;
   }
 
   /** For one that was foreign: whether it shows a loss that no restore has answered for. */

@@ -51,11 +51,15 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
     }
   }
 
+  /**
+   * Its lock holds up no writer, but is logged, so that its transaction's commit waits as theirs
+   * do.
+   */
   @Nullable PublishedEpoch lastEpoch(String publisher) throws SQLException {
     List<PublishedEpoch> found =
         Sql.query(
             connection,
-            "SELECT epoch, committed FROM %s WHERE (table_name, publisher, output) = (?, ?, ?)"
+            "SELECT epoch, committed FROM %s WHERE (table_name, publisher, output) = (?, ?, ?) FOR KEY SHARE"
                 .formatted(table.beside(EPOCHS)),
             row ->
                 new PublishedEpoch(

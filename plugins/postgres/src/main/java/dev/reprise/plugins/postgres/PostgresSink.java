@@ -143,9 +143,20 @@ final class PostgresSink implements BatchSink, Sink.Marks {
         own.connection(), table, ColumnFit.of(table, schema, url.option("id-column")));
   }
 
+  /**
+   * A commit that was cut short can be seen before a synchronous standby has it. The answer waits
+   * for a commit of its own, which that standby confirms only after all earlier ones.
+   */
   @Override
   public @Nullable PublishedEpoch lastPublished(String publisher) throws IOException {
-    return use(own -> Optional.ofNullable(own.lastEpoch(publisher))).orElse(null);
+    return use(
+            own -> {
+              begin(own.connection());
+              var last = Optional.ofNullable(own.lastEpoch(publisher));
+              commit(own.connection());
+              return last;
+            })
+        .orElse(null);
   }
 
   @Override

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
@@ -37,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -105,6 +108,32 @@ class PostgresSinkTest {
     assertThatThrownBy(
             () -> publish(sink("t"), Format.json(), Person.class, List.of(new Person(1, "a"))))
         .hasMessageContaining("SET LOGGED");
+  }
+
+  @Test
+  void anEpochCountsOnlyOnceASynchronousStandbyHasIt() throws Exception {
+    server.sql("CREATE TABLE t (id int8, name text)");
+    publish(sink("t"), Format.json(), Person.class, List.of(new Person(1, "a")));
+    try (var sink = (BatchSink) sink("t")) {
+      var asked = new FutureTask<>(() -> sink.lastPublished("p-1"));
+      awaitStandbys("absent");
+      try {
+        Thread.ofPlatform().start(asked);
+        while (server
+            .sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+            .isEmpty()) {
+          assertThat((Future<?>) asked).isNotDone();
+        }
+      } finally {
+        awaitStandbys("");
+      }
+    }
+  }
+
+  /** A reload would take effect only some time later. */
+  private static void awaitStandbys(String names) throws IOException {
+    server.sql("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+    server.crash();
   }
 
   /** Publishes one epoch by way of the lines that a task would stage, and closes the sink. */
