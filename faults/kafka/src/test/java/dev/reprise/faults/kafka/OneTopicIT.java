@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -66,6 +71,24 @@ class OneTopicIT {
     rig.send("prefixed", 0, 1, 2);
     assertThat(rig.awaitOutput("prefixed", 2)).isEqualTo(items(0, 2));
     run("upgrade", "prefixed", "--out", out + "s", "--redirect", "out", "--republish");
+  }
+
+  @Test
+  void epochsThatWereRedirectedKeepTheirPrefixThroughAPlainUpgrade() throws Exception {
+    copyOneRecord("waiting");
+    String out = "out=" + rig.broker.url("waiting-out");
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, "waiting-out");
+    var tiny =
+        new AlterConfigOp(new ConfigEntry("max.message.bytes", "100"), AlterConfigOp.OpType.SET);
+    rig.kafka.admin().incrementalAlterConfigs(Map.of(topic, List.of(tiny))).all().get();
+    rig.kafka.awaitMetadata();
+    rig.send("waiting", 0, 1, 2);
+    rig.awaitProblem("waiting", "can't publish");
+    rig.cluster
+        .cli()
+        .run("upgrade", "waiting", "--out", out + "?prefix=reprise", "--redirect", "out");
+    assertThatThrownBy(() -> run("upgrade", "waiting", "--out", out + "?prefix=other"))
+        .hasMessageContaining("under another prefix");
   }
 
   /** It comes last, since it replaces the store under the rig's client. */

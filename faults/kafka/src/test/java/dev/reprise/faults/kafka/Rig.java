@@ -11,6 +11,7 @@ import dev.reprise.faults.ledger.LedgerJar;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.Wait;
 import dev.reprise.kafka.KafkaConnector;
+import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ final class Rig implements AutoCloseable {
   final Cluster cluster;
   final Brokers broker;
   final Kafka kafka;
-  final ClusterClient client;
+  ClusterClient client;
   final Producer<String, String> producer;
   private final Path jar;
 
@@ -125,6 +126,12 @@ final class Rig implements AutoCloseable {
     awaitNode();
   }
 
+  /** For a test that has replaced the store. */
+  void reconnect() throws IOException {
+    client.close();
+    client = ClusterClient.connect(Stores.open(cluster.store().url()));
+  }
+
   private void awaitNode() throws IOException, InterruptedException {
     eventually(() -> cluster.cli().run("status").exit() == 0);
   }
@@ -134,7 +141,7 @@ final class Rig implements AutoCloseable {
     try (cluster;
         broker;
         kafka;
-        client) {
+        var _ = client) {
       producer.close(Duration.ZERO);
     }
   }
