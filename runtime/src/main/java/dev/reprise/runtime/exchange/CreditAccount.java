@@ -87,6 +87,9 @@ final class CreditAccount {
     for (EpochSpending epoch : epochs) {
       if (epoch.inFlight < left && !epoch.waiting.isEmpty()) {
         epoch.inFlight += epoch.waiting.element().cost;
+        if (limit != null) {
+          limit.sent(epoch.inFlight);
+        }
         return epoch.waiting.remove();
       }
       left -= epoch.inFlight;

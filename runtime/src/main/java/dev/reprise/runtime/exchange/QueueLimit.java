@@ -10,11 +10,19 @@ final class QueueLimit {
   /** A few records may always wait, so that a task which is busy with timers blocks no trickle. */
   private static final int LEAST_BYTES = 192;
 
+  private static final long LONGEST_ROUND_TRIP_NANOS = 2_000_000_000;
+
   private final RecentWork taken;
   private final Caution caution;
   private final double share;
   private final LongSupplier clock;
   private long takenAt;
+
+  /** One batch at a time is timed, until so much more has been granted. */
+  private long awaited;
+
+  private long sentAt;
+  private long quickestNanos = LONGEST_ROUND_TRIP_NANOS;
 
   /** For a node that has so many of the consumer's channels. */
   QueueLimit(int producers, int channels, Caution caution, LongSupplier nanos) {
@@ -28,8 +36,22 @@ final class QueueLimit {
     this.takenAt = nanos.getAsLong();
   }
 
+  /** Says that a batch has gone, with which so much is in flight. */
+  void sent(long inFlight) {
+    if (awaited <= 0) {
+      awaited = inFlight;
+      sentAt = clock.getAsLong();
+    }
+  }
+
   void taken(int cost) {
     long now = clock.getAsLong();
+    if (awaited > 0 && cost >= awaited) {
+      // What even the quickest batch waited for is the link, and not the consumer.
+      quickestNanos = Math.min(quickestNanos, now - sentAt);
+      taken.spanAtLeast(2 * quickestNanos);
+    }
+    awaited -= cost;
     taken.add(cost, now - takenAt);
     takenAt = now;
   }

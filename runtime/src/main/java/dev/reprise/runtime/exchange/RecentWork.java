@@ -11,6 +11,7 @@ public final class RecentWork {
 
   private final long leastHorizonNanos;
   private long horizonNanos;
+  private long spanNanos;
   private double amount;
 
   public RecentWork() {
@@ -30,9 +31,13 @@ public final class RecentWork {
     horizonNanos = leastHorizonNanos + 3 * waitNanos;
   }
 
+  void spanAtLeast(long nanos) {
+    spanNanos = nanos;
+  }
+
   /** Adds work that was spread over a time. */
   public void add(long work, long nanos) {
-    double horizons = (double) Math.max(1, nanos) / horizonNanos;
+    double horizons = (double) Math.max(1, nanos) / Math.max(horizonNanos, spanNanos);
     double faded = -Math.expm1(-horizons);
     amount += (work / horizons - amount) * faded;
   }
@@ -44,6 +49,7 @@ public final class RecentWork {
 
   /** The same, if nothing has been done for so long since. */
   int limitAfter(long nanos) {
-    return (int) (1.5 + amount * Math.exp((double) -Math.max(0, nanos) / horizonNanos));
+    return (int)
+        (1.5 + amount * Math.exp((double) -Math.max(0, nanos) / Math.max(horizonNanos, spanNanos)));
   }
 }

@@ -1,0 +1,28 @@
+package dev.reprise.runtime.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class QueueLimitTest {
+  private long nanos;
+
+  private long afterSlowRoundTrips(boolean timed) {
+    var limit = new QueueLimit(1, 1, Caution.NONE, () -> nanos);
+    for (int trip = 0; trip < 40; trip++) {
+      int sent = (int) Math.min(limit.bytes(0), 1 << 20);
+      if (timed) {
+        limit.sent(sent);
+      }
+      nanos += 600_000_000;
+      limit.taken(sent);
+    }
+    return limit.bytes(0);
+  }
+
+  @Test
+  void aSlowLinkIsNotTakenForASlowConsumer() {
+    assertThat(afterSlowRoundTrips(true)).isGreaterThan(1 << 20);
+    assertThat(afterSlowRoundTrips(false)).isLessThan(1 << 10);
+  }
+}
