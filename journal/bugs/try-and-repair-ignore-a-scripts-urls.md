@@ -5,5 +5,5 @@
 - **Cause.** `SubjectOptions` kept only the script's jar.
 - **Fix.** The URLs travel as `GivenUrls` in `Trial.Subject`, `TrialOrder` and `RepairedState`, also for `apply --try`. `InputChange` compares each input with that of each attempt, and asks the connector's `InputRules.changesRecords` about each option that differs. An unknown option counts as a change. The run stops where the recording can't answer.
 - **Test.** `OtherUrlsTest`, which can't be compiled without the fix, and `RepairsIT.aRepairRunsWithTheScriptsUrls`, which fails on 0.5.0.
-- **On the way.** Refusing every change of `idle` would have been simpler. But the recorded run is one that a shorter timeout allows too, had the records come faster, so only a longer one is refused.
+- **On the way.** Refusing every change of `idle` would have been simpler. But the recorded run is one that a shorter timeout allows too, had the records come faster, so only a longer one is refused. A tester, a model, then found that an Iceberg input's new `columns=` kept epochs of 0.5.0 from being tried. Recorded columns now count as no change, which `RecordedColumnsTest` shows.
 - **Cost.** A fix that needs unrecorded metadata can't be repaired with, only deployed. `try` and `repair` gained `--in` and `--out`, since nothing stored says whether a URL differs because the script was edited or because `submit` overruled it.

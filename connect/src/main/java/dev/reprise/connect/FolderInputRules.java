@@ -29,7 +29,7 @@ final class FolderInputRules implements InputRules {
   }
 
   @Override
-  public boolean changesRecords(String option, @Nullable String value) {
+  public boolean changesRecords(String option, @Nullable String recorded, @Nullable String value) {
     return !List.of("lost", "put-back", "answered", "repeats").contains(option);
   }
 }

@@ -41,6 +41,7 @@ public enum InputChange {
         && Connectors.inputRules(was).identity(was).equals(rules.identity(is))
         && Stream.concat(before.keySet().stream(), after.keySet().stream())
             .filter(option -> !Objects.equals(before.get(option), after.get(option)))
-            .noneMatch(option -> rules.changesRecords(option, after.get(option)));
+            .noneMatch(
+                option -> rules.changesRecords(option, before.get(option), after.get(option)));
   }
 }

@@ -65,7 +65,7 @@ final class KafkaInputRules implements InputRules {
   }
 
   @Override
-  public boolean changesRecords(String option, @Nullable String value) {
+  public boolean changesRecords(String option, @Nullable String recorded, @Nullable String value) {
     return switch (option) {
       case "place" -> "header".equals(value);
       case "start" -> true;

@@ -25,9 +25,9 @@ public interface InputRules {
 
   /**
    * Whether the input might give other records if this option took this value, or with null were
-   * left out. A trial can't then use those that were recorded with another.
+   * left out. A trial can't then use those that were recorded with {@code recorded}.
    */
-  default boolean changesRecords(String option, @Nullable String value) {
+  default boolean changesRecords(String option, @Nullable String recorded, @Nullable String value) {
     return true;
   }
 

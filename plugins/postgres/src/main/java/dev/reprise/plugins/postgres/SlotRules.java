@@ -45,7 +45,7 @@ final class SlotRules implements InputRules {
   }
 
   @Override
-  public boolean changesRecords(String option, @Nullable String value) {
+  public boolean changesRecords(String option, @Nullable String recorded, @Nullable String value) {
     return List.of("publication", "snapshot").contains(option);
   }
 }

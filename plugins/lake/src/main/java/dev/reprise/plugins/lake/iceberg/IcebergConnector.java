@@ -5,7 +5,9 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens {@code iceberg://NAMESPACE.TABLE?uri=CATALOG}. */
 public final class IcebergConnector implements Connector {
@@ -23,6 +25,17 @@ public final class IcebergConnector implements Connector {
   @Override
   public InputRules inputRules() {
     return new InputRules() {
+      // A recording that names no columns has them all.
+      @Override
+      public boolean changesRecords(
+          String option, @Nullable String recorded, @Nullable String value) {
+        return !option.equals("columns")
+            || (recorded != null
+                && (value == null
+                    || !List.of(recorded.split(",", -1))
+                        .containsAll(List.of(value.split(",", -1)))));
+      }
+
       @Override
       public String identity(String url) {
         return InputRules.super.identity(url)
