@@ -102,8 +102,6 @@ class TrialIT {
     long from = afterTheFirstLeft ? history().lastEpoch() + 1 : 1;
     readAndMoveAway("a.csv", other, "second", 4);
     Files.move(Files.writeString(dir.resolve("first"), "e,f\n", APPEND), dir.resolve("in/a.csv"));
-    await(() -> shell.run("status", "moves").out().contains("reprise answer"));
-    shell.ok("answer", "moves", "--all", "repeat");
     Outputs.await(dir.resolve("out"), 5);
     stop();
     return shell.run(
