@@ -6,10 +6,10 @@
 
 **Cause.** A queue was held to what its consumer had granted in 250 ms, so a late grant looked like slow work.
 
-**Fix.** That span is at least twice the quickest time in which a batch was granted.
+**Fix.** That span is at least twice the quickest time in which a batch was granted. Whenever the queue is at its least, the longest silence between grants takes that time's place, so a link that turns slow is noticed.
 
 **Test.** `QueueLimitTest`, whose second assertion shows the result without the timing.
 
-**What failed on the way.** A second's span for every remote queue broke the limits of `SlowConsumerTest`.
+**What failed on the way.** A second's span for every remote queue broke the limits of `SlowConsumerTest`, and so did taking a short queue's whole delay for the link's.
 
-**Cost.** None was measured. The bug is only partly mended: a link that turns slow during an attempt still starves. That needs the link's own round trip, or a grant that says how long its consumer was idle.
+**Cost.** A queue must shrink before it learns that its link has turned slow, and then grows again over many round trips.

@@ -22,7 +22,13 @@ final class QueueLimit {
   private long awaited;
 
   private long sentAt;
-  private long quickestNanos = LONGEST_ROUND_TRIP_NANOS;
+  private long silenceNanos;
+
+  /** One long silence may be a pause. */
+  private long lastSilenceNanos;
+
+  private boolean atItsLeast;
+  private long roundTripNanos;
 
   /** For a node that has so many of the consumer's channels. */
   QueueLimit(int producers, int channels, Caution caution, LongSupplier nanos) {
@@ -40,16 +46,22 @@ final class QueueLimit {
   void sent(long inFlight) {
     if (awaited <= 0) {
       awaited = inFlight;
-      sentAt = clock.getAsLong();
+      atItsLeast = inFlight <= 2 * LEAST_BYTES * share;
+      lastSilenceNanos = Math.min(silenceNanos, LONGEST_ROUND_TRIP_NANOS);
+      silenceNanos = 0;
     }
   }
 
   void taken(int cost) {
     long now = clock.getAsLong();
+    silenceNanos = Math.max(silenceNanos, now - Math.max(sentAt, takenAt));
     if (awaited > 0 && cost >= awaited) {
-      // What even the quickest batch waited for is the link, and not the consumer.
-      quickestNanos = Math.min(quickestNanos, now - sentAt);
-      taken.spanAtLeast(2 * quickestNanos);
+      // A short queue is silent for a round trip or for one record, and no batch beats the link.
+      roundTripNanos =
+          atItsLeast
+              ? Math.min(silenceNanos, lastSilenceNanos)
+              : Math.min(roundTripNanos, now - sentAt);
+      taken.spanAtLeast(2 * roundTripNanos);
     }
     awaited -= cost;
     taken.add(cost, now - takenAt);

@@ -9,12 +9,12 @@ class QueueLimitTest {
 
   private long afterSlowRoundTrips(boolean timed) {
     var limit = new QueueLimit(1, 1, Caution.NONE, () -> nanos);
-    for (int trip = 0; trip < 40; trip++) {
+    for (int trip = 0; trip < 100; trip++) {
       int sent = (int) Math.min(limit.bytes(0), 1 << 20);
       if (timed) {
         limit.sent(sent);
       }
-      nanos += 600_000_000;
+      nanos += trip < 10 ? 1_000_000 : 600_000_000;
       limit.taken(sent);
     }
     return limit.bytes(0);
