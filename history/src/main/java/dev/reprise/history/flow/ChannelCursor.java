@@ -73,11 +73,16 @@ final class ChannelCursor {
   void beginEpoch(Passages sent) {
     sent.carryOn((Signal) waiting.peek());
     waiting = sent;
-    if (idleAtBarrier != null
-        && (sent.peek() == null || (sent.peek() instanceof Signal it && it.idle()))) {
+    if (idleAtBarrier != null && !beginsByWaking(sent)) {
       sent.carryOn(idleAtBarrier); // Only production's sender woke.
     }
     idleAtBarrier = null;
+  }
+
+  /** The places of records that only production sent say nothing of this sender. */
+  private static boolean beginsByWaking(Passages sent) {
+    Signal first = sent.nextSignal();
+    return (first != null && !first.idle()) || (sent.peek() instanceof Sent it && it.count() > 0);
   }
 
   @Nullable Passage peek() {
