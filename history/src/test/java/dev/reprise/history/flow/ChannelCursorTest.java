@@ -1,15 +1,15 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.data.record.Records;
-import dev.reprise.runtime.exchange.Idleness;
-import dev.reprise.runtime.exchange.Inbox;
-import dev.reprise.replay.bundle.Step;
-import dev.reprise.capture.log.Trace;
-import dev.reprise.capture.log.LogEntry;
-import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.bytes.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Trace;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.runtime.exchange.Idleness;
+import dev.reprise.runtime.exchange.Inbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
