@@ -232,11 +232,10 @@ public final class ClusterClient implements AutoCloseable {
     return change.redirected().isEmpty() ? status : restorer().afterRedirect(status, change);
   }
 
-  interface Preparation {
-    PipelineStatus run() throws IOException;
+  interface Preparation<T> { T run() throws IOException;
   }
 
-  static PipelineStatus untilCurrent(Preparation upgrade) throws IOException {
+  static <T> T untilCurrent(Preparation<T> upgrade) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
         return upgrade.run();
@@ -257,16 +256,16 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** As {@link #upgrade}, with the code and the state that {@code reprise repair} has written. */
-  public PipelineStatus upgradeRepaired(String name, Path folder, Upgrade change, boolean apply)
-      throws IOException {
-    return untilCurrent(
-        () -> new Upgrader(this, store, history(name), name, change).runRepaired(folder, apply));
-  }
+  /** {@code count} is what was written and what was left, if the repair was to be applied. */
+  public record Repaired(PipelineStatus status, LastValues.@Nullable Count count) {}
 
-  /** What an upgrade that applied the repair in this folder has written, and what it has left. */
-  public LastValues.Count countCorrections(String name, Path folder) throws IOException {
-    return LastValues.count(folder, history(name).version());
+  /**
+   * As {@link #upgrade}, with the code and the state that {@code reprise repair} has written.
+   *
+   * @param apply what the user says of any outputs' keys, or null to write no last values
+   */
+  public Repaired upgradeRepaired(String name, Path folder, Upgrade change, @Nullable Map<String, KeyMeaning> apply) throws IOException {
+    return untilCurrent(() -> new Upgrader(this, store, history(name), name, change).runRepaired(folder, apply));
   }
 
   /** Starts a pipeline called {@code fork} from the state of another. */
@@ -658,8 +657,7 @@ public final class ClusterClient implements AutoCloseable {
                       false,
                       output.getKey(),
                       output.getValue(),
-                      plan.rowsOf(output.getKey()),
-                      false)
+                      plan.rowsOf(output.getKey()), false, null)
                   .ask(this);
           if (own.limits() != null) {
             limits.put(output.getKey(), own.limits());

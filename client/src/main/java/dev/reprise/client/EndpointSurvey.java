@@ -23,8 +23,16 @@ public record EndpointSurvey(
     String name,
     String url,
     @Nullable OutputRows rows,
-    boolean awaited) {
-  /** No other kind of query starts with it. */
+    boolean awaited,
+ @Nullable OfRepair repair) {
+/**
+ * What a repair asks of an output, in place of the usual checks.
+ *
+ * @param publisher null unless it must know whether anybody else has written there
+ */
+public record OfRepair(@Nullable String publisher) {}
+
+ /** No other kind of query starts with it. */
   private static final byte MARK = '?';
 
   /**
@@ -34,11 +42,12 @@ public record EndpointSurvey(
       List<Plan.Partition> partitions,
       @Nullable String limits,
       @Nullable String refusal,
-      Plan.@Nullable Tenancy tenancy) {}
+      Plan.@Nullable Tenancy tenancy, boolean keysReplace, boolean hasOtherWriters) {
+ public Answer(List<Plan.Partition> partitions, @Nullable String limits, @Nullable String refusal, Plan.@Nullable Tenancy tenancy) { this(partitions, limits, refusal, tenancy, false, false); } }
 
   static EndpointSurvey ofInput(
       String pipeline, StoredObject jar, String name, String url, boolean awaited) {
-    return new EndpointSurvey(pipeline, jar, true, name, url, null, awaited);
+    return new EndpointSurvey(pipeline, jar, true, name, url, null, awaited, null);
   }
 
   /** The survey that a query is, or null. */

@@ -50,7 +50,7 @@ public final class LastValues {
   /** Unlike the repair's own, it has what the sinks say now. */
   private final Plan surveyed;
 
-  private final Map<String, String> urls;
+  
   private final Map<String, Route> routes = new TreeMap<>();
 
   /**
@@ -60,100 +60,32 @@ public final class LastValues {
    * @param left the lines that only a reader can correct: those that replace nothing, and those in
    *     folders
    * @param unknown the lines of the keys whose right last values are not known
+   * @param leftIfEvents the lines that are not written, where nothing says what the keys mean
    */
-  public record Count(Map<String, Long> keys, Map<String, Long> left, Map<String, Long> unknown) {}
-
-  private interface Taker {
-    void take(String output, Message message) throws IOException;
-  }
+  public record Count(Map<String, Long> keys, Map<String, Long> left, Map<String, Long> unknown, Map<String, Long> leftIfEvents) {}
 
   LastValues(
       Store store,
       RepairedState repair,
       long epoch,
       Path folder,
-      Plan surveyed,
-      Map<String, String> urls) {
+      Plan surveyed) {
     this.epoch = epoch;
     this.folder = folder;
     this.surveyed = surveyed;
     this.store = store;
     this.repair = repair;
-    this.urls = urls;
-  }
-
-  /** {@code version} is the one that carried on from the repair. */
-  public static Count count(Path folder, Version version) throws IOException {
-    return read(folder, version.plan(), version.submission().outputs(), (_, _) -> {});
-  }
-
-  private static Count read(Path folder, Plan surveyed, Map<String, String> urls, Taker taker)
-      throws IOException {
-    var count = new Count(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
-    Set<String> files = new HashSet<>();
-    urls.forEach((output, url) -> {
-      if (OutputUrl.parse(url).makesFiles()) {
-        files.add(output);
-      }
-    });
-    try (var all =
-        Json.MAPPER
-            .readerFor(JsonNode.class)
-            .<JsonNode>readValues(folder.resolve(RepairedState.CORRECTIONS).toFile())) {
-      while (all.hasNextValue()) {
-        JsonNode next = all.nextValue();
-        String output = next.path("output").asText();
-        if (!next.has("key") || next.has("appended") || files.contains(output)) {
-          count.left.merge(output, 1L, Long::sum);
-        } else if (next.has("lastValueUnknown")
-            || (undoesARow(next) && surveyed.tenancyOf(output) == Plan.Tenancy.SHARED_ROWS)) {
-          count.unknown.merge(output, 1L, Long::sum);
-        } else if (next.path("action").asText().equals("add") && !next.has("superseded")) {
-          count.keys.merge(output, 1L, Long::sum);
-          taker.take(output, message(next));
-        }
-      }
-    }
-    return count;
-  }
-
-  /** Whether it is a deletion that no code wrote. The table may have gained columns since. */
-  private static boolean undoesARow(JsonNode correction) {
-    return correction.path("line").isNull()
-        && correction.path("id").asText().endsWith("c")
-        && !correction.has("replaces");
-  }
-
-  private static Message message(JsonNode correction) throws IOException {
-    List<Message.Header> headers = new ArrayList<>();
-    for (JsonNode header : correction.path("headers")) {
-      headers.add(new Message.Header(header.path("name").asText(), bytes(header.path("value"))));
-    }
-    return new Message(
-        bytes(correction.path("key")),
-        bytes(correction.path("line")),
-        headers,
-        correction.path("timestamp").asLong(Message.NO_TIMESTAMP));
-  }
-
-  private static byte @Nullable [] bytes(JsonNode value) throws IOException {
-    return value.isTextual() ? value.asText().getBytes(UTF_8) : value.path("base64").binaryValue();
+    
   }
 
   /**
    * Stores the parts. {@code marksAppends} says whether the corrections tell events from values.
    */
-  void stage(boolean marksAppends) throws IOException {
-    read(
-        folder,
-        surveyed,
-        urls,
+  Count stage(CorrectionSorter.Places places, boolean marksAppends) throws IOException { Count count = CorrectionSorter.sort(folder, places,
         (output, message) ->
             routes.computeIfAbsent(output, _ -> routeTo(output, marksAppends)).add(message));
     for (Route route : routes.values()) {
-      route.cut();
-    }
-  }
+      route.cut(); } return count; }
 
   /** Deletes what has been staged, for an upgrade that was never asked for. */
   void discard() throws IOException {
@@ -205,7 +137,7 @@ public final class LastValues {
     return found.getFirst();
   }
 
-  private static IllegalArgumentException refusal(String output, String why) {
+  static IllegalArgumentException refusal(String output, String why) {
     return new IllegalArgumentException(
         "can't apply the repair to '%s': %s".formatted(output, why));
   }

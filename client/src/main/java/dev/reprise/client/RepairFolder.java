@@ -47,15 +47,6 @@ record RepairFolder(Path path, Store files, RepairedState state) {
     return Objects.requireNonNullElse(state.urls(), GivenUrls.NONE);
   }
 
-  /** Whether an upgrade has already carried on from it, and written the last values if asked to. */
-  boolean isDone(History history, boolean apply) throws IOException {
-    List<Epoch> own = state.epochsIn(history);
-    return !own.isEmpty()
-        && (!apply
-            || own.stream().anyMatch(it -> it.sizes().outputBytes() > 0)
-            || LastValues.count(path, history.version()).keys().isEmpty());
-  }
-
   /** The corrected state, which must be of the pipeline's last epoch with events. */
   StartingPoint start(History history) {
     List<Epoch> own = state.epochsIn(history);
@@ -125,8 +116,8 @@ record RepairFolder(Path path, Store files, RepairedState state) {
     return new Request.Origin(state.name(), state.plan(), copies, start.epoch() - 1);
   }
 
-  /** {@code plan} and {@code urls} are those of the version that is to publish them. */
-  LastValues lastValues(Store store, long epoch, Plan plan, Map<String, String> urls) {
-    return new LastValues(store, state, epoch, path, plan, urls);
+  /** {@code plan} is that of the version that is to publish them. */
+  LastValues lastValues(Store store, long epoch, Plan plan) {
+    return new LastValues(store, state, epoch, path, plan);
   }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.client;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -71,6 +73,16 @@ class RepairFolderTest {
             assertThat(refusal).message().isNotBlank();
           }
         });
+  }
+
+  @Test
+  void aRollingFolderGetsNoLastValues(@TempDir Path dir) throws IOException {
+    Files.writeString(dir.resolve(RepairedState.CORRECTIONS), "{\"output\":\"out\",\"action\":\"add\",\"key\":\"k\",\"line\":\"1\"}");
+    var submission = new Submission("p", JAR, Map.of(), Map.of(), Map.of("out", "rolling://" + dir), 1, List.of());
+    var outputs = new RepairedOutputs(null, null, null, submission, PLAN, null, Map.of());
+
+    assertThat(CorrectionSorter.sort(dir, outputs, (_, _) -> {}))
+        .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L), Map.of(), Map.of()));
   }
 
   private static History committedAt(long millis) {

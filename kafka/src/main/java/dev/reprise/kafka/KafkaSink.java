@@ -1,5 +1,6 @@
 package dev.reprise.kafka;
 
+import org.apache.kafka.common.config.TopicConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -85,6 +86,13 @@ final class KafkaSink implements ParallelSink {
     var starts = topics.offsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
     var ends = topics.offsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     return starts.equals(ends) ? Contents.NOTHING : Contents.OTHER_RECORDS;
+  }
+
+  @Override
+  public boolean keysReplace() throws IOException {
+    return topics
+        .settings(ConfigResource.Type.TOPIC, topic, TopicConfig.CLEANUP_POLICY_CONFIG)
+        .anyMatch(it -> it.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.kafka;
 
+import org.apache.kafka.clients.admin.ConfigEntry;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -235,6 +236,11 @@ final class Topics implements AutoCloseable {
   /** The least of a topic's or a broker's numeric settings, unless it will not say. */
   Optional<Long> leastNumber(ConfigResource.Type type, String name, String... keys)
       throws IOException {
+    return settings(type, name, keys).map(Long::parseLong).min(Comparator.naturalOrder());
+  }
+
+  /** The values of those of a topic's or a broker's settings that it will tell. */
+  Stream<String> settings(ConfigResource.Type type, String name, String... keys) throws IOException {
     var owner = new ConfigResource(type, name);
     Config config;
     try {
@@ -242,16 +248,10 @@ final class Topics implements AutoCloseable {
           Objects.requireNonNull(await(admin.describeConfigs(List.of(owner)).all()).get(owner));
     } catch (IOException e) {
       if (e.getCause() instanceof ApiException refusal
-          && !(refusal instanceof RetriableException)) {
-        return Optional.empty();
-      }
-      throw e;
-    }
-    return Stream.of(keys)
+          && !(refusal instanceof RetriableException)) { return Stream.empty(); } throw e; } return Stream.of(keys)
         .map(config::get)
         .filter(entry -> entry != null && entry.value() != null)
-        .map(entry -> Long.parseLong(entry.value()))
-        .min(Comparator.naturalOrder());
+        .map(ConfigEntry::value);
   }
 
   KafkaFuture<Void> setOffsets(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {

@@ -250,6 +250,24 @@ public interface Sink extends Closeable {
   }
 
   /**
+   * Whether anybody but this publisher may have written rows since the place held {@link
+   * Contents#NOTHING}. A repair asks before it deletes a row that the fix would never have written.
+   *
+   * @param publisher as in {@link Output}
+   */
+  default boolean hasOtherWriters(String publisher) throws IOException {
+    return false;
+  }
+
+  /**
+   * Whether the place keeps only each key's last message, as a compacted topic does. If not, a
+   * repair asks the user before it writes a message a second time.
+   */
+  default boolean keysReplace() throws IOException {
+    return false;
+  }
+
+  /**
    * Returns once the output is durable. Epochs come in order, but after a failure one may come
    * again, even later than its successors and while another node is publishing too. So it is
    * exactly once only if the sink skips or overwrites what it already has. An overwrite must be

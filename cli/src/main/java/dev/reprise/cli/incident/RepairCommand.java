@@ -1,5 +1,8 @@
 package dev.reprise.cli.incident;
 
+import static java.util.Objects.requireNonNull;
+import dev.reprise.client.KeyMeaning;
+import dev.reprise.cli.terminal.KeysOption;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.cli.terminal.EmptyFolder;
@@ -68,6 +71,10 @@ public final class RepairCommand extends PipelineCommand {
           "Stop it, upgrade it to the repair, write each key's right value, and resume it.")
   boolean apply;
 
+ @Mixin KeysOption keys;
+
+ private @Nullable Map<String, KeyMeaning> meanings;
+
   /** When this command stopped the pipeline, if it did. */
   private @Nullable Instant stoppedAt;
 
@@ -88,7 +95,8 @@ public final class RepairCommand extends PipelineCommand {
       throw new IllegalArgumentException(
           "say where the bug first took effect, or any time before, with --from or --from-epoch");
     }
-    Urls.refuseCredentials(options.answers.read().parameters());
+    meanings = keys.meanings(apply);
+Urls.refuseCredentials(options.answers.read().parameters());
     var range = new EpochRange(options.from, null, options.fromEpoch, null, null);
     History history = Archive.open(store, name).history();
     if (apply && history.ended()) {
@@ -147,14 +155,14 @@ public final class RepairCommand extends PipelineCommand {
 
   /** Says whether every key that differs gets its right value. */
   private boolean apply(Store store, Repair repair) throws CannotVerify, IOException {
-    try (var client = ClusterClient.connect(store)) {
-      client.upgradeRepaired(name, folder, Upgrade.of(null, Map.of(), Map.of()), true);
+    LastValues.Count count;
+ try (var client = ClusterClient.connect(store)) { var change = Upgrade.of(null, Map.of(), Map.of()); count = requireNonNull(client.upgradeRepaired(name, folder, change, meanings).count());
     }
     boolean wasRunning = stoppedAt != null;
     resume(store);
     // Only now, since a pager may block this, and a closed pipe ends the command.
     Terminal.print(format.json ? format.of(repair) : repair.trial().toString());
-    var count = LastValues.count(folder, Archive.open(store, name).history().version());
+    
     RepairNotes.print(count, folder);
     if (!wasRunning) {
       Terminal.note("%s was stopped, and stays so until `reprise resume %1$s`".formatted(name));

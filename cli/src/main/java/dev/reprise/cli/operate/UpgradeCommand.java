@@ -1,5 +1,7 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.client.LastValues;
+import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.RepairNotes;
@@ -64,6 +66,10 @@ public final class UpgradeCommand extends ControlCommand {
           "With --repair, also write each key's right value to the outputs that have keys.")
   boolean apply;
 
+ @Mixin KeysOption keys;
+
+ private LastValues.@Nullable Count count;
+
   /** An earlier --out may have overruled the script, or the script may have been edited. */
   static void refuseUnaskedMoves(
       ClusterClient client, String name, PipelineFile script, Set<String> asked, String howToAsk)
@@ -84,8 +90,8 @@ public final class UpgradeCommand extends ControlCommand {
     if (apply && repair == null) {
       throw new IllegalArgumentException("--apply goes with --repair DIR");
     }
-    PipelineFile code =
-        jar == null ? null : PipelineFile.of(jar).after(client.running(name), false);
+    var meanings = keys.meanings(apply);
+ PipelineFile code = jar == null ? null : PipelineFile.of(jar).after(client.running(name), false);
     if (code != null && !code.outputs().isEmpty()) {
       refuseUnaskedMoves(
           client, name, code, Pairs.of("--out", options.outputs).keySet(), "--out %s=URL");
@@ -96,10 +102,10 @@ public final class UpgradeCommand extends ControlCommand {
             change ->
                 repair == null
                     ? client.upgrade(name, change.redirecting(redirected))
-                    : client.upgradeRepaired(name, repair, change.redirecting(redirected), apply));
-    if (apply && repair != null) {
-      RepairNotes.print(client.countCorrections(name, repair), repair);
-    }
-    return status;
+                    : noting(client.upgradeRepaired(name, repair, change.redirecting(redirected), meanings))); if (count != null && repair != null) { RepairNotes.print(count, repair); } return status; }
+
+  private PipelineStatus noting(ClusterClient.Repaired outcome) {
+    count = outcome.count();
+    return outcome.status();
   }
 }

@@ -173,7 +173,11 @@ final class Endpoints {
             null);
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
-        String limits = ConnectorSink.check(sink, survey.rows());
+        if (survey.repair() != null) {
+  String publisher = survey.repair().publisher();
+  return new EndpointSurvey.Answer(List.of(), null, null, null, sink.keysReplace(), publisher != null && sink.hasOtherWriters(publisher));
+}
+String limits = ConnectorSink.check(sink, survey.rows());
         if (OutputUrl.parse(survey.url()).atOnce()) {
           sink.writer();
         }

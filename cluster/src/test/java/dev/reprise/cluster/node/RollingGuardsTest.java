@@ -128,31 +128,10 @@ class RollingGuardsTest {
   }
 
   @Test
-  void jsonKeepsATombstoneButARepairAddsNothing() throws Exception {
+  void jsonKeepsATombstone() throws Exception {
     publish(rolling, "tombstones");
     assertThat(take()).singleElement().asString().contains("row-0");
 
-    Files.writeString(
-        dir.resolve(RepairedState.CORRECTIONS),
-        "{\"output\":\"out\",\"action\":\"add\",\"key\":\"k\",\"line\":\"1\"}");
-    var submission =
-        new Submission(
-            "p",
-            new StoredObject("jar", 0, 0),
-            Map.of(),
-            Map.of(),
-            Map.of("out", "rolling://" + rolling),
-            1,
-            List.of());
-    assertThat(
-            LastValues.count(
-                dir,
-                new Version(
-                    1,
-                    "first",
-                    submission,
-                    Dataflow.of(new HardOnFiles(), Map.of("output", "out")).plan(1, Map.of()))))
-        .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L), Map.of()));
   }
 
   @Test

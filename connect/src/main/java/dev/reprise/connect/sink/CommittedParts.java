@@ -53,7 +53,7 @@ public record CommittedParts(
       history.epoch(number).ifPresent(own -> commits.put(own.number(), own.commitMillis()));
     }
     Submission submission = history.version(given.attempt()).submission();
-    String publisher = to.ownVariantOf(submission.uniqueName(store));
+    String publisher = to.publisher(submission, store);
     long lastGiven = earlier.lastFor(to.output(), submission.outputs().keySet());
     return new CommittedParts(
         to,

@@ -1,5 +1,8 @@
 package dev.reprise.connect.sink;
 
+import java.io.IOException;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Pedigree;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,11 @@ public record Destination(
 
   public static Destination of(String pipeline, String output, String url, Pedigree pedigree) {
     return new Destination(pipeline, output, url, pedigree.republisher(output));
+  }
+
+  /** The name by which a sink tells this pipeline from every other. */
+  public String publisher(Submission submission, Store store) throws IOException {
+    return ownVariantOf(submission.uniqueName(store));
   }
 
   /** A name under which the place keeps notes, set apart from those of a history that was lost. */

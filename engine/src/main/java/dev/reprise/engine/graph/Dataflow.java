@@ -170,6 +170,11 @@ public final class Dataflow {
     return upserted != null && !upserted.contains(output);
   }
 
+  /** Java code gives a message a key without saying whether it replaces an earlier message. */
+  public boolean saysWhatKeysMean() {
+    return script != null;
+  }
+
   /** False for a script of release 0.5.0, which may append to any output that has no rows. */
   public boolean saysWhereItAppends() {
     return script == null || script.upsertedOutputs() != null;

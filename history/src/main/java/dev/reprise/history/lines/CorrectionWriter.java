@@ -21,14 +21,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes corrections as lines of JSON. The file appears under its name whole, or not at all. */
 final class CorrectionWriter implements Closeable {
-  /** Why a line with a key is not to be upserted. */
+  /** Why a line with a key is not to be upserted, or may not have to be. */
   enum Mark {
     /** A later correction has the last value of its key. */
     SUPERSEDED("superseded"),
     LAST_VALUE_UNKNOWN("lastValueUnknown"),
 
     /** Its key only chooses a partition. */
-    APPENDED("appended");
+    APPENDED("appended"),
+
+    /** It is the last value that production gave its key too. */
+    UNCHANGED("unchanged"),
+
+    /** It deletes a key that the code does not write in the range. */
+    UNDOES("undoes");
 
     private final String field;
 

@@ -269,10 +269,15 @@ final class KeyChanges implements Closeable {
       out.add(route.output(), line, row.replaces ? published : null, null);
     } else if (row.hasValue) {
       out.withdraw(route.output(), new Line(published, table.text(row)), null);
-      out.add(route.output(), new Line(published + "c", table.text(row)), published, null);
+      out.add(route.output(), new Line(published + "c", table.text(row)), published, markOfRepeat(row));
     } else {
-      out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, null);
+      out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, CorrectionWriter.Mark.UNDOES); } }
+
+  private CorrectionWriter.@Nullable Mark markOfRepeat(Row row) {
+    if (row.isWritten()) {
+      return row.wasLast == row.isLast && !row.contested ? CorrectionWriter.Mark.UNCHANGED : null;
     }
+    return OutputKey.isDeletion(table.text(row)) ? CorrectionWriter.Mark.UNDOES : null;
   }
 
   private static Bytes tombstone(Bytes line) {

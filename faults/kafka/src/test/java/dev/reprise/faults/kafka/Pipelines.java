@@ -43,6 +43,14 @@ public final class Pipelines implements PipelineDefinition {
               .aggregate(
                   "count", Count.class, count(), (_, window, n) -> new Count(window.end(), n))
               .writeTo("out");
+      case "keyed" -> {
+        long dropped = Long.parseLong(pipeline.parameter("drop", "1"));
+        pipeline
+            .read("in", Item.class)
+            .untimed()
+            .filter(it -> it.n() != dropped)
+            .writeTo("out", Format.<Item>envelope(Format.json(), (it, to) -> to.key("k" + it.n() / 10)));
+      }
       default ->
           pipeline
               .read("in", Change.class, Format.messages(Item.class, Format.json(), Pipelines::open))

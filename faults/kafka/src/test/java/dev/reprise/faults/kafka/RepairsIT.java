@@ -1,5 +1,8 @@
 package dev.reprise.faults.kafka;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.apache.kafka.clients.admin.NewTopic;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -137,6 +140,65 @@ class RepairsIT {
     assertThat(numbers("appended")).containsExactly("2", "3", "4");
     assertThat(numbers("upserted")).containsExactlyInAnyOrder("2", "3", "deleted", "2", "4");
     assertThat(said).contains("apply its 2 corrections");
+  }
+
+  @Test
+  void aRowThatAnotherWriterAddedLaterIsNotDeleted() throws Exception {
+    List<String> tables = List.of("alone", "beneath", "above");
+    var script = new StringBuilder();
+    for (String it : tables) {
+      server.sql("CREATE TABLE " + it + " (id text PRIMARY KEY, n bigint)");
+      script.append(table(it, it, "n") + "INSERT INTO " + it + " SELECT id, n FROM events WHERE n > %1$d;");
+    }
+    submit("later", script.toString().formatted(0), "b", 40);
+    server.sql("INSERT INTO beneath VALUES ('a', 1)");
+    send("a", 5, "b", 50);
+    for (String it : tables) {
+      awaitRows(it, "a|5", "b|50");
+    }
+    server.sql("INSERT INTO above VALUES ('a', 1) ON CONFLICT (id) DO UPDATE SET n = 1");
+
+    assertThat(repair(script.toString().formatted(10))).as(said).isEqualTo(CANNOT_VERIFY);
+    assertThat(said).contains("alone gets the right", "beneath has keys", "above has keys");
+    resumeWith("c", 60);
+    awaitRows("alone", "b|50", "c|60");
+    awaitRows("beneath", "a|5", "b|50", "c|60");
+    awaitRows("above", "a|1", "b|50", "c|60");
+  }
+
+  /** The messages 1, 2 and 3 have one key, and 10 has another. The bug drops 1. */
+  @ParameterizedTest
+  @CsvSource({
+    "delete, 0, , 2 3 10 20",
+    "delete, 3, append, 2 3 10 20",
+    "delete, 10, replace, 2 3 10 deleted 3 20",
+    "compact, 3, , 2 3 10 2 20"
+  })
+  void aMessageOfJavaIsRepeatedOnlyIfItsKeyIsKnownToReplace(
+      String policy, int dropped, String answer, String expected) throws Exception {
+    name = policy + dropped;
+    String out = name + "-out";
+    rig.kafka.create(name + "-in", 1);
+    rig.kafka.create(new NewTopic(out, 1, (short) 1).configs(Map.of("cleanup.policy", policy)));
+    rig.send(name, 0, 1, 4);
+    rig.send(name, 0, 10, 11);
+    rig.submit(name, "keyed", "", "");
+    Rig.eventually(() -> numbers(out).contains("10"));
+    rig.client.stop(name);
+
+    List<Object> command = new ArrayList<>(List.of("repair", name, "--set=drop=" + dropped, "--from-epoch=1", "--apply", "-o", dir.resolve(name)));
+    if (answer != null) {
+      assertThat(run(command.toArray())).as(said).isEqualTo(REFUSED);
+      assertThat(said).contains("--keys out=replace", "--keys out=append");
+      command.set(command.size() - 1, dir.resolve(name + answer));
+      command.add("--keys=out=" + answer);
+    }
+    assertThat(run(command.toArray())).as(said).isZero();
+    assertThat(said.contains("by hand")).as(said).isEqualTo(expected.equals("2 3 10 20"));
+    rig.client.resume(name);
+    rig.send(name, 0, 20, 21);
+    Rig.eventually(() -> numbers(out).contains("20"));
+    assertThat(String.join(" ", numbers(out))).isEqualTo(expected);
   }
 
   @Test

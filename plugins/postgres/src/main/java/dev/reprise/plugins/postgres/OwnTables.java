@@ -128,6 +128,15 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
         mark);
   }
 
+  /** Adds to the number that is this output's mark in a family. */
+  void addToMark(String family, long number) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO %s AS was VALUES (?, ?, ?, ?) ON CONFLICT (table_name, family, writer) DO UPDATE SET mark = (was.mark::numeric + excluded.mark::numeric)::text"
+            .formatted(table.beside(MARKS)),
+        table.name(), family, output, Long.toString(number));
+  }
+
   void setAside(String publisher, TableRow row, RowSchema schema, String reason)
       throws SQLException {
     String json = ValueText.jsonObject(row.values(), schema.columns());

@@ -126,12 +126,23 @@ final class PostgresSink implements BatchSink, Sink.Marks {
     return use(own -> {
       PostgresTable table = own.table();
       var written = ColumnFit.of(table, schema, url.option("id-column")).columns();
-      if (table.columns().stream().anyMatch(it -> !it.generated() && !written.contains(it))) {
+      if (table.hasColumnsBeyond(written)) {
         return Contents.OTHER_COLUMNS;
       }
-      return Sql.texts(own.connection(), "SELECT 1 FROM " + table.quoted() + " LIMIT 1").isEmpty()
+      return table.isEmpty(own.connection())
           ? Contents.NOTHING
           : Contents.OTHER_RECORDS;
+    });
+  }
+
+  @Override
+  public boolean hasOtherWriters(String publisher) throws IOException {
+    return use(own -> {
+      begin(own.connection());
+      var table = PostgresTable.read(own.connection(), own.table().quoted());
+      boolean alone = new RowChecksum(own, publisher).matches(table);
+      commit(own.connection());
+      return !alone;
     });
   }
 
@@ -192,12 +203,15 @@ final class PostgresSink implements BatchSink, Sink.Marks {
   private void load(OwnTables own, String publisher, List<List<Part>> epochs)
       throws SQLException, IOException {
     RowLoader loader = loader(own, epochs.getFirst().getFirst().schema());
-    new RowBatches(
+    var checksum = new RowChecksum(own, publisher);
+    loader.sums = loader.replacesWholeRows() && checksum.isKept();
+new RowBatches(
             own.connection(),
             loader,
             (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason))
         .load(epochs);
-    loader.finish();
+    if (loader.sums) { checksum.add(loader.checksumChange()); }
+loader.finish();
   }
 
   private void refuse(

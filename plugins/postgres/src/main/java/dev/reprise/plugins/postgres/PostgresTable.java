@@ -145,4 +145,12 @@ record PostgresTable(
                 "the table %s has no column '%s'; it has %s"
                     .formatted(name, column, columns.stream().map(Column::name).toList())));
   }
+
+  boolean isEmpty(Connection connection) throws SQLException {
+    return Sql.texts(connection, "SELECT 1 FROM " + quoted() + " LIMIT 1").isEmpty();
+  }
+
+  boolean hasColumnsBeyond(List<Column> written) {
+    return columns.stream().anyMatch(it -> !it.generated() && !written.contains(it));
+  }
 }

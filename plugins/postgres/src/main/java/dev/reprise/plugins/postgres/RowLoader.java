@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class RowLoader {
   private static final String STAGING = "pg_temp.reprise_staging";
 
-  /** The state of the refusal of a deletion that may not spread. */
+  /** A setting, and not a field, so that it is rolled back with the rows. */
+  private static final String CHANGE = "coalesce(nullif(current_setting('reprise.change', true), ''), '0')::numeric";
+
+/** The state of the refusal of a deletion that may not spread. */
   static final String SPREADS = "23R01";
 
   private static final String PARTS =
@@ -37,7 +40,10 @@ final class RowLoader {
   private final boolean hasTriggers;
 
   private final boolean stages;
-  private int turn;
+  /** Whether it keeps track of the table's {@link RowChecksum}. */
+  boolean sums;
+
+private int turn;
   private boolean deletes;
 
   RowLoader(Connection connection, PostgresTable table, ColumnFit fit) throws SQLException {
@@ -174,15 +180,30 @@ final class RowLoader {
           (row, copy) -> copy.add(row, fit));
       return;
     }
-    stage(rows);
-    boolean spreads = deletes && !deleteUnlessItSpreads();
+    stage(rows); sumStagedKeys("-"); boolean spreads = deletes && !deleteUnlessItSpreads();
     if (spreads && !maySpread) {
       throw new SQLException("a deletion changes other rows", SPREADS);
     }
     Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : upsert());
-    if (spreads) {
-      Sql.run(connection, delete());
+    if (spreads) { Sql.run(connection, delete()); } sumStagedKeys("+"); }
+
+  boolean replacesWholeRows() {
+    return !key.isEmpty() && !table.hasColumnsBeyond(fit.columns());
+  }
+
+  private void sumStagedKeys(String sign) throws SQLException {
+    if (sums) {
+      Sql.run(connection,
+          "SELECT set_config('reprise.change', (%s %s %s)::text, true) FROM %s WHERE (%s) IN (SELECT %5$s FROM %s)"
+              .formatted(CHANGE, sign, RowChecksum.sumOf(table.columns()), table.quoted(), key, STAGING));
     }
+  }
+
+  /** What the rows loaded since the last call have added to the table's checksum. */
+  long checksumChange() throws SQLException {
+    long change = RowChecksum.query(connection, "SELECT " + CHANGE);
+    Sql.run(connection, "SET LOCAL reprise.change = 0");
+    return change;
   }
 
   /**

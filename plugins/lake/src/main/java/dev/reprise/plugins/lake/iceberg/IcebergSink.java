@@ -96,6 +96,11 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
     return place.load().currentSnapshot() == null ? Contents.NOTHING : Contents.OTHER_RECORDS;
   }
 
+  @Override
+  public boolean hasOtherWriters(String publisher) {
+    return !new SoleWriterNote(publisher).holds(place.load());
+  }
+
   private RowSchema withId(@Nullable RowSchema schema) {
     if (schema == null) {
       throw new IllegalArgumentException(
@@ -219,6 +224,8 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
     EpochNote note = noteOf(last.publisher());
     var fenced = new FencedOperations(table.operations(), note, after);
     Transaction all = new BaseTable(fenced, table.name(), table.reporter()).newTransaction();
+    var sole = new SoleWriterNote(last.publisher());
+    boolean alone = sole.holds(all.table());
     for (var snapshots = sideBySide(table, prepared).iterator(); snapshots.hasNext(); ) {
       List<ContentFile<?>> files = snapshots.next();
       for (ContentFile<?> file : files) {
@@ -237,7 +244,8 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
         note.write(new PublishedEpoch(last.epoch(), last.committed()), snapshot, all);
       }
     }
-    all.commitTransaction();
+    if (alone) { sole.carryTo(all); }
+all.commitTransaction();
   }
 
   /**

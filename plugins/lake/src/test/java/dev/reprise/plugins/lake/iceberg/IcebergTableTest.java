@@ -93,6 +93,28 @@ class IcebergTableTest {
   }
 
   @Test
+  void anotherWriterIsRememberedAfterItsSnapshotHasExpired() throws IOException {
+    var schema = new RowSchema(List.of(ID), List.of("id"));
+    write("", schema, List.of(List.of(1L)));
+    table().rewriteManifests().clusterBy(_ -> 0).commit();
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    publish(schema, List.of(List.of(2L)));
+    assertThat(hasOtherWriters()).isFalse();
+
+    table().newAppend().commit();
+    assertThat(hasOtherWriters()).isTrue();
+    publish(schema, List.of(List.of(3L)));
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    assertThat(hasOtherWriters()).isTrue();
+  }
+
+  private boolean hasOtherWriters() throws IOException {
+    try (Sink sink = connectors.sink("out", url)) {
+      return sink.hasOtherWriters("p");
+    }
+  }
+
+  @Test
   void statisticsAndPartitionsHideNoRowFromAFilter() throws IOException {
     Instant before1970 = Instant.parse("1969-12-31T23:59:59.9999999Z");
     write(

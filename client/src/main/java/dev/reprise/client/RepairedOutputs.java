@@ -1,0 +1,80 @@
+package dev.reprise.client;
+
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import dev.reprise.connect.sink.Destination;
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Pedigree;
+import dev.reprise.store.Store;
+/** What can be known of the places that a repair is applied to. It asks each only if need be. */
+final class RepairedOutputs implements CorrectionSorter.Places {
+  private record Question(String output, boolean ofWriters) {}
+
+  private final ClusterClient client;
+  private final Store store;
+  private final Pedigree pedigree;
+  private final Submission submission;
+  private final Plan plan;
+  private final Dataflow code;
+  private final Map<String, KeyMeaning> said;
+  private final Map<Question, EndpointSurvey.Answer> answers = new HashMap<>();
+
+  /** The submission, plan and code are those of the version that is to publish the repair. */
+  RepairedOutputs(ClusterClient client, Store store, Pedigree pedigree, Submission submission, Plan plan, Dataflow code, Map<String, KeyMeaning> said) {
+    this.client = client;
+    this.store = store;
+    this.pedigree = pedigree;
+    this.submission = submission;
+    this.plan = plan;
+    this.code = code;
+    this.said = said;
+    for (String output : said.keySet()) {
+      if (!submission.outputs().containsKey(output)) {
+        throw new IllegalArgumentException(
+            "--keys names '%s', but the outputs are %s".formatted(output, submission.outputs().keySet()));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable KeyMeaning meaning(String output) throws IOException {
+    String url = submission.outputs().get(output);
+    if (url != null && OutputUrl.parse(url).makesFiles()) {
+      return KeyMeaning.APPEND;
+    } else if (said.containsKey(output)) {
+      return said.get(output);
+    }
+    return url == null
+            || code.saysWhatKeysMean()
+            || plan.rowsOf(output) != null
+            || ask(new Question(output, false)).keysReplace()
+        ? KeyMeaning.REPLACE
+        : null;
+  }
+
+  @Override
+  public boolean hasOtherWriters(String output) throws IOException {
+    Plan.Tenancy tenancy = plan.tenancyOf(output);
+    return tenancy == Plan.Tenancy.SHARED_ROWS
+        || (tenancy == Plan.Tenancy.SOLE && ask(new Question(output, true)).hasOtherWriters());
+  }
+
+  private EndpointSurvey.Answer ask(Question question) throws IOException {
+    EndpointSurvey.Answer answer = answers.get(question);
+    if (answer == null) {
+      String output = question.output;
+      String url = Objects.requireNonNull(submission.outputs().get(output));
+      var to = Destination.of(submission.name(), output, url, pedigree);
+      var asked = new EndpointSurvey.OfRepair(question.ofWriters ? to.publisher(submission, store) : null);
+      answer = new EndpointSurvey(submission.name(), submission.code(), false, output, url, plan.rowsOf(output), false, asked).ask(client);
+      answers.put(question, answer);
+    }
+    return answer;
+  }
+}

@@ -1,0 +1,44 @@
+package dev.reprise.plugins.postgres;
+
+import static java.util.stream.Collectors.joining;
+import java.math.BigInteger;
+import java.sql.SQLException;
+import java.sql.Connection;
+import java.util.List;
+/**
+ * The sum of the hashes of a table's rows. Each output notes what its own writes have added to it,
+ * so the notes of one publisher add up to the table's only if nobody else has changed a row.
+ */
+record RowChecksum(OwnTables own, String publisher) {
+  private String family() {
+    return "rows of " + publisher;
+  }
+
+  /** SQL for the sum over these columns. One that is added, and is null, leaves it as it was. */
+  static String sumOf(List<PostgresTable.Column> columns) {
+    return columns.stream()
+        .filter(it -> !it.generated())
+        .map(PostgresTable.Column::quoted)
+        .collect(joining(", ", "coalesce(sum(hashtextextended(concat_ws('|', ", ") COLLATE \"C\", 0)), 0)"));
+  }
+
+  /** Runs a query for such a sum, which wraps round at 64 bits. */
+  static long query(Connection connection, String sql) throws SQLException {
+    return Sql.query(connection, sql, row -> row.getBigDecimal(1).longValue()).getFirst();
+  }
+
+  /** It is not worth keeping in a table that had rows before the publisher came. */
+  boolean isKept() throws SQLException {
+    return own.table().isEmpty(own.connection()) || !own.marks(family()).isEmpty();
+  }
+
+  void add(long change) throws SQLException {
+    own.addToMark(family(), change);
+  }
+
+  /** Reads the whole table. */
+  boolean matches(PostgresTable table) throws SQLException {
+    return own.marks(family()).stream().mapToLong(it -> new BigInteger(it).longValue()).sum()
+        == query(own.connection(), "SELECT %s FROM %s".formatted(sumOf(table.columns()), table.quoted()));
+  }
+}
