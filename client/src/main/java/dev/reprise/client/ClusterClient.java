@@ -232,7 +232,8 @@ public final class ClusterClient implements AutoCloseable {
     return change.redirected().isEmpty() ? status : restorer().afterRedirect(status, change);
   }
 
-  interface Preparation<T> { T run() throws IOException;
+  interface Preparation<T> {
+    T run() throws IOException;
   }
 
   static <T> T untilCurrent(Preparation<T> upgrade) throws IOException {
@@ -264,8 +265,11 @@ public final class ClusterClient implements AutoCloseable {
    *
    * @param apply what the user says of any outputs' keys, or null to write no last values
    */
-  public Repaired upgradeRepaired(String name, Path folder, Upgrade change, @Nullable Map<String, KeyMeaning> apply) throws IOException {
-    return untilCurrent(() -> new Upgrader(this, store, history(name), name, change).runRepaired(folder, apply));
+  public Repaired upgradeRepaired(
+      String name, Path folder, Upgrade change, @Nullable Map<String, KeyMeaning> apply)
+      throws IOException {
+    return untilCurrent(
+        () -> new Upgrader(this, store, history(name), name, change).runRepaired(folder, apply));
   }
 
   /** Starts a pipeline called {@code fork} from the state of another. */
@@ -657,7 +661,9 @@ public final class ClusterClient implements AutoCloseable {
                       false,
                       output.getKey(),
                       output.getValue(),
-                      plan.rowsOf(output.getKey()), false, null)
+                      plan.rowsOf(output.getKey()),
+                      false,
+                      null)
                   .ask(this);
           if (own.limits() != null) {
             limits.put(output.getKey(), own.limits());

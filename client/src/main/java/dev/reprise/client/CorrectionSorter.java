@@ -1,16 +1,18 @@
 package dev.reprise.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.Message;
+import dev.reprise.store.Json;
+import dev.reprise.store.manifest.RepairedState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.reprise.store.Json;
-import dev.reprise.store.manifest.RepairedState;
-import dev.reprise.api.Message;
+import org.jspecify.annotations.Nullable;
+
 /** Sorts a repair's corrections into the last values to write, and those that are the user's. */
 final class CorrectionSorter {
   interface Places {
@@ -26,7 +28,8 @@ final class CorrectionSorter {
 
   private final Places places;
   private final Taker taker;
-  private final LastValues.Count count = new LastValues.Count(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+  private final LastValues.Count count =
+      new LastValues.Count(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
   private CorrectionSorter(Places places, Taker taker) {
     this.places = places;
@@ -35,7 +38,10 @@ final class CorrectionSorter {
 
   static LastValues.Count sort(Path folder, Places places, Taker taker) throws IOException {
     var sorter = new CorrectionSorter(places, taker);
-    try (var all = Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(folder.resolve(RepairedState.CORRECTIONS).toFile())) {
+    try (var all =
+        Json.MAPPER
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(folder.resolve(RepairedState.CORRECTIONS).toFile())) {
       while (all.hasNextValue()) {
         JsonNode next = all.nextValue();
         sorter.add(next.path("output").asText(), next);
@@ -45,11 +51,16 @@ final class CorrectionSorter {
   }
 
   private void add(String output, JsonNode correction) throws IOException {
-    KeyMeaning meaning = !correction.has("key") || correction.has("appended") ? KeyMeaning.APPEND : places.meaning(output);
-    boolean isLast = correction.path("action").asText().equals("add") && !correction.has("superseded");
+    KeyMeaning meaning =
+        !correction.has("key") || correction.has("appended")
+            ? KeyMeaning.APPEND
+            : places.meaning(output);
+    boolean isLast =
+        correction.path("action").asText().equals("add") && !correction.has("superseded");
     if (meaning == KeyMeaning.APPEND) {
       count.left().merge(output, 1L, Long::sum);
-    } else if (correction.has("lastValueUnknown") || (undoesARow(correction) && places.hasOtherWriters(output))) {
+    } else if (correction.has("lastValueUnknown")
+        || (undoesARow(correction) && places.hasOtherWriters(output))) {
       count.unknown().merge(output, 1L, Long::sum);
     } else if (isLast && (meaning == KeyMeaning.REPLACE || isNew(correction))) {
       count.keys().merge(output, 1L, Long::sum);
@@ -90,5 +101,4 @@ final class CorrectionSorter {
   private static byte @Nullable [] bytes(JsonNode value) throws IOException {
     return value.isTextual() ? value.asText().getBytes(UTF_8) : value.path("base64").binaryValue();
   }
-
 }

@@ -24,15 +24,15 @@ public record EndpointSurvey(
     String url,
     @Nullable OutputRows rows,
     boolean awaited,
- @Nullable OfRepair repair) {
-/**
- * What a repair asks of an output, in place of the usual checks.
- *
- * @param publisher null unless it must know whether anybody else has written there
- */
-public record OfRepair(@Nullable String publisher) {}
+    @Nullable OfRepair repair) {
+  /**
+   * What a repair asks of an output, in place of the usual checks.
+   *
+   * @param publisher null unless it must know whether anybody else has written there
+   */
+  public record OfRepair(@Nullable String publisher) {}
 
- /** No other kind of query starts with it. */
+  /** No other kind of query starts with it. */
   private static final byte MARK = '?';
 
   /**
@@ -42,8 +42,17 @@ public record OfRepair(@Nullable String publisher) {}
       List<Plan.Partition> partitions,
       @Nullable String limits,
       @Nullable String refusal,
-      Plan.@Nullable Tenancy tenancy, boolean keysReplace, boolean hasOtherWriters) {
- public Answer(List<Plan.Partition> partitions, @Nullable String limits, @Nullable String refusal, Plan.@Nullable Tenancy tenancy) { this(partitions, limits, refusal, tenancy, false, false); } }
+      Plan.@Nullable Tenancy tenancy,
+      boolean keysReplace,
+      boolean hasOtherWriters) {
+    public Answer(
+        List<Plan.Partition> partitions,
+        @Nullable String limits,
+        @Nullable String refusal,
+        Plan.@Nullable Tenancy tenancy) {
+      this(partitions, limits, refusal, tenancy, false, false);
+    }
+  }
 
   static EndpointSurvey ofInput(
       String pipeline, StoredObject jar, String name, String url, boolean awaited) {

@@ -1,10 +1,6 @@
 package dev.reprise.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.Message;
-import dev.reprise.connect.OutputUrl;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
@@ -12,7 +8,6 @@ import dev.reprise.formats.OutgoingValues;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.Checked;
-import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
@@ -20,15 +15,12 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
-import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -50,7 +42,6 @@ public final class LastValues {
   /** Unlike the repair's own, it has what the sinks say now. */
   private final Plan surveyed;
 
-  
   private final Map<String, Route> routes = new TreeMap<>();
 
   /**
@@ -62,30 +53,35 @@ public final class LastValues {
    * @param unknown the lines of the keys whose right last values are not known
    * @param leftIfEvents the lines that are not written, where nothing says what the keys mean
    */
-  public record Count(Map<String, Long> keys, Map<String, Long> left, Map<String, Long> unknown, Map<String, Long> leftIfEvents) {}
+  public record Count(
+      Map<String, Long> keys,
+      Map<String, Long> left,
+      Map<String, Long> unknown,
+      Map<String, Long> leftIfEvents) {}
 
-  LastValues(
-      Store store,
-      RepairedState repair,
-      long epoch,
-      Path folder,
-      Plan surveyed) {
+  LastValues(Store store, RepairedState repair, long epoch, Path folder, Plan surveyed) {
     this.epoch = epoch;
     this.folder = folder;
     this.surveyed = surveyed;
     this.store = store;
     this.repair = repair;
-    
   }
 
   /**
    * Stores the parts. {@code marksAppends} says whether the corrections tell events from values.
    */
-  Count stage(CorrectionSorter.Places places, boolean marksAppends) throws IOException { Count count = CorrectionSorter.sort(folder, places,
-        (output, message) ->
-            routes.computeIfAbsent(output, _ -> routeTo(output, marksAppends)).add(message));
+  Count stage(CorrectionSorter.Places places, boolean marksAppends) throws IOException {
+    Count count =
+        CorrectionSorter.sort(
+            folder,
+            places,
+            (output, message) ->
+                routes.computeIfAbsent(output, _ -> routeTo(output, marksAppends)).add(message));
     for (Route route : routes.values()) {
-      route.cut(); } return count; }
+      route.cut();
+    }
+    return count;
+  }
 
   /** Deletes what has been staged, for an upgrade that was never asked for. */
   void discard() throws IOException {

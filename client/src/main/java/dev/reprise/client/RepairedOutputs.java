@@ -1,17 +1,18 @@
 package dev.reprise.client;
 
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.sink.Destination;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.Pedigree;
-import dev.reprise.store.Store;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** What can be known of the places that a repair is applied to. It asks each only if need be. */
 final class RepairedOutputs implements CorrectionSorter.Places {
   private record Question(String output, boolean ofWriters) {}
@@ -26,7 +27,14 @@ final class RepairedOutputs implements CorrectionSorter.Places {
   private final Map<Question, EndpointSurvey.Answer> answers = new HashMap<>();
 
   /** The submission, plan and code are those of the version that is to publish the repair. */
-  RepairedOutputs(ClusterClient client, Store store, Pedigree pedigree, Submission submission, Plan plan, Dataflow code, Map<String, KeyMeaning> said) {
+  RepairedOutputs(
+      ClusterClient client,
+      Store store,
+      Pedigree pedigree,
+      Submission submission,
+      Plan plan,
+      Dataflow code,
+      Map<String, KeyMeaning> said) {
     this.client = client;
     this.store = store;
     this.pedigree = pedigree;
@@ -37,7 +45,8 @@ final class RepairedOutputs implements CorrectionSorter.Places {
     for (String output : said.keySet()) {
       if (!submission.outputs().containsKey(output)) {
         throw new IllegalArgumentException(
-            "--keys names '%s', but the outputs are %s".formatted(output, submission.outputs().keySet()));
+            "--keys names '%s', but the outputs are %s"
+                .formatted(output, submission.outputs().keySet()));
       }
     }
   }
@@ -71,8 +80,19 @@ final class RepairedOutputs implements CorrectionSorter.Places {
       String output = question.output;
       String url = Objects.requireNonNull(submission.outputs().get(output));
       var to = Destination.of(submission.name(), output, url, pedigree);
-      var asked = new EndpointSurvey.OfRepair(question.ofWriters ? to.publisher(submission, store) : null);
-      answer = new EndpointSurvey(submission.name(), submission.code(), false, output, url, plan.rowsOf(output), false, asked).ask(client);
+      var asked =
+          new EndpointSurvey.OfRepair(question.ofWriters ? to.publisher(submission, store) : null);
+      answer =
+          new EndpointSurvey(
+                  submission.name(),
+                  submission.code(),
+                  false,
+                  output,
+                  url,
+                  plan.rowsOf(output),
+                  false,
+                  asked)
+              .ask(client);
       answers.put(question, answer);
     }
     return answer;

@@ -55,9 +55,9 @@ final class Upgrader {
   private @Nullable RepairFolder repair;
 
   /** What the user says of outputs' keys, or null if the repair's last values are not wanted. */
- private @Nullable Map<String, KeyMeaning> applied;
+  private @Nullable Map<String, KeyMeaning> applied;
 
- private LastValues.@Nullable Count count;
+  private LastValues.@Nullable Count count;
 
   private @Nullable ForkClaim claim;
   private boolean inputsWhole;
@@ -97,7 +97,8 @@ final class Upgrader {
   }
 
   /** Carries on from the state in a repair's folder, unless the pipeline already has. */
-  ClusterClient.Repaired runRepaired(Path folder, @Nullable Map<String, KeyMeaning> apply) throws IOException {
+  ClusterClient.Repaired runRepaired(Path folder, @Nullable Map<String, KeyMeaning> apply)
+      throws IOException {
     if (change.fromEpoch() > 0 || change.jar() != null) {
       throw new IllegalArgumentException(
           "a repair has its own jar and its own epoch to carry on from; leave those out");
@@ -106,7 +107,9 @@ final class Upgrader {
       applied = apply;
       repair = RepairFolder.open(folder, files, history);
       PipelineStatus status = isDone(repair) ? client.status(name) : run(repair.jar());
- return new ClusterClient.Repaired(status, count); } }
+      return new ClusterClient.Repaired(status, count);
+    }
+  }
 
   /** Whether an upgrade has already carried on from it, and written the last values if asked to. */
   private boolean isDone(RepairFolder folder) throws IOException {
@@ -117,13 +120,16 @@ final class Upgrader {
     Submission running = current.submission();
     try (PipelineCode loaded = PipelineCode.load(folder.jar())) {
       Dataflow code = Dataflow.of(loaded.get(), running.parameters());
-      count = CorrectionSorter.sort(folder.path(), outputs(running, current.plan(), code), (_, _) -> {});
+      count =
+          CorrectionSorter.sort(
+              folder.path(), outputs(running, current.plan(), code), (_, _) -> {});
     }
     return count.keys().isEmpty() || own.stream().anyMatch(it -> it.sizes().outputBytes() > 0);
   }
 
   private RepairedOutputs outputs(Submission submission, Plan plan, Dataflow code) {
-    return new RepairedOutputs(client, store, history.pedigree(), submission, plan, code, requireNonNull(applied));
+    return new RepairedOutputs(
+        client, store, history.pedigree(), submission, plan, code, requireNonNull(applied));
   }
 
   PipelineStatus fork(boolean inputsWhole) throws IOException {
@@ -253,8 +259,9 @@ final class Upgrader {
                     List.of(new Entry.Upgraded(id, submission, plan)))));
       }
       if (applied != null) {
-        lastValues =
-            requireNonNull(repair).lastValues(store, history.lastEpoch() + 1, plan); count = lastValues.stage(outputs(submission, plan, dataflow), dataflow.saysWhereItAppends());
+        lastValues = requireNonNull(repair).lastValues(store, history.lastEpoch() + 1, plan);
+        count =
+            lastValues.stage(outputs(submission, plan, dataflow), dataflow.saysWhereItAppends());
       }
       FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
       origin =

@@ -1,7 +1,5 @@
 package dev.reprise.client;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -23,10 +21,12 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RepairFolderTest {
   private static final StoredObject JAR = new StoredObject("jar", 0, 0);
@@ -77,8 +77,12 @@ class RepairFolderTest {
 
   @Test
   void aRollingFolderGetsNoLastValues(@TempDir Path dir) throws IOException {
-    Files.writeString(dir.resolve(RepairedState.CORRECTIONS), "{\"output\":\"out\",\"action\":\"add\",\"key\":\"k\",\"line\":\"1\"}");
-    var submission = new Submission("p", JAR, Map.of(), Map.of(), Map.of("out", "rolling://" + dir), 1, List.of());
+    Files.writeString(
+        dir.resolve(RepairedState.CORRECTIONS),
+        "{\"output\":\"out\",\"action\":\"add\",\"key\":\"k\",\"line\":\"1\"}");
+    var submission =
+        new Submission(
+            "p", JAR, Map.of(), Map.of(), Map.of("out", "rolling://" + dir), 1, List.of());
     var outputs = new RepairedOutputs(null, null, null, submission, PLAN, null, Map.of());
 
     assertThat(CorrectionSorter.sort(dir, outputs, (_, _) -> {}))

@@ -1,6 +1,5 @@
 package dev.reprise.kafka;
 
-import org.apache.kafka.clients.admin.ConfigEntry;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -23,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
@@ -240,7 +240,8 @@ final class Topics implements AutoCloseable {
   }
 
   /** The values of those of a topic's or a broker's settings that it will tell. */
-  Stream<String> settings(ConfigResource.Type type, String name, String... keys) throws IOException {
+  Stream<String> settings(ConfigResource.Type type, String name, String... keys)
+      throws IOException {
     var owner = new ConfigResource(type, name);
     Config config;
     try {
@@ -248,7 +249,12 @@ final class Topics implements AutoCloseable {
           Objects.requireNonNull(await(admin.describeConfigs(List.of(owner)).all()).get(owner));
     } catch (IOException e) {
       if (e.getCause() instanceof ApiException refusal
-          && !(refusal instanceof RetriableException)) { return Stream.empty(); } throw e; } return Stream.of(keys)
+          && !(refusal instanceof RetriableException)) {
+        return Stream.empty();
+      }
+      throw e;
+    }
+    return Stream.of(keys)
         .map(config::get)
         .filter(entry -> entry != null && entry.value() != null)
         .map(ConfigEntry::value);

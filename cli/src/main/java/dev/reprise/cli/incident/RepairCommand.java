@@ -1,19 +1,19 @@
 package dev.reprise.cli.incident;
 
 import static java.util.Objects.requireNonNull;
-import dev.reprise.client.KeyMeaning;
-import dev.reprise.cli.terminal.KeysOption;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.cli.terminal.EmptyFolder;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.RepairNotes;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.KeyMeaning;
 import dev.reprise.client.LastValues;
 import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
@@ -71,9 +71,9 @@ public final class RepairCommand extends PipelineCommand {
           "Stop it, upgrade it to the repair, write each key's right value, and resume it.")
   boolean apply;
 
- @Mixin KeysOption keys;
+  @Mixin KeysOption keys;
 
- private @Nullable Map<String, KeyMeaning> meanings;
+  private @Nullable Map<String, KeyMeaning> meanings;
 
   /** When this command stopped the pipeline, if it did. */
   private @Nullable Instant stoppedAt;
@@ -96,7 +96,7 @@ public final class RepairCommand extends PipelineCommand {
           "say where the bug first took effect, or any time before, with --from or --from-epoch");
     }
     meanings = keys.meanings(apply);
-Urls.refuseCredentials(options.answers.read().parameters());
+    Urls.refuseCredentials(options.answers.read().parameters());
     var range = new EpochRange(options.from, null, options.fromEpoch, null, null);
     History history = Archive.open(store, name).history();
     if (apply && history.ended()) {
@@ -156,13 +156,15 @@ Urls.refuseCredentials(options.answers.read().parameters());
   /** Says whether every key that differs gets its right value. */
   private boolean apply(Store store, Repair repair) throws CannotVerify, IOException {
     LastValues.Count count;
- try (var client = ClusterClient.connect(store)) { var change = Upgrade.of(null, Map.of(), Map.of()); count = requireNonNull(client.upgradeRepaired(name, folder, change, meanings).count());
+    try (var client = ClusterClient.connect(store)) {
+      var change = Upgrade.of(null, Map.of(), Map.of());
+      count = requireNonNull(client.upgradeRepaired(name, folder, change, meanings).count());
     }
     boolean wasRunning = stoppedAt != null;
     resume(store);
     // Only now, since a pager may block this, and a closed pipe ends the command.
     Terminal.print(format.json ? format.of(repair) : repair.trial().toString());
-    
+
     RepairNotes.print(count, folder);
     if (!wasRunning) {
       Terminal.note("%s was stopped, and stays so until `reprise resume %1$s`".formatted(name));

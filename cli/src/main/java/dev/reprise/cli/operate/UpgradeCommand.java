@@ -1,11 +1,11 @@
 package dev.reprise.cli.operate;
 
-import dev.reprise.client.LastValues;
-import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.sql.PipelineFile;
+import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.RepairNotes;
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.LastValues;
 import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,9 +66,9 @@ public final class UpgradeCommand extends ControlCommand {
           "With --repair, also write each key's right value to the outputs that have keys.")
   boolean apply;
 
- @Mixin KeysOption keys;
+  @Mixin KeysOption keys;
 
- private LastValues.@Nullable Count count;
+  private LastValues.@Nullable Count count;
 
   /** An earlier --out may have overruled the script, or the script may have been edited. */
   static void refuseUnaskedMoves(
@@ -91,7 +91,8 @@ public final class UpgradeCommand extends ControlCommand {
       throw new IllegalArgumentException("--apply goes with --repair DIR");
     }
     var meanings = keys.meanings(apply);
- PipelineFile code = jar == null ? null : PipelineFile.of(jar).after(client.running(name), false);
+    PipelineFile code =
+        jar == null ? null : PipelineFile.of(jar).after(client.running(name), false);
     if (code != null && !code.outputs().isEmpty()) {
       refuseUnaskedMoves(
           client, name, code, Pairs.of("--out", options.outputs).keySet(), "--out %s=URL");
@@ -102,7 +103,14 @@ public final class UpgradeCommand extends ControlCommand {
             change ->
                 repair == null
                     ? client.upgrade(name, change.redirecting(redirected))
-                    : noting(client.upgradeRepaired(name, repair, change.redirecting(redirected), meanings))); if (count != null && repair != null) { RepairNotes.print(count, repair); } return status; }
+                    : noting(
+                        client.upgradeRepaired(
+                            name, repair, change.redirecting(redirected), meanings)));
+    if (count != null && repair != null) {
+      RepairNotes.print(count, repair);
+    }
+    return status;
+  }
 
   private PipelineStatus noting(ClusterClient.Repaired outcome) {
     count = outcome.count();

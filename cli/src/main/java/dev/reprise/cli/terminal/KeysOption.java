@@ -1,18 +1,21 @@
 package dev.reprise.cli.terminal;
 
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
+import dev.reprise.client.KeyMeaning;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.Map;
-import dev.reprise.client.KeyMeaning;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
 /** The user's answer to what the keys of an output's messages mean. */
 public final class KeysOption {
   @Option(
       names = "--keys",
       paramLabel = "OUTPUT=HOW",
-      description = "With --apply, for messages to which Java code gives keys: `replace` if each replaces the earlier ones of its key, or `append` if each is an event.")
+      description =
+          "With --apply, for messages to which Java code gives keys: `replace` if each replaces the"
+              + " earlier ones of its key, or `append` if each is an event.")
   List<String> pairs = new ArrayList<>();
 
   /** Null unless the repair is to be applied. */

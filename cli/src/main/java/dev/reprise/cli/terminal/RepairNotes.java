@@ -27,8 +27,14 @@ public final class RepairNotes {
         .keySet()
         .forEach(output ->
             Terminal.note(
-                "%s has keys whose values are not known, which stay as they are; mend those by hand from the lines marked lastValueUnknown or undoes in %s" .formatted(output, file)));
-    count.leftIfEvents().keySet().forEach(output -> Terminal.note(
-        "if the messages of %s are events that replace nothing, apply its withdrawals and its marked lines in %s by hand".formatted(output, file)));
+                "%s has keys whose values are not known, which stay as they are; mend those by hand from the lines marked lastValueUnknown or undoes in %s"
+                    .formatted(output, file)));
+    count
+        .leftIfEvents()
+        .keySet()
+        .forEach(output ->
+            Terminal.note(
+                "if the messages of %s are events that replace nothing, apply its withdrawals and its marked lines in %s by hand"
+                    .formatted(output, file)));
   }
 }

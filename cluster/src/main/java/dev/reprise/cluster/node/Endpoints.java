@@ -174,10 +174,16 @@ final class Endpoints {
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
         if (survey.repair() != null) {
-  String publisher = survey.repair().publisher();
-  return new EndpointSurvey.Answer(List.of(), null, null, null, sink.keysReplace(), publisher != null && sink.hasOtherWriters(publisher));
-}
-String limits = ConnectorSink.check(sink, survey.rows());
+          String publisher = survey.repair().publisher();
+          return new EndpointSurvey.Answer(
+              List.of(),
+              null,
+              null,
+              null,
+              sink.keysReplace(),
+              publisher != null && sink.hasOtherWriters(publisher));
+        }
+        String limits = ConnectorSink.check(sink, survey.rows());
         if (OutputUrl.parse(survey.url()).atOnce()) {
           sink.writer();
         }

@@ -5,15 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.client.ClusterClient;
-import dev.reprise.client.LastValues;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.HardOnFiles;
-import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
-import dev.reprise.store.manifest.RepairedState;
-import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,7 +125,6 @@ class RollingGuardsTest {
   void jsonKeepsATombstone() throws Exception {
     publish(rolling, "tombstones");
     assertThat(take()).singleElement().asString().contains("row-0");
-
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.reprise.connect.sink;
 
-import java.io.IOException;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Pedigree;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**

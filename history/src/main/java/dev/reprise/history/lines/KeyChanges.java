@@ -269,9 +269,16 @@ final class KeyChanges implements Closeable {
       out.add(route.output(), line, row.replaces ? published : null, null);
     } else if (row.hasValue) {
       out.withdraw(route.output(), new Line(published, table.text(row)), null);
-      out.add(route.output(), new Line(published + "c", table.text(row)), published, markOfRepeat(row));
+      out.add(
+          route.output(), new Line(published + "c", table.text(row)), published, markOfRepeat(row));
     } else {
-      out.add(route.output(), new Line(published + "c", tombstone(table.text(row))), null, CorrectionWriter.Mark.UNDOES); } }
+      out.add(
+          route.output(),
+          new Line(published + "c", tombstone(table.text(row))),
+          null,
+          CorrectionWriter.Mark.UNDOES);
+    }
+  }
 
   private CorrectionWriter.@Nullable Mark markOfRepeat(Row row) {
     if (row.isWritten()) {

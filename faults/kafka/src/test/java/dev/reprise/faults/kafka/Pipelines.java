@@ -49,7 +49,8 @@ public final class Pipelines implements PipelineDefinition {
             .read("in", Item.class)
             .untimed()
             .filter(it -> it.n() != dropped)
-            .writeTo("out", Format.<Item>envelope(Format.json(), (it, to) -> to.key("k" + it.n() / 10)));
+            .writeTo(
+                "out", Format.<Item>envelope(Format.json(), (it, to) -> to.key("k" + it.n() / 10)));
       }
       default ->
           pipeline

@@ -1,8 +1,5 @@
 package dev.reprise.faults.kafka;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.apache.kafka.clients.admin.NewTopic;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs scripts on a real node, and then reads their tables and topics. */
@@ -148,7 +148,8 @@ class RepairsIT {
     var script = new StringBuilder();
     for (String it : tables) {
       server.sql("CREATE TABLE " + it + " (id text PRIMARY KEY, n bigint)");
-      script.append(table(it, it, "n") + "INSERT INTO " + it + " SELECT id, n FROM events WHERE n > %1$d;");
+      script.append(
+          table(it, it, "n") + "INSERT INTO " + it + " SELECT id, n FROM events WHERE n > %1$d;");
     }
     submit("later", script.toString().formatted(0), "b", 40);
     server.sql("INSERT INTO beneath VALUES ('a', 1)");
@@ -186,7 +187,16 @@ class RepairsIT {
     Rig.eventually(() -> numbers(out).contains("10"));
     rig.client.stop(name);
 
-    List<Object> command = new ArrayList<>(List.of("repair", name, "--set=drop=" + dropped, "--from-epoch=1", "--apply", "-o", dir.resolve(name)));
+    List<Object> command =
+        new ArrayList<>(
+            List.of(
+                "repair",
+                name,
+                "--set=drop=" + dropped,
+                "--from-epoch=1",
+                "--apply",
+                "-o",
+                dir.resolve(name)));
     if (answer != null) {
       assertThat(run(command.toArray())).as(said).isEqualTo(REFUSED);
       assertThat(said).contains("--keys out=replace", "--keys out=append");

@@ -134,7 +134,10 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
         connection,
         "INSERT INTO %s AS was VALUES (?, ?, ?, ?) ON CONFLICT (table_name, family, writer) DO UPDATE SET mark = (was.mark::numeric + excluded.mark::numeric)::text"
             .formatted(table.beside(MARKS)),
-        table.name(), family, output, Long.toString(number));
+        table.name(),
+        family,
+        output,
+        Long.toString(number));
   }
 
   void setAside(String publisher, TableRow row, RowSchema schema, String reason)

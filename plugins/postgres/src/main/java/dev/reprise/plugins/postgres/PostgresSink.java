@@ -129,9 +129,7 @@ final class PostgresSink implements BatchSink, Sink.Marks {
       if (table.hasColumnsBeyond(written)) {
         return Contents.OTHER_COLUMNS;
       }
-      return table.isEmpty(own.connection())
-          ? Contents.NOTHING
-          : Contents.OTHER_RECORDS;
+      return table.isEmpty(own.connection()) ? Contents.NOTHING : Contents.OTHER_RECORDS;
     });
   }
 
@@ -205,13 +203,15 @@ final class PostgresSink implements BatchSink, Sink.Marks {
     RowLoader loader = loader(own, epochs.getFirst().getFirst().schema());
     var checksum = new RowChecksum(own, publisher);
     loader.sums = loader.replacesWholeRows() && checksum.isKept();
-new RowBatches(
+    new RowBatches(
             own.connection(),
             loader,
             (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason))
         .load(epochs);
-    if (loader.sums) { checksum.add(loader.checksumChange()); }
-loader.finish();
+    if (loader.sums) {
+      checksum.add(loader.checksumChange());
+    }
+    loader.finish();
   }
 
   private void refuse(

@@ -1,10 +1,12 @@
 package dev.reprise.plugins.postgres;
 
 import static java.util.stream.Collectors.joining;
+
 import java.math.BigInteger;
-import java.sql.SQLException;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
+
 /**
  * The sum of the hashes of a table's rows. Each output notes what its own writes have added to it,
  * so the notes of one publisher add up to the table's only if nobody else has changed a row.
@@ -14,12 +16,14 @@ record RowChecksum(OwnTables own, String publisher) {
     return "rows of " + publisher;
   }
 
-  /** SQL for the sum over these columns. One that is added, and is null, leaves it as it was. */
-  static String sumOf(List<PostgresTable.Column> columns) {
+  /** SQL for the hash of a row. A column that is added, and is null, leaves it as it was. */
+  static String hashOf(String row, List<PostgresTable.Column> columns) {
     return columns.stream()
         .filter(it -> !it.generated())
-        .map(PostgresTable.Column::quoted)
-        .collect(joining(", ", "coalesce(sum(hashtextextended(concat_ws('|', ", ") COLLATE \"C\", 0)), 0)"));
+        .map(it -> row + "." + it.quoted())
+        .collect(
+            joining(
+                ", ", "hashtextextended(concat_ws('|', ", ") COLLATE \"C\", 0)"));
   }
 
   /** Runs a query for such a sum, which wraps round at 64 bits. */
@@ -39,6 +43,8 @@ record RowChecksum(OwnTables own, String publisher) {
   /** Reads the whole table. */
   boolean matches(PostgresTable table) throws SQLException {
     return own.marks(family()).stream().mapToLong(it -> new BigInteger(it).longValue()).sum()
-        == query(own.connection(), "SELECT %s FROM %s".formatted(sumOf(table.columns()), table.quoted()));
+        == query(
+            own.connection(),
+            "SELECT coalesce(sum(%s), 0) FROM %s t".formatted(hashOf("t", table.columns()), table.quoted()));
   }
 }

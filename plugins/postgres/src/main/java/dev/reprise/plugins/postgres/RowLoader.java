@@ -22,9 +22,10 @@ final class RowLoader {
   private static final String STAGING = "pg_temp.reprise_staging";
 
   /** A setting, and not a field, so that it is rolled back with the rows. */
-  private static final String CHANGE = "coalesce(nullif(current_setting('reprise.change', true), ''), '0')::numeric";
+  private static final String CHANGE =
+      "coalesce(nullif(current_setting('reprise.change', true), ''), '0')::numeric";
 
-/** The state of the refusal of a deletion that may not spread. */
+  /** The state of the refusal of a deletion that may not spread. */
   static final String SPREADS = "23R01";
 
   private static final String PARTS =
@@ -40,10 +41,11 @@ final class RowLoader {
   private final boolean hasTriggers;
 
   private final boolean stages;
+
   /** Whether it keeps track of the table's {@link RowChecksum}. */
   boolean sums;
 
-private int turn;
+  private int turn;
   private boolean deletes;
 
   RowLoader(Connection connection, PostgresTable table, ColumnFit fit) throws SQLException {
@@ -180,23 +182,42 @@ private int turn;
           (row, copy) -> copy.add(row, fit));
       return;
     }
-    stage(rows); sumStagedKeys("-"); boolean spreads = deletes && !deleteUnlessItSpreads();
+    stage(rows);
+    if (sums && deletes) {
+      Sql.run(connection, "SELECT %s FROM %s reprise_target, %s".formatted(change("- coalesce(sum(" + hashOfRow() + "), 0)"), table.quoted(), deletedKeys()));
+    }
+    boolean spreads = deletes && !deleteUnlessItSpreads();
     if (spreads && !maySpread) {
       throw new SQLException("a deletion changes other rows", SPREADS);
     }
-    Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : upsert());
-    if (spreads) { Sql.run(connection, delete()); } sumStagedKeys("+"); }
+    Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : sums ? summedUpsert() : upsert());
+    if (spreads) {
+      Sql.run(connection, delete());
+    }
+    
+  }
 
   boolean replacesWholeRows() {
     return !key.isEmpty() && !table.hasColumnsBeyond(fit.columns());
   }
 
-  private void sumStagedKeys(String sign) throws SQLException {
-    if (sums) {
-      Sql.run(connection,
-          "SELECT set_config('reprise.change', (%s %s %s)::text, true) FROM %s WHERE (%s) IN (SELECT %5$s FROM %s)"
-              .formatted(CHANGE, sign, RowChecksum.sumOf(table.columns()), table.quoted(), key, STAGING));
-    }
+  /** SQL that adds to the change of the checksum, or takes from it. */
+  private static String change(String signedNumber) {
+    return "set_config('reprise.change', (%s %s)::text, true)".formatted(CHANGE, signedNumber);
+  }
+
+  private String hashOfRow() {
+    return RowChecksum.hashOf("reprise_target", table.columns());
+  }
+
+  /** The old rows are hashed as they are replaced, which spares looking each key up again. */
+  private String summedUpsert() {
+    return "WITH reprise_rows AS (%s %s RETURNING %s AS hash) SELECT %s FROM reprise_rows"
+        .formatted(
+            upsert(),
+            fit.columns().size() == fit.key().size() ? "" : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
+            hashOfRow(),
+            change("+ coalesce(sum(hash), 0)"));
   }
 
   /** What the rows loaded since the last call have added to the table's checksum. */
@@ -292,10 +313,9 @@ private int turn;
   }
 
   private String delete() {
-    return "DELETE FROM %s reprise_target USING %s WHERE reprise_deleted AND %s"
-        .formatted(
-            table.quoted(),
-            lastOfEachKey(),
+    return "DELETE FROM %s reprise_target USING %s".formatted(table.quoted(), deletedKeys()); }
+
+ private String deletedKeys() { return "%s WHERE reprise_deleted AND %s".formatted(lastOfEachKey(),
             each(fit.key(), "reprise_target.%1$s = reprise_last.%1$s", " AND "));
   }
 
@@ -312,7 +332,7 @@ private int turn;
   }
 
   private String insertFrom(String rows) {
-    return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s"
+    return "INSERT INTO %s AS reprise_target (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s"
         .formatted(table.quoted(), columns, rows);
   }
 

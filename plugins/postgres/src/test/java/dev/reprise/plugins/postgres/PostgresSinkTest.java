@@ -137,34 +137,36 @@ class PostgresSinkTest {
   }
 
   /** Publishes one epoch by way of the lines that a task would stage, and closes the sink. */
-  @Test
-  void zzCost() throws IOException {
-    var format = Format.<Person>rows().key("id");
-    var rows = IntStream.range(0, 200_000).mapToObj(it -> new Person(it * 7919L % 1000003, "name" + it)).toList();
-    for (int round = 0; round < 6; round++) {
-      server.sql("CREATE TABLE t%d (id int8 PRIMARY KEY, name text)".formatted(round) + (round % 2 == 0 ? "; INSERT INTO t" + round + " VALUES (-1)" : ""));
-      long t = System.nanoTime();
-      try (Sink sink = sink("t" + round)) { for (int i = 0; i < 3; i++) publish(sink, format, Person.class, rows); }
-      System.out.println("COST " + round % 2 + " " + (System.nanoTime() - t) / 1000000);
-    }
-  }
-  //ENDCOST
-
   @ParameterizedTest
-  @CsvSource(delimiter = ';', quoteCharacter = '"', value = {
-    "ALTER TABLE t ALTER id TYPE numeric; false",
-    "INSERT INTO t VALUES (4, 'theirs'); true",
-    "UPDATE t SET name = 'theirs' WHERE id = 1; true"
-  })
-  void anotherWriterIsNoticedThoughItsRowIsReplaced(String change, boolean noticed) throws IOException {
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "ALTER TABLE t ALTER id TYPE numeric; false",
+        "INSERT INTO t VALUES (4, 'theirs'); true",
+        "UPDATE t SET name = 'theirs' WHERE id = 1; true"
+      })
+  void anotherWriterIsNoticedThoughItsRowIsReplaced(String change, boolean noticed)
+      throws IOException {
     server.sql("CREATE TABLE t (id int8 PRIMARY KEY, name text UNIQUE CHECK (name <> 'bad'))");
     var format = Format.<Person>rows().key("id").deletedIf(it -> it.name() == null);
-    try (Sink sink = sink("t", "refused", "set-aside")) {
-      publish(sink, format, Person.class, List.of(new Person(1, "a"), new Person(2, "b")));
-      server.sql(change);
-      publish(sink, format, Person.class, List.of(new Person(1, "b"), new Person(2, null), new Person(3, "bad"), new Person(4, "d")));
-      assertThat(server.sql("TABLE t ORDER BY 1")).containsExactly("1|b", "4|d");
-      assertThat(sink.hasOtherWriters(server.sql("SELECT publisher FROM reprise_epochs").getFirst())).isEqualTo(noticed);
+
+    publish(
+        sink("t", "refused", "set-aside"),
+        format,
+        Person.class,
+        List.of(new Person(1, "a"), new Person(2, "b")));
+    server.sql(change);
+    publish(
+        sink("t", "refused", "set-aside"),
+        format,
+        Person.class,
+        List.of(new Person(1, "b"), new Person(2, null), new Person(3, "bad"), new Person(4, "d")));
+    assertThat(server.sql("TABLE t ORDER BY 1")).containsExactly("1|b", "4|d");
+    try (Sink sink = sink("t")) {
+      assertThat(
+              sink.hasOtherWriters(server.sql("SELECT publisher FROM reprise_epochs").getFirst()))
+          .isEqualTo(noticed);
     }
   }
 

@@ -244,8 +244,10 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
         note.write(new PublishedEpoch(last.epoch(), last.committed()), snapshot, all);
       }
     }
-    if (alone) { sole.carryTo(all); }
-all.commitTransaction();
+    if (alone) {
+      sole.carryTo(all);
+    }
+    all.commitTransaction();
   }
 
   /**

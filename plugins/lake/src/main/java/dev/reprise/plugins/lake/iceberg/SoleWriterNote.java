@@ -1,9 +1,10 @@
 package dev.reprise.plugins.lake.iceberg;
 
-import org.apache.iceberg.Transaction;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+
 /**
  * A property that names the last snapshot whose rows one publisher alone has written. Each commit
  * carries it forward, so it outlives the snapshots that show it.
