@@ -21,9 +21,7 @@ record RowChecksum(OwnTables own, String publisher) {
     return columns.stream()
         .filter(it -> !it.generated())
         .map(it -> row + "." + it.quoted())
-        .collect(
-            joining(
-                ", ", "hashtextextended(concat_ws('|', ", ") COLLATE \"C\", 0)"));
+        .collect(joining(", ", "hashtextextended(concat_ws('|', ", ") COLLATE \"C\", 0)"));
   }
 
   /** Runs a query for such a sum, which wraps round at 64 bits. */
@@ -45,6 +43,7 @@ record RowChecksum(OwnTables own, String publisher) {
     return own.marks(family()).stream().mapToLong(it -> new BigInteger(it).longValue()).sum()
         == query(
             own.connection(),
-            "SELECT coalesce(sum(%s), 0) FROM %s t".formatted(hashOf("t", table.columns()), table.quoted()));
+            "SELECT coalesce(sum(%s), 0) FROM %s t"
+                .formatted(hashOf("t", table.columns()), table.quoted()));
   }
 }

@@ -184,7 +184,13 @@ final class RowLoader {
     }
     stage(rows);
     if (sums && deletes) {
-      Sql.run(connection, "SELECT %s FROM %s reprise_target, %s".formatted(change("- coalesce(sum(" + hashOfRow() + "), 0)"), table.quoted(), deletedKeys()));
+      Sql.run(
+          connection,
+          "SELECT %s FROM %s reprise_target, %s"
+              .formatted(
+                  change("- coalesce(sum(" + hashOfRow() + "), 0)"),
+                  table.quoted(),
+                  deletedKeys()));
     }
     boolean spreads = deletes && !deleteUnlessItSpreads();
     if (spreads && !maySpread) {
@@ -194,7 +200,6 @@ final class RowLoader {
     if (spreads) {
       Sql.run(connection, delete());
     }
-    
   }
 
   boolean replacesWholeRows() {
@@ -215,7 +220,9 @@ final class RowLoader {
     return "WITH reprise_rows AS (%s %s RETURNING %s AS hash) SELECT %s FROM reprise_rows"
         .formatted(
             upsert(),
-            fit.columns().size() == fit.key().size() ? "" : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
+            fit.columns().size() == fit.key().size()
+                ? ""
+                : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
             hashOfRow(),
             change("+ coalesce(sum(hash), 0)"));
   }
@@ -313,10 +320,13 @@ final class RowLoader {
   }
 
   private String delete() {
-    return "DELETE FROM %s reprise_target USING %s".formatted(table.quoted(), deletedKeys()); }
+    return "DELETE FROM %s reprise_target USING %s".formatted(table.quoted(), deletedKeys());
+  }
 
- private String deletedKeys() { return "%s WHERE reprise_deleted AND %s".formatted(lastOfEachKey(),
-            each(fit.key(), "reprise_target.%1$s = reprise_last.%1$s", " AND "));
+  private String deletedKeys() {
+    return "%s WHERE reprise_deleted AND %s"
+        .formatted(
+            lastOfEachKey(), each(fit.key(), "reprise_target.%1$s = reprise_last.%1$s", " AND "));
   }
 
   private String upsert() {
