@@ -10,6 +10,6 @@
 
 **Test.** Two in `FreshnessTest`, which failed first. Those in `SqlIT`, `PagesTest` and `BundleFetcherTest` were not run without their fixes.
 
-**What failed on the way.** `reprise sql` printed only an exception's first line, so it lacked the place at first. Like calls in one step share their code, so a crash there names each of their lines. These finds of that check are still open: a slow operator that is shown as stopped, "behind since" for bounded input that crashes, a change of leader with no reason, and three small faults of layout.
+**What failed on the way.** `reprise sql` printed only an exception's first line, so it lacked the place at first. Like calls in one step share their code, so a crash there names each of their lines. That check's other finds have [a file of their own](console-misleads.md).
 
 **Cost.** None.

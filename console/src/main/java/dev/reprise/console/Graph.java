@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** A pipeline's operators and outputs, laid out from left to right, with how each is doing. */
 record Graph(int width, int height, List<Box> boxes, List<String> curves) {
-  private static final int BOX_WIDTH = 240;
+  private static final int BOX_WIDTH = 272;
   private static final int BOX_HEIGHT = 122;
   private static final int OUTPUT_HEIGHT = 34;
   private static final int GAP_X = 48;

@@ -22,8 +22,9 @@ record Overview(String counts, List<Row> rows) {
     return new Overview(
         Plurals.of(pipelines.size(), "pipeline") + " on " + Plurals.of(nodes, "node"),
         pipelines.stream()
-            .map(Overview::row)
-            .sorted(Comparator.comparing(row -> row.troubles.isEmpty()))
+            .sorted(Comparator.comparing(it -> it.problem() == null))
+.map(Overview::row)
+.sorted(Comparator.comparing(row -> row.troubles.isEmpty()))
             .toList());
   }
 
@@ -38,11 +39,7 @@ record Overview(String counts, List<Row> rows) {
         status.listed(),
         status.gaps(),
         Plurals.ofBytes(status.captureBytes()),
-        Troubles.of(status).stream().map(Overview::shortened).toList());
+        Troubles.of(status).stream().map(QuantityText::shortened).toList());
   }
 
-  /** The pipeline's own page has the whole text. */
-  private static String shortened(String text) {
-    return text.replaceFirst("(?s)^(.{200}).{4,}", "$1...");
-  }
 }

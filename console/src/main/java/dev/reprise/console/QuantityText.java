@@ -69,4 +69,9 @@ public final class QuantityText {
   static String lowerCase(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
   }
+
+  /** For a text that stands whole elsewhere. */
+  public static String shortened(String text) {
+    return text.replaceFirst("(?s)^(.{200}).{4,}", "$1...");
+  }
 }

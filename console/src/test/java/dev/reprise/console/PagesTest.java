@@ -34,6 +34,7 @@ class PagesTest {
   private History history = History.EMPTY;
   private List<Reply.Trend.Point> trend = List.of();
   private PipelineStatus.OutputFreshness freshness;
+  private PipelineStatus.Behind behind;
   private long upToEpoch = Long.MAX_VALUE;
 
   @BeforeEach
@@ -85,9 +86,9 @@ class PagesTest {
         null,
         List.of(),
         List.of(),
-        null,
-        null,
-        Setbacks.NONE,
+        behind,
+ null,
+ Setbacks.NONE,
         problem,
         crash,
         freshness,
@@ -244,5 +245,15 @@ class PagesTest {
     freshness = new PipelineStatus.OutputFreshness(0, null, null, Map.of("copy", 1L));
     assertThat(pipelinePage("can't publish", null, 0))
         .containsPattern("copy.* lacks 2 epochs, since ");
+  }
+
+  @Test
+  void aPipelineThatFailsIsListedAboveOneThatIsOnlySlow() {
+    PipelineStatus well = status(null, null, 0);
+    PipelineStatus failing = status("the store is full", null, 0);
+    behind = new PipelineStatus.Behind(0, null, null);
+    assertThat(Overview.of(List.of(well, status(null, null, 0), failing), 1).rows())
+        .extracting(Overview.Row::state)
+        .containsExactly("troubled", "behind", "running");
   }
 }

@@ -86,7 +86,7 @@ record Restarts(
   }
 
   private static boolean isNewLeaders(Entry.AttemptStarted start) {
-    return start.reason().equals("its leader changed");
+    return start.reason().matches("its leader changed( at a planned restart, .*)?");
   }
 
   private static long handovers(Cluster cluster, LedgerJob job, long untilMillis)

@@ -97,7 +97,9 @@ final class SourceRunner extends TaskRunner {
 
   private final SeenFiles seenFiles;
 
-  private volatile boolean bounded;
+  /** An input is not taken for live until it has been opened. */
+  private volatile boolean bounded = true;
+
 
   /**
    * Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever,

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.PipelineDefinition;
@@ -39,6 +40,25 @@ class BacklogGaugeTest {
         Thread.sleep(5);
       }
       assertThat(run.gauge().events()).isEqualTo(300);
+    }
+  }
+
+  @Test
+  void aBoundedInputIsNotLiveBeforeItsTaskHasOpenedItEither() throws Exception {
+    Files.writeString(in.resolve("a"), "{\"n\":1}\n");
+    Thread test = Thread.currentThread();
+    var looked = new CompletableFuture<Void>();
+    PipelineDefinition held =
+        pipeline -> {
+          if (!Thread.currentThread().equals(test)) {
+            looked.join();
+          }
+          COPY.define(pipeline);
+        };
+    try (var run = new LocalPipeline(held, in.toString()).start(1)) {
+      boolean live = run.gauge().live();
+      looked.complete(null);
+      assertThat(live).isFalse();
     }
   }
 }

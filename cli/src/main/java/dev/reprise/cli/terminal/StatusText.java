@@ -1,5 +1,7 @@
 package dev.reprise.cli.terminal;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.console.CrashAdvice;
 import dev.reprise.console.QuantityText;
@@ -132,11 +134,12 @@ final class StatusText {
         lines.add("was slow  behind " + QuantityText.behind(spell));
       }
     }
+    Set<String> told = new HashSet<>();
     for (Setbacks.Restart restart : status.setbacks().restarts()) {
       lines.add(
           "restart   attempt %s, at %s: %s"
               .formatted(
-                  restart.attempt(), QuantityText.time(restart.timeMillis()), restart.reason()));
+                  restart.attempt(), QuantityText.time(restart.timeMillis()), told.add(restart.reason()) ? restart.reason() : QuantityText.shortened(restart.reason())));
     }
     for (Hold hold : status.holds()) {
       lines.add(

@@ -70,8 +70,8 @@ final class Backlog {
 
   /** Takes the gauges of a running attempt. */
   void observe(List<OperatorGauge> gauges) {
-    if (gauges.isEmpty()) {
-      return;
+    if (gauges.stream().allMatch(it -> !it.live() && it.events() == 0)) {
+      return; // The sources may have yet to be opened.
     }
     long now = context.env.wallMillis();
     if (restarted) {

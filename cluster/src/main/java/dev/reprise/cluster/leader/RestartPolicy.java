@@ -141,7 +141,10 @@ final class RestartPolicy {
     if (history.nodes().isEmpty()) {
       return "submitted";
     }
-    List<String> lost = new ArrayList<>(history.setbacks().planned() ? List.of() : history.nodes());
+    if (history.setbacks().planned()) {
+      return "its leader changed at a planned restart, as for a drain or to spread the load";
+    }
+    List<String> lost = new ArrayList<>(history.nodes());
     context.roster().members().forEach(member -> lost.remove(member.address()));
     return "its leader changed"
         + (lost.isEmpty() ? "" : ", after the loss of " + String.join(", ", lost));
