@@ -23,8 +23,8 @@ record Overview(String counts, List<Row> rows) {
         Plurals.of(pipelines.size(), "pipeline") + " on " + Plurals.of(nodes, "node"),
         pipelines.stream()
             .sorted(Comparator.comparing(it -> it.problem() == null))
-.map(Overview::row)
-.sorted(Comparator.comparing(row -> row.troubles.isEmpty()))
+            .map(Overview::row)
+            .sorted(Comparator.comparing(row -> row.troubles.isEmpty()))
             .toList());
   }
 
@@ -41,5 +41,4 @@ record Overview(String counts, List<Row> rows) {
         Plurals.ofBytes(status.captureBytes()),
         Troubles.of(status).stream().map(QuantityText::shortened).toList());
   }
-
 }

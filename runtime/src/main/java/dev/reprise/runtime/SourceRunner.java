@@ -100,7 +100,6 @@ final class SourceRunner extends TaskRunner {
   /** An input is not taken for live until it has been opened. */
   private volatile boolean bounded = true;
 
-
   /**
    * Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever,
    * and so may one that does not end.

@@ -1,7 +1,5 @@
 package dev.reprise.cli.terminal;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.console.CrashAdvice;
 import dev.reprise.console.QuantityText;
@@ -19,8 +17,10 @@ import dev.reprise.store.manifest.Submission;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A pipeline's status, for people. */
@@ -139,7 +139,11 @@ final class StatusText {
       lines.add(
           "restart   attempt %s, at %s: %s"
               .formatted(
-                  restart.attempt(), QuantityText.time(restart.timeMillis()), told.add(restart.reason()) ? restart.reason() : QuantityText.shortened(restart.reason())));
+                  restart.attempt(),
+                  QuantityText.time(restart.timeMillis()),
+                  told.add(restart.reason())
+                      ? restart.reason()
+                      : QuantityText.shortened(restart.reason())));
     }
     for (Hold hold : status.holds()) {
       lines.add(
