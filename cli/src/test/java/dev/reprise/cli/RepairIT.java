@@ -35,25 +35,22 @@ class RepairIT {
   }
 
   @Test
+  void theStateOfAWholeRepairIsCheckedAgainstOtherParameters() throws Exception {
+    submit();
+    cross(false, 20);
+    shell.ok("repair", "tolls", "--set", "lorry=5", "--from-epoch", 1, "--stop", "-o", "mended");
+
+    assertThat(
+            shell
+                .run("upgrade", "tolls", "--repair", "mended", "--set", "region=n")
+                .exitedWith(Exit.USAGE)
+                .err())
+        .contains("--keep-state bill");
+  }
+
+  @Test
   void theOutputWithItsCorrectionsIsRightAndStaysRight() throws Exception {
-    shell = new Shell(dir);
-    Files.createDirectory(dir.resolve("in"));
-    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
-    shell.ok(
-        "submit",
-        PipelineJar.of(dir, Tolls.class),
-        "--name",
-        "tolls",
-        "--parallelism",
-        2,
-        "--epoch",
-        "300ms",
-        "--set",
-        "lorry=50",
-        "--in",
-        "crossings=in?follow=true",
-        "--out",
-        "bills=out");
+    submit();
     cross(false, 20);
     CodeFile submitted = history().version().submission().file();
     long first = history().lastEpoch() + 1;
@@ -153,5 +150,26 @@ class RepairIT {
     }
     Files.writeString(dir.resolve("in/a.jsonl"), lines, CREATE, APPEND);
     Outputs.await(dir.resolve("out"), bills.size());
+  }
+
+  private void submit() throws Exception {
+    shell = new Shell(dir);
+    Files.createDirectory(dir.resolve("in"));
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
+    shell.ok(
+        "submit",
+        PipelineJar.of(dir, Tolls.class),
+        "--name",
+        "tolls",
+        "--parallelism",
+        2,
+        "--epoch",
+        "300ms",
+        "--set",
+        "lorry=50",
+        "--in",
+        "crossings=in?follow=true",
+        "--out",
+        "bills=out");
   }
 }

@@ -1,13 +1,17 @@
 package dev.reprise.client;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.planning.StateMeaningCheck;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a {@link StateMeaningCheck} of new code to a pipeline's own captures. It only reads. */
 public final class CapturedMeanings {
+  private record Side(Path jar, Map<String, String> parameters, Plan plan) {}
+
+  private enum Purpose {
+    UPGRADE,
+    REPAIR,
+    TRIAL
+  }
+
   private CapturedMeanings() {}
 
   /**
@@ -37,21 +49,14 @@ public final class CapturedMeanings {
         new StartingPoint(history.lastEpoch() + 1, history.committed(), history.snapshots());
     Map<String, String> parameters = new TreeMap<>(history.version().submission().parameters());
     parameters.putAll(changed);
-    Path own = jarOf(store, start);
+    Path own = jarOf(store, start.version());
     try (PipelineCode code = PipelineCode.load(jar == null ? own : jar)) {
       Dataflow dataflow = Dataflow.of(code.get(), parameters);
       Plan plan =
           dataflow
               .plan(history.version().width(), Map.of())
               .withKeyGroupsOf(history.version().plan());
-      List<String> all =
-          start.version().plan().operators().stream().map(Plan.Operator::name).toList();
-      String refusal =
-          UpgradeCheck.refusal(
-              start.version().plan(), start.snapshots(), Map.of(), plan, Map.of(), all);
-      if (refusal != null) {
-        throw new IllegalArgumentException(refusal);
-      }
+      refuse(unfitTypes(start, plan));
       check(store, history, start, jar == null ? own : jar, parameters, plan, kept, true);
     } finally {
       Files.delete(own);
@@ -68,34 +73,146 @@ public final class CapturedMeanings {
       List<String> kept,
       boolean repairs)
       throws IOException {
-    Map<String, String> was = start.version().submission().parameters();
-    Path oldJar = jarOf(store, start);
-    try (var before = PipelineCode.load(oldJar);
-        var after = PipelineCode.load(jar);
-        var confinedBefore = PipelineCode.confinedToReading(oldJar);
-        var confinedAfter = PipelineCode.confinedToReading(jar)) {
-      var check =
-          new StateMeaningCheck(
-              new StateMeaningCheck.Code(before, confinedBefore, was, start.version().plan()),
-              new StateMeaningCheck.Code(after, confinedAfter, parameters, plan),
-              start.snapshots(),
-              new CapturedSamples(store, history),
-              kept);
-      if (repairs) {
-        check.mendingTotals();
-      }
-      boolean same = JarClasses.areSame(oldJar, jar) && UpgradeCheck.meanTheSame(was, parameters);
-      String refusal = same ? check.refusal() : check.refusalUnlessTried();
-      if (refusal != null) {
-        throw new IllegalArgumentException(refusal);
-      }
+    Path oldJar = jarOf(store, start.version());
+    try {
+      var was = new Side(oldJar, start.version().submission().parameters(), start.version().plan());
+      refuse(
+          refusal(
+              store,
+              history,
+              start,
+              was,
+              new Side(jar, parameters, plan),
+              kept,
+              repairs ? Purpose.REPAIR : Purpose.UPGRADE));
     } finally {
       Files.delete(oldJar);
     }
   }
 
-  private static Path jarOf(Store store, StartingPoint start) throws IOException {
-    byte[] jar = Checked.read(store, start.version().submission().code());
+  /** Refuses other parameters than a repair's, if its state would mean something else to them. */
+  static void checkRepaired(
+      Store store,
+      History history,
+      StartingPoint repaired,
+      Path jar,
+      Map<String, String> was,
+      Map<String, String> parameters,
+      Plan plan,
+      List<String> kept)
+      throws IOException {
+    refuse(
+        refusal(
+            store,
+            history,
+            repaired,
+            new Side(jar, was, repaired.version().plan()),
+            new Side(jar, parameters, plan),
+            kept,
+            Purpose.UPGRADE));
+  }
+
+  /**
+   * Why a trial would misread the state at the start of an epoch, or null.
+   *
+   * @param triesRecords whether Java code is compared too, which takes seconds for each operator
+   */
+  public static @Nullable String againstTrial(
+      Store store,
+      History history,
+      long epoch,
+      @Nullable Path jar,
+      Map<String, String> changed,
+      List<String> kept,
+      boolean triesRecords)
+      throws IOException {
+    Epoch first =
+        history.epochs().stream()
+            .filter(it -> it.number() >= epoch && it.status() == Epoch.Status.LISTED)
+            .findFirst()
+            .orElse(null);
+    if (first == null || (jar == null && changed.isEmpty())) {
+      return null;
+    }
+    StartingPoint start = StartingPoint.of(store, history, first.number());
+    if (TaskSnapshot.runs(start.snapshots()).isEmpty()) {
+      return null;
+    }
+    Version ran = start.version();
+    Version next = history.version(first.attempt());
+    Map<String, String> parameters = new TreeMap<>(next.submission().parameters());
+    parameters.putAll(changed);
+    // An upgrade that production made stands, so the state means what it did to that version.
+    Path own = jarOf(store, next);
+    try (PipelineCode code = PipelineCode.load(jar == null ? own : jar)) {
+      if (!triesRecords && !(code.get() instanceof Scripted)) {
+        return null;
+      }
+      Plan plan =
+          Dataflow.of(code.get(), parameters)
+              .plan(ran.width(), Map.of())
+              .withKeyGroupsOf(ran.plan());
+      return unfitTypes(start, plan) != null
+          ? null // The trial itself says so.
+          : refusal(
+              store,
+              history,
+              start,
+              new Side(own, next.submission().parameters(), next.plan()),
+              new Side(jar == null ? own : jar, parameters, plan),
+              kept,
+              Purpose.TRIAL);
+    } finally {
+      Files.delete(own);
+    }
+  }
+
+  private static @Nullable String unfitTypes(StartingPoint start, Plan plan) {
+    List<String> all =
+        start.version().plan().operators().stream().map(Plan.Operator::name).toList();
+    return UpgradeCheck.refusal(
+        start.version().plan(), start.snapshots(), Map.of(), plan, Map.of(), all);
+  }
+
+  private static void refuse(@Nullable String refusal) {
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
+    }
+  }
+
+  private static @Nullable String refusal(
+      Store store,
+      History history,
+      StartingPoint start,
+      Side was,
+      Side is,
+      List<String> kept,
+      Purpose purpose)
+      throws IOException {
+    try (var before = PipelineCode.load(was.jar);
+        var after = PipelineCode.load(is.jar);
+        var confinedBefore = PipelineCode.confinedToReading(was.jar);
+        var confinedAfter = PipelineCode.confinedToReading(is.jar)) {
+      var check =
+          new StateMeaningCheck(
+              new StateMeaningCheck.Code(before, confinedBefore, was.parameters, was.plan),
+              new StateMeaningCheck.Code(after, confinedAfter, is.parameters, is.plan),
+              start.snapshots(),
+              new CapturedSamples(store, history),
+              kept);
+      if (purpose != Purpose.UPGRADE) {
+        check.mendingTotals();
+      }
+      return purpose == Purpose.TRIAL
+              || (JarClasses.areSame(was.jar, is.jar)
+                  && UpgradeCheck.meanTheSame(was.parameters, is.parameters))
+          ? check.refusal()
+          : check.refusalUnlessTried();
+    }
+  }
+
+  private static Path jarOf(Store store, Version version) throws IOException {
+    byte[] jar = Checked.read(store, version.submission().code());
     return Files.write(Files.createTempFile("reprise-", ".jar"), jar);
   }
 }

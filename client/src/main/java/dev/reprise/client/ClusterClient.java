@@ -257,8 +257,8 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** {@code count} is what was written and what was left, if the repair was to be applied. */
-  public record Repaired(PipelineStatus status, LastValues.@Nullable Count count) {}
+  /** {@code applied} is null unless the last values were to be written. */
+  public record Repaired(PipelineStatus status, @Nullable AppliedRepair applied) {}
 
   /**
    * As {@link #upgrade}, with the code and the state that {@code reprise repair} has written.

@@ -20,6 +20,8 @@ final class CorrectionSorter {
     @Nullable KeyMeaning meaning(String output) throws IOException;
 
     boolean hasOtherWriters(String output) throws IOException;
+
+    boolean mergesSpellings(String output) throws IOException;
   }
 
   interface Taker {
@@ -60,6 +62,7 @@ final class CorrectionSorter {
     if (meaning == KeyMeaning.APPEND) {
       count.left().merge(output, 1L, Long::sum);
     } else if (correction.has("lastValueUnknown")
+        || (correction.has("respelt") && places.mergesSpellings(output))
         || (undoesARow(correction) && places.hasOtherWriters(output))) {
       count.unknown().merge(output, 1L, Long::sum);
     } else if (isLast && (meaning == KeyMeaning.REPLACE || isNew(correction))) {

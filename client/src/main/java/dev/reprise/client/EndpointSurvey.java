@@ -28,9 +28,17 @@ public record EndpointSurvey(
   /**
    * What a repair asks of an output, in place of the usual checks.
    *
-   * @param publisher null unless it must know whether anybody else has written there
+   * @param ofWriters whether it must know if anybody else has written there, which may take long
+   * @param epoch the repair's, once it has one, or else 0
    */
-  public record OfRepair(@Nullable String publisher) {}
+  public record OfRepair(String publisher, boolean ofWriters, long epoch) {}
+
+  /** As the methods of {@code Sink} say. A node of release 0.5.0 says nothing. */
+  public record ForRepair(
+      boolean keysReplace,
+      boolean mergesSpellings,
+      boolean hasOtherWriters,
+      @Nullable Long rowsSetAside) {}
 
   /** No other kind of query starts with it. */
   private static final byte MARK = '?';
@@ -43,14 +51,13 @@ public record EndpointSurvey(
       @Nullable String limits,
       @Nullable String refusal,
       Plan.@Nullable Tenancy tenancy,
-      boolean keysReplace,
-      boolean hasOtherWriters) {
+      @Nullable ForRepair repair) {
     public Answer(
         List<Plan.Partition> partitions,
         @Nullable String limits,
         @Nullable String refusal,
         Plan.@Nullable Tenancy tenancy) {
-      this(partitions, limits, refusal, tenancy, false, false);
+      this(partitions, limits, refusal, tenancy, null);
     }
   }
 

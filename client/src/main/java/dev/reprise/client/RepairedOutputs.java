@@ -24,7 +24,7 @@ final class RepairedOutputs implements CorrectionSorter.Places {
   private final Plan plan;
   private final Dataflow code;
   private final Map<String, KeyMeaning> said;
-  private final Map<Question, EndpointSurvey.Answer> answers = new HashMap<>();
+  private final Map<Question, EndpointSurvey.ForRepair> answers = new HashMap<>();
 
   /** The submission, plan and code are those of the version that is to publish the repair. */
   RepairedOutputs(
@@ -74,27 +74,44 @@ final class RepairedOutputs implements CorrectionSorter.Places {
         || (tenancy == Plan.Tenancy.SOLE && ask(new Question(output, true)).hasOtherWriters());
   }
 
-  private EndpointSurvey.Answer ask(Question question) throws IOException {
-    EndpointSurvey.Answer answer = answers.get(question);
+  @Override
+  public boolean mergesSpellings(String output) throws IOException {
+    return submission.outputs().containsKey(output)
+        && ask(new Question(output, false)).mergesSpellings();
+  }
+
+  /** As {@code Sink.rowsSetAside}. */
+  @Nullable Long rowsSetAside(String output, long epoch) throws IOException {
+    return survey(output, false, epoch).rowsSetAside();
+  }
+
+  private EndpointSurvey.ForRepair ask(Question question) throws IOException {
+    EndpointSurvey.ForRepair answer = answers.get(question);
     if (answer == null) {
-      String output = question.output;
-      String url = Objects.requireNonNull(submission.outputs().get(output));
-      var to = Destination.of(submission.name(), output, url, pedigree);
-      var asked =
-          new EndpointSurvey.OfRepair(question.ofWriters ? to.publisher(submission, store) : null);
-      answer =
-          new EndpointSurvey(
-                  submission.name(),
-                  submission.code(),
-                  false,
-                  output,
-                  url,
-                  plan.rowsOf(output),
-                  false,
-                  asked)
-              .ask(client);
+      answer = survey(question.output, question.ofWriters, 0);
       answers.put(question, answer);
     }
     return answer;
+  }
+
+  private EndpointSurvey.ForRepair survey(String output, boolean ofWriters, long epoch)
+      throws IOException {
+    String url = Objects.requireNonNull(submission.outputs().get(output));
+    String publisher =
+        Destination.of(submission.name(), output, url, pedigree).publisher(submission, store);
+    var asked = new EndpointSurvey.OfRepair(publisher, ofWriters, epoch);
+    return Objects.requireNonNullElse(
+        new EndpointSurvey(
+                submission.name(),
+                submission.code(),
+                false,
+                output,
+                url,
+                plan.rowsOf(output),
+                false,
+                asked)
+            .ask(client)
+            .repair(),
+        new EndpointSurvey.ForRepair(false, false, false, null));
   }
 }

@@ -57,7 +57,7 @@ final class Upgrader {
   /** What the user says of outputs' keys, or null if the repair's last values are not wanted. */
   private @Nullable Map<String, KeyMeaning> applied;
 
-  private LastValues.@Nullable Count count;
+  private @Nullable AppliedRepair written;
 
   private @Nullable ForkClaim claim;
   private boolean inputsWhole;
@@ -107,7 +107,7 @@ final class Upgrader {
       applied = apply;
       repair = RepairFolder.open(folder, files, history);
       PipelineStatus status = isDone(repair) ? client.status(name) : run(repair.jar());
-      return new ClusterClient.Repaired(status, count);
+      return new ClusterClient.Repaired(status, written);
     }
   }
 
@@ -120,11 +120,12 @@ final class Upgrader {
     Submission running = current.submission();
     try (PipelineCode loaded = PipelineCode.load(folder.jar())) {
       Dataflow code = Dataflow.of(loaded.get(), running.parameters());
-      count =
-          CorrectionSorter.sort(
-              folder.path(), outputs(running, current.plan(), code), (_, _) -> {});
+      var outputs = outputs(running, current.plan(), code);
+      var count = CorrectionSorter.sort(folder.path(), outputs, (_, _) -> {});
+      written = new AppliedRepair(client, name, own.getLast().number(), outputs, count);
     }
-    return count.keys().isEmpty() || own.stream().anyMatch(it -> it.sizes().outputBytes() > 0);
+    return written.count().keys().isEmpty()
+        || own.stream().anyMatch(it -> it.sizes().outputBytes() > 0);
   }
 
   private RepairedOutputs outputs(Submission submission, Plan plan, Dataflow code) {
@@ -165,6 +166,7 @@ final class Upgrader {
     Urls.refuseCredentials(change.parameters());
     Map<String, String> parameters = new TreeMap<>(current.submission().parameters());
     parameters.putAll(repair == null ? Map.of() : repair.state().parameters());
+    Map<String, String> ofRepair = Map.copyOf(parameters);
     change.unset().forEach(parameters::remove);
     parameters.putAll(change.parameters());
     Map<String, String> changed = new TreeMap<>(parameters);
@@ -249,6 +251,10 @@ final class Upgrader {
         checkMeanings(start, jar, submission, plan);
       }
 
+      if (repaired != null && !UpgradeCheck.meanTheSame(ofRepair, parameters)) {
+        CapturedMeanings.checkRepaired(
+            store, history, repaired, jar, ofRepair, parameters, plan, change.kept());
+      }
       if (ofOutcome != null) {
         ofOutcome.refuse(
             history.after(
@@ -260,8 +266,9 @@ final class Upgrader {
       }
       if (applied != null) {
         lastValues = requireNonNull(repair).lastValues(store, history.lastEpoch() + 1, plan);
-        count =
-            lastValues.stage(outputs(submission, plan, dataflow), dataflow.saysWhereItAppends());
+        var outputs = outputs(submission, plan, dataflow);
+        var count = lastValues.stage(outputs, dataflow.saysWhereItAppends());
+        written = new AppliedRepair(client, name, history.lastEpoch() + 1, outputs, count);
       }
       FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
       origin =

@@ -214,6 +214,10 @@ public final class RecordedOutside extends Outside {
           "asked " + question + ", for an answer with the field " + missing,
           "got an answer without it");
     }
+    if (answer == null && withheld.contains(question.lookup())) {
+      throw refuse(
+          "asked " + question, "asked another table, or kept the answer in a narrower type");
+    }
     if (answer == null) {
       List<String> others =
           readings.asked().stream()

@@ -105,6 +105,14 @@ public record Trial(
     }
   }
 
+  /** The same trial, of which nothing can be trusted for this reason. */
+  public Trial inDoubt(String reason) {
+    List<String> reasons = new ArrayList<>(unverified);
+    reasons.addFirst(reason);
+    return new Trial(
+        Verdict.Outcome.CANNOT_VERIFY, pipeline, epochs, changes, differences, reasons, notes);
+  }
+
   @Override
   public String toString() {
     List<String> lines = new ArrayList<>();

@@ -2,19 +2,25 @@ package dev.reprise.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.Lookup;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.RowFinder;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.incident.Recording;
+import dev.reprise.incident.keep.Keeper;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.store.Checked;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.RepairedState;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +66,22 @@ class OtherUrlsTest {
         @Override
         public void close() {}
       };
+    }
+  }
+
+  /** Asks for a price that a float can't hold. */
+  public static final class Rounded extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      Lookup<String, ? extends Number> prices =
+          pipeline.parameter("type", "float").equals("float")
+              ? pipeline
+                  .lookup("prices", String.class, Float.class)
+                  .calling(_ -> (float) 1234567.01)
+              : pipeline.lookup("prices", String.class, Double.class).calling(_ -> 1234567.01);
+      var payments = pipeline.read("in", Bank.Payment.class).untimed();
+      payments.map(Double.class, it -> prices.get(it.account()).doubleValue()).writeTo("large");
+      List.of("posted", "running", "turnover").forEach(payments.filter(_ -> false)::writeTo);
     }
   }
 
@@ -146,6 +168,48 @@ class OtherUrlsTest {
       assertThat(attempt(run, new Answers(), GivenUrls.NONE)).startsWith("identical");
       assertThat(attempt(run, new Answers().set(live), GivenUrls.NONE))
           .contains("changes 1 published line", "- 7", "+ 14");
+    }
+  }
+
+  @Test
+  void aRoundedAnswerIsNotGivenToAWiderType() throws Exception {
+    try (var run = pay(new Recording(dir, 1, Rounded.class))) {
+      assertThat(attempt(run, new Answers().set(Map.of("type", "double")), GivenUrls.NONE))
+          .startsWith("cannot verify")
+          .contains("narrower type");
+    }
+  }
+
+  @Test
+  void aReplayAndAKeptTestTakeNoAnswerOfAnotherTable(@TempDir Path project) throws Exception {
+    Map<String, String> live = Map.of("prices", "priced://db/live-prices");
+    try (var run = record()) {
+      Path bundle = run.fetch(new Selection.Task("in", 1, 1, 0));
+      assertThat(Replay.run(bundle, null, new Answers().set(live), null).toString())
+          .startsWith("cannot verify")
+          .contains("did not ask that table");
+
+      Path answers =
+          Files.writeString(
+              dir.resolve("answers"),
+              "{\"lookup\":\"prices\",\"question\":{\"account\":\"a\"},\"answer\":{\"cents\":900}}");
+      List<String> files =
+          Keeper.keep(
+                  bundle,
+                  null,
+                  project,
+                  new Keeper.Options("t", List.of(), answers, live),
+                  Progress.NONE)
+              .files();
+      var printed = new ByteArrayOutputStream();
+      Path jar =
+          Files.write(
+              dir.resolve("ran.jar"),
+              Checked.read(run.store, run.history.version().submission().code()));
+      Replay.run(
+          Path.of(files.get(1)), jar, Answers.of(Path.of(files.getLast())).set(live), printed);
+      assertThat(Path.of(files.get(2))).content().contains("900");
+      assertThat(printed).hasToString("900\n");
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -71,11 +73,14 @@ public final class Answers {
     }
   }
 
+  private static final String WITHHOLD = "withhold";
+
   private final Map<String, String> parameters = new TreeMap<>();
   private final Set<String> unset = new HashSet<>();
   private final Map<String, String> defaults = new HashMap<>();
   private final Map<List<Object>, Answer> known = new HashMap<>();
 
+  private final Set<String> withheld = new TreeSet<>();
   private boolean takesOlderAnswers;
 
   /** Those of a file, or with null none. */
@@ -119,6 +124,22 @@ public final class Answers {
     return takesOlderAnswers;
   }
 
+  /** Lets none of production's answers to these lookups stand. */
+  void withhold(Set<String> lookups) {
+    withheld.addAll(lookups);
+  }
+
+  public Set<String> withheld() {
+    return Collections.unmodifiableSet(withheld);
+  }
+
+  /** Lines that make a file withhold the same, for a test that lacks production's code. */
+  public String linesOfWithheld() {
+    return withheld.stream()
+        .map(it -> Json.MAPPER.createObjectNode().put(WITHHOLD, it) + "\n")
+        .collect(joining());
+  }
+
   /** Gives a parameter where production had none of that name. */
   public void setDefault(String key, String value) {
     defaults.put(key, value);
@@ -143,6 +164,10 @@ public final class Answers {
         continue;
       }
       JsonNode entry = Json.parse(line.getBytes(UTF_8), JsonNode.class);
+      if (entry.has(WITHHOLD)) {
+        withheld.add(entry.get(WITHHOLD).asText());
+        continue;
+      }
       if (!entry.path("lookup").isTextual()
           || !entry.has("question")
           || entry.has("answer") == entry.has("failure")) {

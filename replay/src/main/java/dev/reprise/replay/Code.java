@@ -3,6 +3,8 @@ package dev.reprise.replay;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.OutsideReadings;
+import dev.reprise.effects.RecordedDefaults;
+import dev.reprise.effects.RecordedOutside;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.bundle.Bundle;
@@ -138,6 +140,17 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
     PipelineDefinition definition =
         version instanceof PipelineCode jar ? jar.definedWith(parameters).get() : version.get();
     return Dataflow.of(definition, parameters, opening.plan());
+  }
+
+  /** Constants that are made meanwhile get production's zone and locale. */
+  public static Dataflow withDefaultsOf(LogHeader log, Supplier<Dataflow> definition) {
+    var outside = new RecordedOutside(log);
+    outside.enter();
+    try (var _ = new RecordedDefaults(log).enter()) {
+      return definition.get();
+    } finally {
+      outside.leave();
+    }
   }
 
   private PipelineCode classesOf(LogHeader log) {

@@ -268,6 +268,21 @@ public interface Sink extends Closeable {
   }
 
   /**
+   * Whether the place may take two texts for one key, as it may if they differ in case. A repair
+   * then leaves alone each key that the pipeline has spelt in several ways.
+   */
+  default boolean mergesSpellings(@Nullable RowSchema schema) throws IOException {
+    return false;
+  }
+
+  /**
+   * How many rows of an epoch the sink has set aside so far, or null if it never sets any aside.
+   */
+  default @Nullable Long rowsSetAside(String publisher, long epoch) throws IOException {
+    return null;
+  }
+
+  /**
    * Returns once the output is durable. Epochs come in order, but after a failure one may come
    * again, even later than its successors and while another node is publishing too. So it is
    * exactly once only if the sink skips or overwrites what it already has. An overwrite must be

@@ -81,4 +81,9 @@ public interface Scripted {
   default @Nullable Set<String> upsertedOutputs() {
     return null;
   }
+
+  /** By input, the header that holds its messages' metadata, which is recorded only on request. */
+  default Map<String, String> neededHeaders() {
+    return Map.of();
+  }
 }

@@ -14,7 +14,6 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.KeyMeaning;
-import dev.reprise.client.LastValues;
 import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
 import dev.reprise.history.EpochRange;
@@ -30,8 +29,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -81,12 +78,6 @@ public final class RepairCommand extends PipelineCommand {
   @Option(names = "-o", required = true, paramLabel = "DIR", description = "A new or empty folder.")
   Path folder;
 
-  @Option(
-      names = "--keep-state",
-      paramLabel = "OP",
-      description = "As for `upgrade`, whose checks of the state are made before anything else.")
-  List<String> kept = new ArrayList<>();
-
   @Mixin FormatOption format;
 
   @Override
@@ -110,7 +101,14 @@ public final class RepairCommand extends PipelineCommand {
     }
     if (!history.ended() && range.in(history).first() > 1) {
       CapturedMeanings.check(
-          store, history, options.jar(), options.answers.read().parameters(), kept);
+          store, history, options.jar(), options.answers.read().parameters(), options.kept);
+    }
+    String misreading =
+        history.ended()
+            ? options.misreading(store, history, range.in(history).first(), true)
+            : null;
+    if (misreading != null) {
+      throw new CannotVerify("can't repair: " + misreading);
     }
     try (Closeable _ = () -> resume(store)) {
       return repair(store, options.subjectWithFile(history), range);
@@ -128,7 +126,7 @@ public final class RepairCommand extends PipelineCommand {
             EmptyFolder.create(folder),
             stop || apply ? () -> stop(store) : null,
             new ProgressNotes());
-    String more = kept.stream().map(it -> " --keep-state " + it).collect(joining());
+    String more = options.kept.stream().map(it -> " --keep-state " + it).collect(joining());
     boolean whole = !repair.lacksLastValues();
     if (apply && repair.folder() != null) {
       whole &= apply(store, repair);
@@ -155,21 +153,20 @@ public final class RepairCommand extends PipelineCommand {
 
   /** Says whether every key that differs gets its right value. */
   private boolean apply(Store store, Repair repair) throws CannotVerify, IOException {
-    LastValues.Count count;
     try (var client = ClusterClient.connect(store)) {
       var change = Upgrade.of(null, Map.of(), Map.of());
-      count = requireNonNull(client.upgradeRepaired(name, folder, change, meanings).count());
+      var applied =
+          requireNonNull(client.upgradeRepaired(name, folder, change, meanings).applied());
+      boolean wasRunning = stoppedAt != null;
+      resume(store);
+      // Only now, since a pager may block this, and a closed pipe ends the command.
+      Terminal.print(format.json ? format.of(repair) : repair.trial().toString());
+      boolean whole = RepairNotes.print(applied, folder);
+      if (!wasRunning) {
+        Terminal.note("%s was stopped, and stays so until `reprise resume %1$s`".formatted(name));
+      }
+      return whole;
     }
-    boolean wasRunning = stoppedAt != null;
-    resume(store);
-    // Only now, since a pager may block this, and a closed pipe ends the command.
-    Terminal.print(format.json ? format.of(repair) : repair.trial().toString());
-
-    RepairNotes.print(count, folder);
-    if (!wasRunning) {
-      Terminal.note("%s was stopped, and stays so until `reprise resume %1$s`".formatted(name));
-    }
-    return count.unknown().isEmpty();
   }
 
   /** If the repair has failed, the pipeline goes on as it was. */

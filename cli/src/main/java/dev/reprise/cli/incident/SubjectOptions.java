@@ -3,10 +3,12 @@ package dev.reprise.cli.incident;
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Pairs;
+import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.Urls;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.history.Trial;
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
@@ -52,6 +54,12 @@ final class SubjectOptions {
 
   @Option(names = "--from-epoch", paramLabel = "N", description = "The same, by its number.")
   @Nullable Long fromEpoch;
+
+  @Option(
+      names = "--keep-state",
+      paramLabel = "OP",
+      description = "As for `upgrade`, whose checks of the state are made before anything else.")
+  List<String> kept = new ArrayList<>();
 
   private @Nullable PipelineFile compiled;
 
@@ -116,6 +124,18 @@ final class SubjectOptions {
     return ran != null && ran.digest().equals(script.digest())
         ? Urls.withoutMoves(own, running)
         : own;
+  }
+
+  /** As {@link CapturedMeanings#againstTrial}. */
+  @Nullable String misreading(Store store, History history, long epoch, boolean triesRecords)
+      throws IOException {
+    String why =
+        CapturedMeanings.againstTrial(
+            store, history, epoch, jar(), answers.read().parameters(), kept, triesRecords);
+    return why == null
+        ? null
+        : "this code would misread the state that epoch %s starts from. Start before there was any, or add --keep-state as for an upgrade, which says: %s"
+            .formatted(epoch, why);
   }
 
   void refuseUnaskedMoves(History history) throws IOException {

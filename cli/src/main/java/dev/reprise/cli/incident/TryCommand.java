@@ -76,22 +76,25 @@ public final class TryCommand extends PipelineCommand {
   @Override
   protected int run(Store store) throws CannotVerify, IOException {
     var range = new EpochRange(options.from, to, options.fromEpoch, toEpoch, epochs);
+    History history = Archive.open(store, name).history();
+    Trial.checkNew(corrections);
+    String misreading =
+        options.misreading(store, history, range.in(history).first(), corrections != null);
+    if (misreading != null && corrections != null) {
+      throw new CannotVerify(misreading);
+    }
     Trial trial =
         onNode
-            ? onNode(store, range)
+            ? onNode(store, history, range)
             : Trial.run(
-                store,
-                name,
-                options.subject(Archive.open(store, name).history()),
-                range,
-                corrections,
-                new ProgressNotes());
+                store, name, options.subject(history), range, corrections, new ProgressNotes());
+    trial = misreading == null ? trial : trial.inDoubt(misreading);
     Terminal.print(format.of(trial));
     return trial.verdict().exitCode();
   }
 
-  private Trial onNode(Store store, EpochRange range) throws CannotVerify, IOException {
-    History history = Archive.open(store, name).history();
+  private Trial onNode(Store store, History history, EpochRange range)
+      throws CannotVerify, IOException {
     var order =
         new TrialOrder(
             name,

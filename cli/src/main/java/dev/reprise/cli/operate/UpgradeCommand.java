@@ -4,8 +4,8 @@ import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.RepairNotes;
+import dev.reprise.client.AppliedRepair;
 import dev.reprise.client.ClusterClient;
-import dev.reprise.client.LastValues;
 import dev.reprise.protocol.PipelineStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,7 +68,7 @@ public final class UpgradeCommand extends ControlCommand {
 
   @Mixin KeysOption keys;
 
-  private LastValues.@Nullable Count count;
+  private @Nullable AppliedRepair applied;
 
   /** An earlier --out may have overruled the script, or the script may have been edited. */
   static void refuseUnaskedMoves(
@@ -106,14 +106,14 @@ public final class UpgradeCommand extends ControlCommand {
                     : noting(
                         client.upgradeRepaired(
                             name, repair, change.redirecting(redirected), meanings)));
-    if (count != null && repair != null) {
-      RepairNotes.print(count, repair);
+    if (applied != null && repair != null) {
+      RepairNotes.print(applied, repair);
     }
     return status;
   }
 
   private PipelineStatus noting(ClusterClient.Repaired outcome) {
-    count = outcome.count();
+    applied = outcome.applied();
     return outcome.status();
   }
 }

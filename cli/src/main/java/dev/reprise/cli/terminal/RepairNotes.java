@@ -1,15 +1,26 @@
 package dev.reprise.cli.terminal;
 
+import dev.reprise.client.AppliedRepair;
 import dev.reprise.client.LastValues;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.manifest.RepairedState;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Says what an applied repair has written, and what it has left. */
 public final class RepairNotes {
   private RepairNotes() {}
 
-  public static void print(LastValues.Count count, Path folder) {
+  /** Returns whether every key that differs gets its right value. */
+  public static boolean print(AppliedRepair repair, Path folder) throws IOException {
+    print(repair.count(), folder);
+    List<String> refusals = repair.awaitRefusals();
+    refusals.forEach(Terminal::note);
+    return refusals.isEmpty() && repair.count().unknown().isEmpty();
+  }
+
+  private static void print(LastValues.Count count, Path folder) {
     Path file = folder.resolve(RepairedState.CORRECTIONS);
     count
         .keys()
@@ -27,7 +38,7 @@ public final class RepairNotes {
         .keySet()
         .forEach(output ->
             Terminal.note(
-                "%s has keys whose values are not known, which stay as they are; mend those by hand from the lines marked lastValueUnknown or undoes in %s"
+                "%s has keys whose values are not known, which stay as they are; mend those by hand from the lines marked lastValueUnknown, undoes or respelt in %s"
                     .formatted(output, file)));
     count
         .leftIfEvents()

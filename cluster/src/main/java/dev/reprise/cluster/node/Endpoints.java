@@ -23,6 +23,7 @@ import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -34,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens sources and sinks outside any task: to publish, to settle, and to answer a client's {@link
@@ -174,14 +176,8 @@ final class Endpoints {
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
         if (survey.repair() != null) {
-          String publisher = survey.repair().publisher();
           return new EndpointSurvey.Answer(
-              List.of(),
-              null,
-              null,
-              null,
-              sink.keysReplace(),
-              publisher != null && sink.hasOtherWriters(publisher));
+              List.of(), null, null, null, answer(survey.repair(), sink, survey.rows()));
         }
         String limits = ConnectorSink.check(sink, survey.rows());
         if (OutputUrl.parse(survey.url()).atOnce()) {
@@ -194,5 +190,14 @@ final class Endpoints {
       return new EndpointSurvey.Answer(
           List.of(), null, e.getMessage() == null ? e.toString() : e.getMessage(), null);
     }
+  }
+
+  private static EndpointSurvey.ForRepair answer(
+      EndpointSurvey.OfRepair asked, Sink sink, @Nullable OutputRows rows) throws IOException {
+    return new EndpointSurvey.ForRepair(
+        sink.keysReplace(),
+        ConnectorSink.mergesSpellings(sink, rows),
+        asked.ofWriters() && sink.hasOtherWriters(asked.publisher()),
+        asked.epoch() == 0 ? null : sink.rowsSetAside(asked.publisher(), asked.epoch()));
   }
 }

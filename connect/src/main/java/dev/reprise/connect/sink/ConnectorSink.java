@@ -98,6 +98,10 @@ public final class ConnectorSink implements PartSink {
     }
   }
 
+  public static boolean mergesSpellings(Sink sink, @Nullable OutputRows rows) throws IOException {
+    return sink.mergesSpellings(StagedRows.schemaOf(rows));
+  }
+
   /** What a connector's marks say, if it has any. */
   public static List<Footprint> footprints(Sink.@Nullable Marks marks, String family)
       throws IOException {

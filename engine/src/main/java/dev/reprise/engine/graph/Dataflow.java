@@ -22,7 +22,7 @@ public final class Dataflow {
   private final List<Class<?>> lookupTypes;
   private final List<Runnable> checksOfCodecs;
   private final String chosen;
-  private final Map<String, String> lookupTables;
+  private final Map<String, LookupOrigin> lookupOrigins;
   private final ParameterUse parameterUse;
 
   private Dataflow(
@@ -31,10 +31,10 @@ public final class Dataflow {
       List<Stage> stages,
       List<Class<?>> lookupTypes,
       List<Runnable> checksOfCodecs,
-      Map<String, String> lookupTables,
+      Map<String, LookupOrigin> lookupOrigins,
       ParameterUse parameterUse) {
     this.checksOfCodecs = checksOfCodecs;
-    this.lookupTables = lookupTables;
+    this.lookupOrigins = lookupOrigins;
     this.chosen = chosen;
     this.parameterUse = parameterUse;
     this.lookupTypes = lookupTypes;
@@ -76,7 +76,7 @@ public final class Dataflow {
         builder.finish(),
         builder.lookupTypes(),
         builder.checksOfCodecs,
-        builder.lookupTables(),
+        builder.lookupOrigins(),
         builder.parameterUse());
   }
 
@@ -180,13 +180,18 @@ public final class Dataflow {
     return script == null || script.upsertedOutputs() != null;
   }
 
+  /** As {@link Scripted#neededHeaders}. */
+  public @Nullable String neededHeader(String input) {
+    return script == null ? null : script.neededHeaders().get(input);
+  }
+
   public boolean hasLookups() {
     return !lookupTypes.isEmpty();
   }
 
-  /** The URL of each lookup that asks a table, by the lookup's name. */
-  public Map<String, String> lookupTables() {
-    return lookupTables;
+  /** By the lookups' names. */
+  public Map<String, LookupOrigin> lookupOrigins() {
+    return lookupOrigins;
   }
 
   /** The types of its lookups' questions and answers. */

@@ -49,7 +49,7 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
   private final Set<String> metrics = new HashSet<>();
   private final Set<String> lookups = new HashSet<>();
   private final List<Class<?>> lookupTypes = new ArrayList<>();
-  private final Map<String, String> lookupTables = new HashMap<>();
+  private final Map<String, LookupOrigin> lookupOrigins = new HashMap<>();
   private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
 
   /** The parameters that have been asked for. Null once only functions, on any thread, can ask. */
@@ -164,13 +164,14 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
     if (!lookups.add(name)) {
       throw new IllegalArgumentException("two lookups are called '" + name + "'");
     }
+    lookupOrigins.put(name, new LookupOrigin(null, answer));
     lookupTypes.addAll(List.of(question, answer));
     return new DeclaredLookup.Settings<>(
-        name, question, answer, url -> lookupTables.put(name, url));
+        name, question, answer, url -> lookupOrigins.put(name, new LookupOrigin(url, answer)));
   }
 
-  Map<String, String> lookupTables() {
-    return Map.copyOf(lookupTables);
+  Map<String, LookupOrigin> lookupOrigins() {
+    return Map.copyOf(lookupOrigins);
   }
 
   List<Class<?>> lookupTypes() {

@@ -5,10 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.effects.RecordedDefaults;
-import dev.reprise.effects.RecordedOutside;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.LookupOrigin;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.history.lines.LineChanges;
@@ -16,6 +15,7 @@ import dev.reprise.host.Threads;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.AttemptClasses;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
 import dev.reprise.replay.Jars;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
@@ -216,7 +216,7 @@ public final class PipelineRun implements Closeable {
     attemptsDataflow = dataflow;
     graphs.note(wires, dataflow);
     graphs.noteInputs(capture.epoch().number(), ran.inputs(), candidate.inputs);
-    answers.lookIn(dataflow.lookupTables());
+    answers.lookIn(dataflow.lookupOrigins());
     hadEarlierCopies |=
         !isOtherCode
             && wires.is.operators().stream()
@@ -304,22 +304,16 @@ public final class PipelineRun implements Closeable {
     }
   }
 
-  private Map<String, String> tablesOf(Capture capture) throws IOException {
+  private Map<String, LookupOrigin> tablesOf(Capture capture) throws IOException {
     try (PipelineCode code = jars.of(capture).again()) {
       return define(code, capture.version().submission().parameters(), TaskRun.anyHeader(capture))
-          .lookupTables();
+          .lookupOrigins();
     }
   }
 
-  /** Constants that are made now get production's zone and locale. */
   private static Dataflow define(PipelineCode code, Map<String, String> parameters, LogHeader log) {
-    var outside = new RecordedOutside(log);
-    outside.enter();
-    try (var _ = new RecordedDefaults(log).enter()) {
-      return Dataflow.of(code.definedWith(parameters).get(), parameters);
-    } finally {
-      outside.leave();
-    }
+    return Code.withDefaultsOf(
+        log, () -> Dataflow.of(code.definedWith(parameters).get(), parameters));
   }
 
   /** Null if the task starts where production's did, as a table does, which keeps no watermark. */

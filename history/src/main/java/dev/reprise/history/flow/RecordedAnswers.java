@@ -7,7 +7,9 @@ import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Keys;
+import dev.reprise.engine.graph.LookupOrigin;
 import dev.reprise.replay.Answers;
+import dev.reprise.replay.ChangedLookups;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Archive;
@@ -73,8 +75,8 @@ final class RecordedAnswers {
   }
 
   /** From now on, takes only the answers that came from these tables, by their lookups. */
-  synchronized void lookIn(Map<String, String> urls) throws IOException {
-    tables.lookIn(urls);
+  synchronized void lookIn(Map<String, LookupOrigin> origins) throws IOException {
+    tables.lookIn(origins);
     tables.compare(requireNonNull(archive), epochs.values());
   }
 
@@ -146,7 +148,7 @@ final class RecordedAnswers {
     } else if (nearest == null) {
       whyNone.accept(
           movedSince(epoch).contains(question.lookup())
-              ? "production did not ask that table"
+              ? ChangedLookups.REASON
               : "production got no answer to that in these epochs");
       return null;
     }

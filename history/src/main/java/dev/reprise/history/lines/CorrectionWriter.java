@@ -34,7 +34,10 @@ final class CorrectionWriter implements Closeable {
     UNCHANGED("unchanged"),
 
     /** It deletes a key that the code does not write in the range. */
-    UNDOES("undoes");
+    UNDOES("undoes"),
+
+    /** Its key was also written in another spelling, which a table may take for the same. */
+    RESPELT("respelt");
 
     private final String field;
 
@@ -61,9 +64,10 @@ final class CorrectionWriter implements Closeable {
     write("withdraw", output, line, null, mark);
   }
 
-  void add(String output, ChangedLines.Line line, @Nullable String replaces, @Nullable Mark mark)
+  void add(
+      String output, ChangedLines.Line line, @Nullable String replaces, @Nullable Mark... marks)
       throws IOException {
-    write("add", output, line, replaces, mark);
+    write("add", output, line, replaces, marks);
   }
 
   private void write(
@@ -71,7 +75,7 @@ final class CorrectionWriter implements Closeable {
       String output,
       ChangedLines.Line line,
       @Nullable String replaces,
-      @Nullable Mark mark)
+      @Nullable Mark... marks)
       throws IOException {
     json.writeStartObject();
     json.writeStringField("action", action);
@@ -80,8 +84,10 @@ final class CorrectionWriter implements Closeable {
     if (replaces != null) {
       json.writeStringField("replaces", replaces);
     }
-    if (mark != null) {
-      json.writeBooleanField(mark.field, true);
+    for (Mark mark : marks) {
+      if (mark != null) {
+        json.writeBooleanField(mark.field, true);
+      }
     }
     byte[] text = requireNonNull(line.text()).toArray();
     if (text.length > 0 && MessageLines.isMessage(text, 0)) {

@@ -50,6 +50,7 @@ final class KeyChanges implements Closeable {
 
   private final KeySpaces spaces;
   private final SharedRows sharedRows;
+  private final KeySpellings spellings;
   private final Set<KeySpace> differing = new HashSet<>();
 
   /** The tables from which production deleted a row that the corrections bring back. */
@@ -62,6 +63,7 @@ final class KeyChanges implements Closeable {
     this.table = new KeyTable(scratch);
     this.spaces = spaces;
     this.sharedRows = new SharedRows(table);
+    this.spellings = new KeySpellings(table);
     this.listed = new Spool(scratch);
   }
 
@@ -105,6 +107,10 @@ final class KeyChanges implements Closeable {
       throws IOException {
     sharedRows.note(routes.get(route).space(), line.key(), line.text());
     Row row = table.select(line.key());
+    if (row.route == Row.NONE) {
+      spellings.note(routes.get(route).space(), line.key(), line.text());
+      row = table.select(line.key());
+    }
     if (line.was()) {
       row.was = Hashing.xxh3_64().hashLongLongToLong(row.was, line.hash());
       row.wasLast = line.hash();
@@ -158,6 +164,7 @@ final class KeyChanges implements Closeable {
         OutputKey key = OutputKey.of(route.space(), text);
         if (key != null) {
           sharedRows.note(route.space(), key, text);
+          spellings.note(route.space(), key, text);
         }
         Row row = key == null ? null : table.select(key);
         if (row != null && row.listed && (!row.hasValue || row.route >= firstOfEpoch)) {
@@ -264,27 +271,35 @@ final class KeyChanges implements Closeable {
   /** A last line that was published is withdrawn and added, so the count of lines stays right. */
   private void writeLastValue(Row row, RouteIds route, CorrectionWriter out) throws IOException {
     String published = route.published() + row.number;
+    Bytes text = table.text(row);
+    CorrectionWriter.Mark respelt =
+        spellings.areSeveral(route.space(), text) ? CorrectionWriter.Mark.RESPELT : null;
     if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
-      var line = new Line(idOfLast(row), table.text(row));
-      out.add(route.output(), line, row.replaces ? published : null, null);
-    } else if (row.hasValue) {
-      out.withdraw(route.output(), new Line(published, table.text(row)), null);
       out.add(
-          route.output(), new Line(published + "c", table.text(row)), published, markOfRepeat(row));
+          route.output(), new Line(idOfLast(row), text), row.replaces ? published : null, respelt);
+    } else if (row.hasValue) {
+      out.withdraw(route.output(), new Line(published, text), null);
+      out.add(
+          route.output(),
+          new Line(published + "c", text),
+          published,
+          markOfRepeat(row, text),
+          respelt);
     } else {
       out.add(
           route.output(),
-          new Line(published + "c", tombstone(table.text(row))),
+          new Line(published + "c", tombstone(text)),
           null,
-          CorrectionWriter.Mark.UNDOES);
+          CorrectionWriter.Mark.UNDOES,
+          respelt);
     }
   }
 
-  private CorrectionWriter.@Nullable Mark markOfRepeat(Row row) {
+  private static CorrectionWriter.@Nullable Mark markOfRepeat(Row row, Bytes text) {
     if (row.isWritten()) {
       return row.wasLast == row.isLast && !row.contested ? CorrectionWriter.Mark.UNCHANGED : null;
     }
-    return OutputKey.isDeletion(table.text(row)) ? CorrectionWriter.Mark.UNDOES : null;
+    return OutputKey.isDeletion(text) ? CorrectionWriter.Mark.UNDOES : null;
   }
 
   private static Bytes tombstone(Bytes line) {

@@ -11,6 +11,7 @@ import dev.reprise.replay.Code;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
+import dev.reprise.replay.UnrecordedNeeds;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
@@ -160,12 +161,11 @@ public final class Keeper {
         var scratch = new Scratch();
         Code buggy = Code.of(bundle, scratch);
         Code fixed = Code.of(fixedJar, bundle, scratch)) {
+      Answers given = Answers.of(options.answers).set(options.parameters);
+      UnrecordedNeeds.allowFor(bundle, fixedJar, given, scratch);
       var shrinker =
           new Shrinker(
-              Answers.of(options.answers).givenTo(buggy),
-              Answers.of(options.answers).set(options.parameters).givenTo(fixed),
-              scratch,
-              progress);
+              Answers.of(options.answers).givenTo(buggy), given.givenTo(fixed), scratch, progress);
       Shrinker.Shrunk shrunk;
       try (Bundle exact = Bundle.open(WholeHashes.copy(bundle, buggy, scratch).file())) {
         shrunk = shrinker.shrink(exact);
@@ -190,10 +190,8 @@ public final class Keeper {
         shrunk = disguise(shrinker, shrunk, pseudonymiser);
         textsLeft = pseudonymiser.textsLeft();
       }
-      if (fixedJar != null && !options.parameters.isEmpty()) {
-        shrunk =
-            shrinker.failingOn(
-                Answers.of(options.answers).set(options.parameters).givenTo(buggy), shrunk);
+      if (fixedJar != null && !(options.parameters.isEmpty() && given.withheld().isEmpty())) {
+        shrunk = shrinker.failingOn(given.givenTo(buggy), shrunk);
       }
       try (Bundle small = Bundle.open(shrunk.file())) {
         var test =
@@ -205,7 +203,11 @@ public final class Keeper {
                 shrunk.byState(),
                 shrunk.causes(),
                 shrunk.second(),
-                options.answers,
+                options.answers == null
+                    ? null
+                    : Files.writeString(
+                        scratch.file(".jsonl"),
+                        given.linesOfWithheld() + Files.readString(options.answers)),
                 options.parameters);
         return write(
             test,

@@ -103,6 +103,7 @@ public record Pseudonymiser(
       List<Path> files = new ArrayList<>();
       for (Bundle part : parts.all()) {
         checkSpreadKeys(part);
+        checkParameters(part);
         files.add(
             rewrite(
                 part,
@@ -114,6 +115,18 @@ public record Pseudonymiser(
       Path result = recorder == null ? joined : Rerecording.of(joined, recorder, how, scratch);
       checkNoneLeft(result, production == null ? data.ofTheFix() : data);
       return result;
+    }
+  }
+
+  /** Other bytes of a bundle may have a number's digits by chance, so only this looks for those. */
+  private void checkParameters(Bundle part) throws IOException, CannotVerify {
+    try (Tape tape = part.tape()) {
+      for (Frame frame; (frame = tape.next()) != null; ) {
+        if (frame instanceof Frame.Opening opening
+            && opening.header().parameters().values().stream().anyMatch(pseudonyms::hasANumberIn)) {
+          throw cannotReplace();
+        }
+      }
     }
   }
 

@@ -28,7 +28,8 @@ import java.util.stream.Stream;
 /**
  * Gives each value of some fields a random stand-in of the same shape: digits for digits, and
  * letters for letters. A text is replaced wherever it stands, so that copies and keys still match.
- * A number is replaced only in the named fields, as a whole key, and where a state has a copy.
+ * A number is replaced only in the named fields, as a whole key, where a state has a copy, and if
+ * it is long also in texts.
  */
 final class Pseudonyms {
   /** A shorter text turns up by chance, so it is replaced only where it is a word. */
@@ -39,6 +40,10 @@ final class Pseudonyms {
       Pattern.compile("[\\p{Lu}\\p{Ll}\\p{Nd}]{2}|\\d[-:./]\\d");
 
   private static final Pattern DIGITS = Pattern.compile("\\d{" + TELLING_LENGTH + ",}");
+
+  /** A shorter number in a text is more likely a count or an amount than an account or a phone. */
+  private static final Pattern LONG_NUMBER = Pattern.compile("\\d{7,}");
+
   private static final int TRIES = 1000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -168,8 +173,7 @@ final class Pseudonyms {
   /** Whether a value that should have been replaced is in a tree, under any name. */
   boolean isLeftIn(JsonNode tree) {
     if (tree.isValueNode()) {
-      return (tree.isTextual() || copied.contains(tree.asText()))
-          && isIn(tree)
+      return (tree.isTextual() || (copied.contains(tree.asText()) && isIn(tree)))
           && !replace(tree).equals(tree);
     }
     return tree.valueStream().anyMatch(this::isLeftIn)
@@ -227,9 +231,12 @@ final class Pseudonyms {
   }
 
   String replace(String text) {
-    if (isNoted(text)) {
-      return standIn(text);
-    }
+    return isNoted(text)
+        ? standIn(text)
+        : replaceDigits(EscapedText.edit(replaceTexts(text), this::replaceTexts), LONG_NUMBER);
+  }
+
+  private String replaceTexts(String text) {
     var replaced = new StringBuilder();
     List<String> held = texts.stream().filter(text::contains).toList();
     for (int at = 0; at < text.length(); ) {
@@ -243,11 +250,16 @@ final class Pseudonyms {
 
   /** For a message's key or header, which may hold a number under no name or any. */
   String replaceNumbers(String text) {
-    return numbers.contains(text)
-        ? standIn(text)
-        : DIGITS
-            .matcher(text)
-            .replaceAll(it -> numbers.contains(it.group()) ? standIn(it.group()) : it.group());
+    return numbers.contains(text) ? standIn(text) : replaceDigits(text, DIGITS);
+  }
+
+  private String replaceDigits(String text, Pattern runs) {
+    return runs.matcher(text)
+        .replaceAll(it -> numbers.contains(it.group()) ? standIn(it.group()) : it.group());
+  }
+
+  boolean hasANumberIn(String text) {
+    return LONG_NUMBER.matcher(text).results().anyMatch(it -> numbers.contains(it.group()));
   }
 
   private boolean holdsAText(String text) {
@@ -281,9 +293,12 @@ final class Pseudonyms {
   /** Whether any of the texts is still in some bytes. */
   boolean leaks(byte[] bytes) {
     String raw = new String(bytes, ISO_8859_1);
+    String plain = EscapedText.plain(new String(bytes, UTF_8));
     return telling(texts).stream()
         .anyMatch(it ->
-            !standIn(it).equals(it) && raw.contains(new String(it.getBytes(UTF_8), ISO_8859_1)));
+            !standIn(it).equals(it)
+                && (plain.contains(it)
+                    || raw.contains(new String(it.getBytes(UTF_8), ISO_8859_1))));
   }
 
   private static List<String> telling(Set<String> values) {

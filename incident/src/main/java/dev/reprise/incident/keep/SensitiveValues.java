@@ -116,6 +116,7 @@ final class SensitiveValues {
     tree.fieldNames().forEachRemaining(this::index);
     if (tree.isValueNode()) {
       index(tree.asText());
+      index(EscapedText.plain(tree.asText()));
     }
     tree.forEach(this::index);
   }

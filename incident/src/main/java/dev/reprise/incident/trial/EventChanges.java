@@ -9,6 +9,7 @@ import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
+import dev.reprise.replay.UnrecordedNeeds;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.verify.Pairing;
@@ -53,6 +54,7 @@ public final class EventChanges {
             Bundle.open(
                 production == null ? file : WholeHashes.copy(bundle, production, scratch).file());
         ChainParts parts = ChainParts.of(exact, scratch)) {
+      UnrecordedNeeds.allowFor(bundle, jar, answers, scratch);
       var tally = new ChangeTally.Builder(bundle.contents().output());
       Ran ran =
           compare(

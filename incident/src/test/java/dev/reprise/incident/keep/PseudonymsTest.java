@@ -26,6 +26,22 @@ class PseudonymsTest {
   }
 
   @Test
+  void copiesWithinTextsAreReplacedThoughTheyAreEscaped() {
+    var pseudonyms = new Pseudonyms(List.of("card", "name"));
+    pseudonyms.note(Trees.of("{\"card\":4539148803436467,\"name\":\"José Villanueva\"}"));
+    String card = pseudonyms.replace("4539148803436467");
+    String name = pseudonyms.replace("José Villanueva");
+
+    assertThat(pseudonyms.replace("/cards/4539148803436467/1")).isEqualTo("/cards/" + card + "/1");
+    assertThat(pseudonyms.replace("{\"a\\/b\":\"Jos\\u00e9 Villanueva\"}"))
+        .isEqualTo("{\"a\\/b\":\"" + name + "\"}");
+    assertThat(pseudonyms.replace("?to=Jos%C3%A9%20Villanueva&n=1+1"))
+        .isEqualTo("?to=" + name.replace(" ", "%20") + "&n=1+1");
+    assertThat(pseudonyms.leaks("Jos\\\\u00E9 Villanueva".getBytes(UTF_8))).isTrue();
+    assertThat(pseudonyms.hasANumberIn("4539148803436467,2")).isTrue();
+  }
+
+  @Test
   void aTextIsReplacedEverywhereAndANumberOnlyWhereItIsNamed() {
     var pseudonyms = new Pseudonyms(List.of("parcel", "customerId"));
     JsonNode was =

@@ -99,6 +99,7 @@ public final class Player {
     this.defaults = new RecordedDefaults(header);
     if (code instanceof Answers.Supplied supplied) {
       outside.supply(supplied.answers()::to);
+      outside.withholdAnswersTo(supplied.answers().withheld());
       outside.watchDraws(supplied.draws());
       if (supplied.answers().takesOlderAnswers()) {
         outside.takeOlderAnswers();

@@ -9,8 +9,10 @@ import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.ChangedLookups;
 import dev.reprise.replay.Code;
 import dev.reprise.replay.Scratch;
+import dev.reprise.replay.UnrecordedNeeds;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
@@ -66,6 +68,26 @@ public final class Replay {
       Answers answers,
       @Nullable OutputStream print,
       WideChains store) {
+    Judged judged = compare(file, jar, answers, print, store);
+    Divergence first = judged.verdict.divergence();
+    if (first == null
+        || first.kind() != Divergence.Kind.UNRECORDED
+        || answers.withheld().isEmpty()) {
+      return judged;
+    }
+    var why =
+        new CannotVerify(
+            "for the lookup %s, %s.\n%s"
+                .formatted(String.join(" and ", answers.withheld()), ChangedLookups.REASON, first));
+    return new Judged(Verdict.cannotVerify(judged.verdict.scope(), why), judged.bundle);
+  }
+
+  private static Judged compare(
+      Path file,
+      @Nullable Path jar,
+      Answers answers,
+      @Nullable OutputStream print,
+      WideChains store) {
     String scope = file.toString();
     boolean unchanged = jar == null && answers.parameters().isEmpty();
     try (Bundle bundle = Bundle.open(file);
@@ -76,6 +98,7 @@ public final class Replay {
               unchanged && checksAllStates(bundle.contents())
                   ? null
                   : Code.ifAny(bundle, scratch)) {
+        UnrecordedNeeds.allowFor(bundle, jar, answers, scratch);
         Supplier<PipelineDefinition> code = answers.givenTo(loaded);
         if (bundle.contents().chain() == null) {
           Verdict found =

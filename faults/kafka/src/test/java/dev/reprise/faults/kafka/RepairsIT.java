@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -209,6 +210,82 @@ class RepairsIT {
     rig.send(name, 0, 20, 21);
     Rig.eventually(() -> numbers(out).contains("20"));
     assertThat(String.join(" ", numbers(out))).isEqualTo(expected);
+  }
+
+  @Test
+  void whatOnlyTheTableKnowsOfAKeyIsNotGuessed() throws Exception {
+    server.sql(
+        """
+        CREATE TABLE texts (id text PRIMARY KEY, n bigint); CREATE TABLE uuids (id uuid PRIMARY KEY, n bigint);
+        CREATE TABLE picky (LIKE texts INCLUDING ALL, CHECK (n <> 50))\
+        """);
+    String script =
+        Stream.of("texts", "uuids", "picky")
+            .map(it ->
+                table(it, it, "n")
+                    + "INSERT INTO "
+                    + it
+                    + " SELECT id, n FROM events WHERE n > %1$d;")
+            .collect(joining())
+            .replace("'picky'", "'picky', 'refused' = 'set-aside'");
+    String id = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+    submit("spelt", script.formatted(0), id, 50);
+    awaitRows("uuids", id + "|50");
+    send(id.toUpperCase(Locale.ROOT), 5, id, 5);
+    Rig.eventually(() -> server.sql("SELECT n FROM picky").equals(List.of("5", "5")));
+
+    assertThat(repair(script.formatted(10))).as(said).isEqualTo(CANNOT_VERIFY);
+    assertThat(said)
+        .contains("texts gets the right value for 2", "uuids has keys", "picky has set 1 of");
+    awaitRows("texts", id + "|50");
+    awaitRows("uuids", id + "|5");
+  }
+
+  @Test
+  void nothingIsMadeOfStateOrMetadataThatTheScriptCouldNotHaveHad() throws Exception {
+    server.sql("CREATE TABLE sums (id text PRIMARY KEY, n bigint)");
+    String script =
+        table("sums", "sums", "n") + "INSERT INTO sums SELECT id, SUM(%s) FROM events GROUP BY id;";
+    submit("sums", script.formatted("n"), "a", 5);
+    awaitRows("sums", "a|5");
+    long next = new Manifest(rig.cluster.store(), name).read().lastEpoch() + 1;
+    send("a", 70);
+    awaitRows("sums", "a|75");
+    rig.client.stop(name);
+
+    Path negated = file(script.formatted("-n"));
+    assertThat(run("try", name, "--code", negated, "--from-epoch=" + next))
+        .as(said)
+        .isEqualTo(CANNOT_VERIFY);
+    assertThat(said).contains("would misread the state", "--keep-state");
+
+    String id =
+        rig.cluster
+            .cli()
+            .run("find", name, "--match=75", "--json")
+            .objects()
+            .getFirst()
+            .get("id")
+            .asText();
+    Path bundle = dir.resolve("sums.bundle");
+    assertThat(run("fetch", name, "--chain", id, "-o", bundle)).as(said).isZero();
+    assertThat(run("replay", bundle, "--code", file(script.formatted("place"))))
+        .as(said)
+        .isEqualTo(CANNOT_VERIFY);
+    assertThat(said).contains("metadata of events");
+
+    rig.client.cancel(name);
+    assertThat(
+            run(
+                "repair",
+                name,
+                "--code",
+                negated,
+                "--from-epoch=" + next,
+                "-o",
+                dir.resolve("sums")))
+        .as(said)
+        .isEqualTo(CANNOT_VERIFY);
   }
 
   @Test

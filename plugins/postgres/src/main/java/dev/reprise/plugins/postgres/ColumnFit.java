@@ -105,4 +105,11 @@ record ColumnFit(RowSchema schema, List<Column> columns) {
   List<Column> key() {
     return schema.key().stream().map(it -> columns.get(schema.indexOf(it))).toList();
   }
+
+  /** The key's columns that are given strings. */
+  List<Column> keyOfTexts() {
+    return key().stream()
+        .filter(it -> schema.columns().get(columns.indexOf(it)).type().name() == TypeName.STRING)
+        .toList();
+  }
 }

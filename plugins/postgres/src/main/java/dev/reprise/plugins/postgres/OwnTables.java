@@ -140,6 +140,18 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
         Long.toString(number));
   }
 
+  long countSetAside(String publisher, long epoch) throws SQLException {
+    return Sql.query(
+            connection,
+            "SELECT count(*) FROM %s WHERE (table_name, publisher) = (?, ?) AND id ~ ?"
+                .formatted(table.beside(REFUSED)),
+            row -> row.getLong(1),
+            table.name(),
+            publisher,
+            "[.]e" + epoch + "[.]r[0-9]+[.][0-9]+$")
+        .getFirst();
+  }
+
   void setAside(String publisher, TableRow row, RowSchema schema, String reason)
       throws SQLException {
     String json = ValueText.jsonObject(row.values(), schema.columns());

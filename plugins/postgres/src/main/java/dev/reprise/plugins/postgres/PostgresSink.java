@@ -144,6 +144,28 @@ final class PostgresSink implements BatchSink, Sink.Marks {
     });
   }
 
+  @Override
+  public boolean mergesSpellings(@Nullable RowSchema schema) throws IOException {
+    return use(own -> {
+      List<String> exact =
+          Sql.texts(
+              own.connection(),
+              """
+              SELECT attname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation
+              WHERE attrelid = ?::oid AND collisdeterministic\
+              """,
+              own.table().oid());
+      return ColumnFit.of(own.table(), schema, url.option("id-column")).keyOfTexts().stream()
+          .anyMatch(it ->
+              !exact.contains(it.name()) || !List.of("text", "varchar").contains(it.typeName()));
+    });
+  }
+
+  @Override
+  public @Nullable Long rowsSetAside(String publisher, long epoch) throws IOException {
+    return setsAside ? use(own -> own.countSetAside(publisher, epoch)) : null;
+  }
+
   /** The table may have been altered since the last call. */
   private RowLoader loader(OwnTables own, @Nullable RowSchema schema) throws SQLException {
     var table = PostgresTable.read(own.connection(), own.table().quoted());

@@ -450,6 +450,13 @@ final class Translator implements Translation {
     statements.add(source.marked("    " + code + ";"));
   }
 
+  private List<String> neededHeaders() {
+    return outline.inputs.entrySet().stream()
+        .filter(it -> it.getValue().matches("kafka:.*[?&]place=header(&.*)?"))
+        .map(it -> "Map.entry(%s, KafkaMessages.PLACE)".formatted(JavaSource.quote(it.getKey())))
+        .toList();
+  }
+
   String java() {
     String imports =
         Stream.of(
@@ -495,6 +502,10 @@ final class Translator implements Translation {
         return Set.of(%s);
       }
 
+      public Map<String, String> neededHeaders() {
+        return Map.ofEntries(%s);
+      }
+
       public Set<String> upsertedOutputs() {
         return Set.of(%s);
       }
@@ -508,6 +519,7 @@ final class Translator implements Translation {
             JavaSource.list(correctRetractions),
             JavaSource.list(awaitedInputs),
             JavaSource.list(askOnlyWhetherLate),
+            JavaSource.list(neededHeaders()),
             JavaSource.list(List.copyOf(upsertedOutputs)),
             source.members());
   }
