@@ -3,9 +3,12 @@ package dev.reprise.client;
 import dev.reprise.protocol.Term;
 import dev.reprise.store.Anchors;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
 import dev.reprise.store.Stores;
 import dev.reprise.store.backup.StoreCopy;
+import dev.reprise.store.manifest.AwaitedRestore;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Manifest;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +35,12 @@ public final class Backup {
 
   private final ClusterClient client;
   private final Store store;
+  private final Store target;
   private final StoreCopy copy;
   private final String id = UUID.randomUUID().toString();
 
-  private Backup(ClusterClient client, Store store, StoreCopy copy) {
+  private Backup(ClusterClient client, Store store, Store target, StoreCopy copy) {
+    this.target = target;
     this.client = client;
     this.store = store;
     this.copy = copy;
@@ -62,7 +68,7 @@ public final class Backup {
             progress.accept(
                 client == null
                     ? copy.pipeline(history)
-                    : new Backup(client, store, copy).underHold(name));
+                    : new Backup(client, store, target, copy).underHold(name));
           } catch (NoSuchFileException e) {
             throw new IOException(
                 "%s lacks an object of %s, so the copy in %s is unfinished and can't be used: %s. If nodes were started meanwhile, delete the copy and try again. Otherwise `reprise audit %s` names the captures that are damaged, and `reprise purge` removes them"
@@ -80,12 +86,24 @@ public final class Backup {
     hold(name, Long.MAX_VALUE);
     try (Closeable _ = () -> client.keep(name, new Hold(0, 0, 0, id));
         var renewer = Executors.newSingleThreadScheduledExecutor()) {
-      History history = new Manifest(store, name).read();
-      long end = history.epochs().stream().mapToLong(Epoch::startMillis).max().orElse(0);
+      var end = new AtomicLong(Long.MAX_VALUE);
+      Runnable renewal = () -> renew(name, end.get());
       var _ =
           renewer.scheduleWithFixedDelay(
-              () -> renew(name, end), 0, RENEWAL.toSeconds(), TimeUnit.SECONDS);
-      return copy.pipeline(history);
+              renewal, RENEWAL.toSeconds(), RENEWAL.toSeconds(), TimeUnit.SECONDS);
+      History before = new Manifest(store, name).read();
+      var tables = new TableBackup(client, target, before);
+      // The places of one that waits may have a lost history's rows.
+      if (AwaitedRestore.reason(before, StoreHome.of(store), Footprint.reported(store, name))
+          == null) {
+        tables.readPlaces();
+      }
+      History history = new Manifest(store, name).read();
+      end.set(history.epochs().stream().mapToLong(Epoch::startMillis).max().orElse(0));
+      renewer.execute(renewal);
+      StoreCopy.Copied copied = copy.pipeline(history);
+      tables.bringUpTo(history, history.version().submission().uniqueName(store));
+      return copied;
     }
   }
 

@@ -47,6 +47,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -198,7 +199,16 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */
   public PipelineStatus upgrade(String name, Upgrade change) throws IOException {
-    return upgrade(name, change, () -> {});
+    return upgrade(name, change, TableChoice.USUAL);
+  }
+
+  /** The same, for one that may step back. */
+  public PipelineStatus upgrade(String name, Upgrade change, TableChoice tables)
+      throws IOException {
+    if (change.fromEpoch() == 0 && !tables.equals(TableChoice.USUAL)) {
+      throw new IllegalArgumentException("--tables and --tables-from go with --from-epoch");
+    }
+    return upgrade(name, change, it -> it.withTables(tables));
   }
 
   /**
@@ -211,10 +221,11 @@ public final class ClusterClient implements AutoCloseable {
       return upgrade(
           name,
           change,
-          () -> {
-            stop(name);
-            stopped.set(true);
-          });
+          it ->
+              it.onceChecked(() -> {
+                stop(name);
+                stopped.set(true);
+              }));
     } catch (IllegalArgumentException refusal) {
       // The leader judges it again, by what has committed since the checks.
       if (stopped.get() && !history(name).ended()) {
@@ -224,11 +235,10 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  private PipelineStatus upgrade(String name, Upgrade change, Parallel.Step onceChecked)
+  private PipelineStatus upgrade(String name, Upgrade change, UnaryOperator<Upgrader> how)
       throws IOException {
     PipelineStatus status =
-        untilCurrent(() ->
-            new Upgrader(this, store, history(name), name, change).onceChecked(onceChecked).run());
+        untilCurrent(() -> how.apply(new Upgrader(this, store, history(name), name, change)).run());
     return change.redirected().isEmpty() ? status : restorer().afterRedirect(status, change);
   }
 
@@ -274,7 +284,7 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Starts a pipeline called {@code fork} from the state of another. */
   public PipelineStatus fork(String name, String fork, Upgrade change) throws IOException {
-    return fork(name, fork, change, false);
+    return fork(name, fork, change, false, TableChoice.USUAL);
   }
 
   /**
@@ -283,12 +293,15 @@ public final class ClusterClient implements AutoCloseable {
    * @param inputsWhole the operator's word that followed folders hold every file that came since
    *     the backup, which a fork of a pipeline that waits for a restore needs
    */
-  public PipelineStatus fork(String name, String fork, Upgrade change, boolean inputsWhole)
+  public PipelineStatus fork(
+      String name, String fork, Upgrade change, boolean inputsWhole, TableChoice tables)
       throws IOException {
     if (fork.equals(name)) {
       throw new IllegalArgumentException("a fork needs a name of its own");
     }
-    return new Upgrader(this, store, history(name), fork, change).fork(inputsWhole);
+    return new Upgrader(this, store, history(name), fork, change)
+        .withTables(tables)
+        .fork(inputsWhole);
   }
 
   /** Sends the record that a source is stuck at to its dead letters, and then says which it was. */

@@ -80,7 +80,7 @@ public interface FamilyCall {
     return answer.result;
   }
 
-  private static List<Member> ableNodes(Reply.Cluster cluster) {
+  static List<Member> ableNodes(Reply.Cluster cluster) {
     return cluster.nodes().stream()
         .filter(it -> cluster.newestLevels().getOrDefault(it.id(), cluster.level()) >= LEVEL)
         .toList();

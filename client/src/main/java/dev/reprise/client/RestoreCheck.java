@@ -115,8 +115,10 @@ final class RestoreCheck {
    * The request that lets the pipeline go on. It throws all that stands in the way at once.
    *
    * @param redirected the outputs to which this command has given a place
+   * @param tables learns which places must be put back first
    */
-  Request.Restore request(RestoreChoice choice, Collection<String> redirected) throws IOException {
+  Request.Restore request(RestoreChoice choice, Collection<String> redirected, TableRewind tables)
+      throws IOException {
     List<String> objections = new ArrayList<>(missingObjects().stream().toList());
     if (choice.moved()) {
       lost.stream()
@@ -137,6 +139,19 @@ final class RestoreCheck {
             .toList();
     if (publishes && !choice.republish()) {
       used.stream().map(this::objection).distinct().forEach(objections::add);
+    }
+    if (publishes) {
+      objections.addAll(
+          tables.check(
+              history.version().submission(),
+              history.version().plan(),
+              output ->
+                  choice.republish()
+                      && used.stream()
+                          .map(PlaceSurvey::place)
+                          .anyMatch(it ->
+                              it.url()
+                                  .equals(history.version().submission().outputs().get(output)))));
     }
     objections.addAll(aboutInputs(choice));
     refuse(objections);

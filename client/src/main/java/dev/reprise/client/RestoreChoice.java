@@ -16,14 +16,29 @@ public record RestoreChoice(
     Map<String, String> inputs,
     boolean republish,
     boolean inputsWhole,
-    boolean moved) {
+    boolean moved,
+    TableChoice tables) {
   public static final RestoreChoice NONE =
       new RestoreChoice(Map.of(), Map.of(), false, false, false);
 
   public RestoreChoice {
-    if (moved && (republish || inputsWhole || !outputs.isEmpty() || !inputs.isEmpty())) {
+    if (moved
+        && (republish
+            || inputsWhole
+            || !tables.equals(TableChoice.USUAL)
+            || !outputs.isEmpty()
+            || !inputs.isEmpty())) {
       throw new IllegalArgumentException(
           "--moved says that nothing was lost, so it goes with no other choice");
     }
+  }
+
+  public RestoreChoice(
+      Map<String, String> outputs,
+      Map<String, String> inputs,
+      boolean republish,
+      boolean inputsWhole,
+      boolean moved) {
+    this(outputs, inputs, republish, inputsWhole, moved, TableChoice.USUAL);
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.rewind.SavedTable;
 import dev.reprise.connect.sink.ForeignEpoch;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Parallel;
@@ -81,7 +82,7 @@ public final class Restorer {
           new Upgrader(client, store, client.history(name), name, change)
               .checking(outcome ->
                   new RestoreCheck(client, store, outcome)
-                      .request(choice, choice.outputs().keySet()))
+                      .request(choice, choice.outputs().keySet(), tablesOf(outcome, choice)))
               .run());
     }
     return release(name, choice, choice.outputs().keySet());
@@ -91,10 +92,20 @@ public final class Restorer {
       throws IOException {
     return ClusterClient.untilCurrent(() -> {
       History history = client.history(name);
-      var request = new RestoreCheck(client, store, history).request(choice, redirected);
+      TableRewind tables = tablesOf(history, choice);
+      var request = new RestoreCheck(client, store, history).request(choice, redirected, tables);
+      tables.run();
       holdForAFork(name, history);
-      return client.ask(request);
+      PipelineStatus status = client.ask(request);
+      if (!history.ended()) { // A fork may need them.
+        SavedTable.deleteAll(store, name);
+      }
+      return status;
     });
+  }
+
+  private TableRewind tablesOf(History history, RestoreChoice choice) {
+    return new TableRewind(client, store, history, history.lastEpoch(), choice.tables());
   }
 
   /** The last state of a pipeline that ended long ago would go as soon as it no longer waits. */

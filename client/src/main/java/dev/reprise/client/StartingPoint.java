@@ -22,11 +22,11 @@ import java.util.Objects;
 
 /** The snapshots that an epoch started from, and the version that took them. */
 record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) {
-  private static final String NAME = "the start of epoch ";
 
   /** Whether an epoch is the copy of one, and not a repair's state or the work of tasks. */
   static boolean isCopy(Epoch epoch) {
-    return epoch.gaps().values().stream().anyMatch(it -> it.startsWith(Epoch.RESTORED + NAME));
+    return epoch.gaps().values().stream()
+        .anyMatch(it -> it.startsWith(Epoch.RESTORED + Epoch.START_OF));
   }
 
   static StartingPoint of(Store store, History history, long epoch) throws IOException {
@@ -73,7 +73,7 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
   }
 
   Request.Origin copy(Store store, String pipeline, String request, Job job) throws IOException {
-    String name = NAME + epoch + " of " + version.submission().name();
+    String name = Epoch.START_OF + epoch + " of " + version.submission().name();
     List<TaskSnapshot> copies =
         copyRuns(
             store,

@@ -26,11 +26,15 @@ final class Surveys {
   static <A> A ask(
       ClusterClient cluster, List<Member> able, byte mark, Object survey, Class<A> answer)
       throws IOException {
-    byte[] json = Json.bytes(survey);
-    byte[] query = ByteBuffer.allocate(1 + json.length).put(mark).put(json).array();
+    byte[] query = query(mark, survey);
     var nodes = new ArrayList<>(able);
     Collections.shuffle(nodes);
     return Json.parse(firstReply(nodes, node -> cluster.query(node, query)), answer);
+  }
+
+  static byte[] query(byte mark, Object survey) {
+    byte[] json = Json.bytes(survey);
+    return ByteBuffer.allocate(1 + json.length).put(mark).put(json).array();
   }
 
   static <N> byte[] firstReply(List<N> nodes, Function<N, InputStream> query) throws IOException {

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares one upgrade or fork, and asks for it. All that it can refuse, it refuses first. */
@@ -61,6 +62,7 @@ final class Upgrader {
 
   private @Nullable ForkClaim claim;
   private boolean inputsWhole;
+  private TableChoice tableChoice = TableChoice.USUAL;
   private @Nullable Check ofOutcome;
   private Parallel.Step onceChecked = () -> {};
 
@@ -87,6 +89,11 @@ final class Upgrader {
   /** Adds a check of the history as the upgrade would leave it. */
   Upgrader checking(Check check) {
     ofOutcome = check;
+    return this;
+  }
+
+  Upgrader withTables(TableChoice choice) {
+    tableChoice = choice;
     return this;
   }
 
@@ -208,6 +215,7 @@ final class Upgrader {
     Submission submission;
     Request.Origin origin;
     LastValues lastValues = null;
+    var tables = new TableRewind(client, store, history, start.epoch() - 1, tableChoice);
     try {
       plan =
           client
@@ -255,6 +263,9 @@ final class Upgrader {
         CapturedMeanings.checkRepaired(
             store, history, repaired, jar, ofRepair, parameters, plan, change.kept());
       }
+      if (rewinds) {
+        checkTables(tables, submission, plan, start, own);
+      }
       if (ofOutcome != null) {
         ofOutcome.refuse(
             history.after(
@@ -292,7 +303,8 @@ final class Upgrader {
       if (!forks) {
         onceChecked.run();
         var seen = Request.Seen.in(history, change.kept());
-        return client.ask(new Request.Upgrade(id, seen, submission, plan, dropped(start), origin));
+        var request = new Request.Upgrade(id, seen, submission, plan, dropped(start), origin);
+        return tables.isNeeded() ? stepBack(request, tables) : client.ask(request);
       }
       claim =
           new ForkClaim(
@@ -305,6 +317,7 @@ final class Upgrader {
                   List.copyOf(job.outputs().values()),
                   change.republish()));
       checkRepublishing(job, start, own);
+      tables.run();
       asked = true;
 
       return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
@@ -323,6 +336,65 @@ final class Upgrader {
       }
       throw refused;
     }
+  }
+
+  private void checkTables(
+      TableRewind tables, Submission submission, Plan plan, StartingPoint start, OutputPlaces own)
+      throws IOException {
+    Predicate<String> shared =
+        output -> own.mayInclude(requireNonNull(submission.outputs().get(output)));
+    boolean waits = RestoreCheck.whyWaiting(client, store, history, _ -> false) != null;
+    boolean atRest = waits || (history.ended() && history.published() == history.lastEpoch());
+    boolean mayBeAhead =
+        waits
+            || !carriesOn(start)
+            || history.pedigree().restores().stream()
+                .anyMatch(it -> it.afterEpoch() == history.lastEpoch() && !it.lost().isEmpty());
+    if (!forks && waits) {
+      return; // Its restore will put them back.
+    } else if (forks
+        && !atRest
+        && change.republish()
+        && tableChoice.mode() == TableChoice.Mode.REWIND
+        && submission.outputs().keySet().stream().anyMatch(shared)) {
+      throw new IllegalArgumentException(
+          "a place can't be put back while %s may write there; cancel that pipeline first"
+              .formatted(own.pipeline()));
+    }
+    List<String> objections =
+        tables.check(
+            submission,
+            plan,
+            shared.and(_ -> change.republish() && mayBeAhead && (!forks || atRest)));
+    if (!objections.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n  ", objections));
+    }
+  }
+
+  /** Places are put back once the old version's last epoch is out, and before the new one runs. */
+  private PipelineStatus stepBack(Request.Upgrade request, TableRewind tables) throws IOException {
+    boolean ran = !history.stopped();
+    if (ran) {
+      client.ask(new Request.Switch(name, true, history.switches()));
+    }
+    try {
+      client.ask(request);
+    } catch (IllegalArgumentException refusal) {
+      if (ran && !client.history(name).ended()) {
+        client.resume(name);
+      }
+      throw refusal;
+    }
+    try {
+      client.stop(name);
+      tables.run();
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IOException(
+          "%s has gone back, but stays stopped, as %s. Mend that, repeat the command, and then run `reprise resume %1$s`"
+              .formatted(name, e.getMessage()),
+          e);
+    }
+    return ran ? client.resume(name) : client.status(name);
   }
 
   /** A place that the pipeline already writes holds its own records by now. */

@@ -5,6 +5,7 @@ import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowFinder;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
@@ -70,7 +71,9 @@ final class ConnectorGuard {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
-            new Class<?>[] {type},
+            Sink.class.isAssignableFrom(type) && target instanceof ReadableSink
+                ? new Class<?>[] {type, ReadableSink.class}
+                : new Class<?>[] {type},
             (_, method, arguments) -> {
               Object result = call(() -> method.invoke(target, arguments));
               if (method.getName().equals("holdUp") && result instanceof Optional<?> said) {

@@ -27,6 +27,14 @@ record KafkaMarks(Topics topics, String prefix, TopicPartition partition) implem
     return marks;
   }
 
+  List<String> ofEveryFamily() throws IOException {
+    List<String> groups = topics.groups().stream().filter(it -> it.contains("-mark-")).toList();
+    return topics.offsetsIn(partition, groups).stream()
+        .map(OffsetAndMetadata::metadata)
+        .filter(it -> it.startsWith("{\"family\":"))
+        .toList();
+  }
+
   @Override
   public void write(String family, String writer, String mark) throws IOException {
     topics.await(

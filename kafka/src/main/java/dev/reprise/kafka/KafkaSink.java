@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -33,7 +34,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
 /** One topic. Each share of an epoch goes through the {@link Lane} of its number. */
-final class KafkaSink implements ParallelSink {
+final class KafkaSink implements ParallelSink, ReadableSink {
   static final String ID_HEADER = "reprise-id";
 
   /**
@@ -96,6 +97,14 @@ final class KafkaSink implements ParallelSink {
   }
 
   @Override
+  public Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException {
+    return new Stakes(
+        new TopicContents(settings, topics, options.transactionTimeout()).readInto(into),
+        marks().ofEveryFamily(),
+        false);
+  }
+
+  @Override
   public boolean has(Output output) throws IOException {
     if (done < 0 || output.epoch() <= done) {
       checked(output, NEXT);
@@ -112,7 +121,7 @@ final class KafkaSink implements ParallelSink {
   }
 
   @Override
-  public Marks marks() {
+  public KafkaMarks marks() {
     return new KafkaMarks(
         topics, settings.option("prefix", "reprise"), new TopicPartition(topic, 0));
   }

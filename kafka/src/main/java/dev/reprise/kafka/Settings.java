@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +111,22 @@ final class Settings {
 
   Admin admin() {
     return Admin.create(new HashMap<String, Object>(passed));
+  }
+
+  /** One that reads what is committed, and is in no group. */
+  KafkaConsumer<byte[], byte[]> consumer() {
+    Map<String, Object> all = new HashMap<>(passed);
+    all.putAll(
+        Map.of(
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest",
+            "allow.auto.create.topics",
+            false,
+            "fetch.max.bytes",
+            4 << 20));
+    return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
   Producer<byte[], byte[]> producer(Map<String, Object> more) {

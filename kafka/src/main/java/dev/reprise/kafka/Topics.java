@@ -119,6 +119,24 @@ final class Topics implements AutoCloseable {
     return offsets;
   }
 
+  /** The offsets that these groups have in a partition. */
+  List<OffsetAndMetadata> offsetsIn(TopicPartition partition, List<String> groups)
+      throws IOException {
+    if (groups.isEmpty()) {
+      return List.of();
+    }
+    var there = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
+    return await(
+            admin
+                .listConsumerGroupOffsets(groups.stream().collect(toMap(it -> it, _ -> there)))
+                .all())
+        .values()
+        .stream()
+        .map(it -> it.get(partition))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   boolean hasMembersBesides(String group, String instanceId) throws IOException {
     try {
       return await(admin.describeConsumerGroups(List.of(group)).all()).values().stream()

@@ -35,6 +35,7 @@ public final class ForkCommand extends ControlCommand {
   @Nullable Path jar;
 
   @Mixin UpgradeOptions options;
+  @Mixin RewindOptions tables;
 
   @Option(
       names = "--inputs-whole",
@@ -46,6 +47,7 @@ public final class ForkCommand extends ControlCommand {
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
     PipelineFile code = jar == null ? null : PipelineFile.of(jar).after(client.running(name), true);
-    return options.send(code, change -> client.fork(name, fork, change, inputsWhole));
+    return options.send(
+        code, change -> client.fork(name, fork, change, inputsWhole, tables.choice()));
   }
 }

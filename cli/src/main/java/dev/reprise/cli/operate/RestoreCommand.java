@@ -82,6 +82,7 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The store has lost nothing: it was copied after its last node had stopped.")
   boolean moved;
 
+  @Mixin RewindOptions tables;
   @Mixin FormatOption format;
   @Mixin StoreOption storeOption;
 
@@ -89,7 +90,12 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var choice =
         new RestoreChoice(
-            Pairs.of("--out", outputs), Pairs.of("--in", inputs), republish, inputsWhole, moved);
+            Pairs.of("--out", outputs),
+            Pairs.of("--in", inputs),
+            republish,
+            inputsWhole,
+            moved,
+            tables.choice());
     boolean chooses = !choice.equals(RestoreChoice.NONE) || !names.isEmpty();
     if (names.size() != 1 && !(outputs.isEmpty() && inputs.isEmpty())) {
       throw new IllegalArgumentException("--out and --in need the name of one pipeline");

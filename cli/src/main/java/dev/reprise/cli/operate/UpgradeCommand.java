@@ -45,6 +45,7 @@ public final class UpgradeCommand extends ControlCommand {
   @Nullable Path jar;
 
   @Mixin UpgradeOptions options;
+  @Mixin RewindOptions tables;
 
   @Option(
       names = "--redirect",
@@ -102,7 +103,7 @@ public final class UpgradeCommand extends ControlCommand {
             code,
             change ->
                 repair == null
-                    ? client.upgrade(name, change.redirecting(redirected))
+                    ? client.upgrade(name, change.redirecting(redirected), tables.choice())
                     : noting(
                         client.upgradeRepaired(
                             name, repair, change.redirecting(redirected), meanings)));

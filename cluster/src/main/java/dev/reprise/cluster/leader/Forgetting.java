@@ -103,7 +103,11 @@ final class Forgetting {
       throws IOException {
     String name = history.version().submission().name();
     for (String folder :
-        List.of(Layout.pipeline(name) + "code/", Layout.folders(name), Layout.footprints(name))) {
+        List.of(
+            Layout.pipeline(name) + "code/",
+            Layout.folders(name),
+            Layout.footprints(name),
+            Layout.tables(name))) {
       for (Store.Listed object : manifest.ownOf(history, store.list(folder, ""))) {
         store.delete(object.name());
       }

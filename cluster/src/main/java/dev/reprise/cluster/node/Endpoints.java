@@ -31,6 +31,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -145,6 +146,15 @@ final class Endpoints {
     } catch (IllegalArgumentException | ExecutionException | TimeoutException e) {
       String doubt = "They may have a hidden field, as their code can't be defined: " + e;
       return submission.outputs().keySet().stream().collect(toMap(it -> it, _ -> doubt));
+    }
+  }
+
+  /** Whether a script's messages to an output replace those of their keys, if its code says. */
+  Optional<Boolean> scriptUpserts(Submission submission, String output) throws IOException {
+    try {
+      return inspect(submission.code(), submission.parameters(), it -> it.upserts(output));
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("its code can't be defined: " + e);
     }
   }
 

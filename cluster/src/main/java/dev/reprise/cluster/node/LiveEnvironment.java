@@ -4,6 +4,7 @@ import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.client.FamilyCall;
 import dev.reprise.client.ReadNote;
 import dev.reprise.client.StoreCall;
+import dev.reprise.client.TableCall;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
@@ -240,6 +241,12 @@ final class LiveEnvironment implements Environment, Transport.Listener {
     StoreCall call = StoreCall.in(request);
     if (call != null) {
       call.answer(store, gatekeeper.admit(client, call.needs()), request, reply);
+      return;
+    }
+    TableCall table = TableCall.in(request);
+    if (table != null) {
+      var _ = gatekeeper.admit(client, List.of(table.need()));
+      new TableService(store, endpoints, table).answer(reply);
       return;
     }
     FamilyCall family = FamilyCall.in(request);

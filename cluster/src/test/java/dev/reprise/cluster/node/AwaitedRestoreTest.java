@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.RestoreChoice;
+import dev.reprise.client.TableChoice;
 import dev.reprise.client.Upgrade;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.FileTrees;
@@ -109,7 +110,8 @@ class AwaitedRestoreTest {
       assertThatIllegalArgumentException()
           .isThrownBy(() -> cluster.client.fork("p", "next", back))
           .withMessageContaining("--inputs-whole");
-      assertThat(cluster.client.fork("p", "next", back, true).name()).isEqualTo("next");
+      assertThat(cluster.client.fork("p", "next", back, true, TableChoice.USUAL).name())
+          .isEqualTo("next");
     }
   }
 

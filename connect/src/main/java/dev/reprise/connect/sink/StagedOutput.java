@@ -82,6 +82,21 @@ public final class StagedOutput implements EncodedPart {
         .toList();
   }
 
+  /** Gives an output's records of one epoch as its sink gets them. */
+  public static void readAll(Store store, List<OutgoingPart> parts, Sink.Receiver receiver)
+      throws IOException {
+    var bytes = new FetchedParts(store, new KeptParts(() -> 0));
+    for (List<OutgoingPart> group : OutgoingPart.inGroups(parts)) {
+      OutgoingPart first = group.getFirst();
+      if (first.interleaved() == null) {
+        first.pass(read(store, first.object(), new ByteWriter()), receiver);
+      } else {
+        Bytes order = read(store, first.interleaved().order(), new ByteWriter());
+        Interleaving.pass(order, group, bytes, receiver, () -> {});
+      }
+    }
+  }
+
   @Override
   public String name() {
     receipt.identify();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Writes a source's typed rows as lines of JSON. Those describe themselves, so a log can be
  * searched and replayed with neither the connector nor its server.
  */
-final class RowLines {
+public final class RowLines {
   /** More than any number or time takes, with what its writer may overwrite. */
   private static final int SCALAR_BYTES = 64;
 
@@ -44,7 +44,7 @@ final class RowLines {
   private final Printer[] printers;
 
   /** {@code wanted} are the fields of the type that reads the lines, as far as they are known. */
-  RowLines(List<Field> fields, List<Field> wanted) {
+  public RowLines(List<Field> fields, List<Field> wanted) {
     names = new byte[fields.size()][];
     printers =
         fields.stream()
@@ -69,7 +69,7 @@ final class RowLines {
   }
 
   /** Writes an object, with no line feed. */
-  void write(List<?> values, ByteWriter out) {
+  public void write(List<?> values, ByteWriter out) {
     if (values.size() != names.length) {
       throw new IllegalStateException(
           "a row has %d values for %d fields".formatted(values.size(), names.length));

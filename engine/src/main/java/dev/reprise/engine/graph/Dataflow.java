@@ -6,6 +6,7 @@ import dev.reprise.effects.ContextLoader;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +174,16 @@ public final class Dataflow {
   /** Java code gives a message a key without saying whether it replaces an earlier message. */
   public boolean saysWhatKeysMean() {
     return script != null;
+  }
+
+  /**
+   * Whether an output's messages replace those of their keys. Only a script says, if not one of
+   * 0.5.0.
+   */
+  public Optional<Boolean> upserts(String output) {
+    return Optional.ofNullable(script)
+        .map(Scripted::upsertedOutputs)
+        .map(it -> it.contains(output));
   }
 
   /** False for a script of release 0.5.0, which may append to any output that has no rows. */

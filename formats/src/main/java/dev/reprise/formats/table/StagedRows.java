@@ -104,6 +104,19 @@ public final class StagedRows {
     return new TableRow(TableRow.Change.DELETE, id, new String(key, UTF_8), Arrays.asList(values));
   }
 
+  /** The message that is staged for a row with a key, however its JSON is spelt. */
+  public Message messageOf(byte[] json) {
+    return new Message(respelt(keys, json), respelt(all, json), List.of(), Message.NO_TIMESTAMP);
+  }
+
+  private byte[] respelt(Columns columns, byte[] json) {
+    canonical.clear();
+    columns.json.parseJson(Bytes.of(json), canonical);
+    var text = new ByteWriter(json.length);
+    columns.json.print(in.reset(canonical.array(), 0, canonical.size()), text);
+    return text.toArray();
+  }
+
   private List<@Nullable Object> read(Columns columns, byte[] json) {
     canonical.clear();
     columns.json.parseJson(Bytes.of(json), canonical);

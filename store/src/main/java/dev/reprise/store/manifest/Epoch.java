@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ public record Epoch(
   public static final String RESTORED = "it was restored from ";
 
   public static final String NO_EVENTS = ", and has no events";
+
+  /** How the name of an origin begins that is an epoch's start. Its number and pipeline follow. */
+  public static final String START_OF = "the start of epoch ";
 
   static final int MOST_EARLIER_CHANGES = 31;
 
@@ -95,6 +100,20 @@ public record Epoch(
   @JsonIgnore
   public boolean isRestored() {
     return gaps.values().stream().anyMatch(it -> it.startsWith(RESTORED));
+  }
+
+  /**
+   * The epoch to whose start it took that pipeline back, or 0 if it is no step back of that one.
+   */
+  public long stepsBackTo(String pipeline) {
+    var reason =
+        Pattern.compile(RESTORED + START_OF + "(\\d+) of " + Pattern.quote(pipeline) + NO_EVENTS);
+    return gaps.values().stream()
+        .map(reason::matcher)
+        .filter(Matcher::matches)
+        .mapToLong(it -> Long.parseLong(it.group(1)))
+        .findFirst()
+        .orElse(0);
   }
 
   public boolean overlaps(long fromMillis, long toMillis) {

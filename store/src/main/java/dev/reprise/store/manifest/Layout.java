@@ -55,6 +55,11 @@ public final class Layout {
     return pipeline(pipeline) + "footprints/";
   }
 
+  /** The copies of its outputs' tables, which only a backup keeps. */
+  public static String tables(String pipeline) {
+    return pipeline(pipeline) + "tables/";
+  }
+
   /** Padding, which a leader deletes to get a change into a full store. */
   public static String reserve(String pipeline) {
     return pipeline(pipeline) + "manifest/reserve";

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -150,6 +151,19 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
             publisher,
             "[.]e" + epoch + "[.]r[0-9]+[.][0-9]+$")
         .getFirst();
+  }
+
+  /** The marks of the families whose names pass a test. */
+  List<String> marksOf(Predicate<String> families) throws SQLException {
+    return Sql.query(
+            connection,
+            "SELECT family, mark FROM %s WHERE table_name = ?".formatted(table.beside(MARKS)),
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            table.name())
+        .stream()
+        .filter(it -> families.test(it.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   void setAside(String publisher, TableRow row, RowSchema schema, String reason)

@@ -14,6 +14,8 @@ import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a lookup from a table or a view. */
@@ -52,13 +54,38 @@ final class PostgresFinder implements RowFinder {
     }
   }
 
+  /**
+   * A list to select, whose JSON is that of the rows that an output wrote. A text column takes any
+   * field.
+   */
+  static String asPublished(ColumnFit fit) {
+    var list = new StringJoiner(", ");
+    for (int i = 0; i < fit.schema().columns().size(); i++) {
+      RowSchema.Field field = fit.schema().columns().get(i);
+      Column column = fit.columns().get(i);
+      String name = column.quoted();
+      String cast =
+          switch (field.type().name()) {
+            case BOOLEAN -> name + "::boolean";
+            case INT, LONG -> name + "::numeric::int8";
+            case DECIMAL -> name + "::numeric";
+            case FLOAT, DOUBLE -> column.typeName().startsWith("float") ? name : name + "::numeric";
+            case DATE -> name + "::date";
+            case LIST, MAP, ROW, JSON -> column.category().equals("S") ? name + "::json" : name;
+            case STRING, BYTES, UUID, TIME, TIMESTAMP, INSTANT -> select(column, field.type());
+          };
+      list.add(cast + " AS " + Sql.quote(field.name()));
+    }
+    return list.toString();
+  }
+
   /** An expression whose JSON is that of the wanted type. A time with no zone counts as UTC. */
   private static String select(Column column, RowSchema.Type wanted) {
     String name = column.quoted();
     return switch (wanted.name()) {
       // The cast of an inet adds a mask that the type's own text lacks.
       case STRING -> column.typeName().equals("inet") ? "abbrev(" + name + ")" : name + "::text";
-      case BYTES -> "translate(encode(%s, 'base64'), E'\\n', '')".formatted(name);
+      case BYTES -> "translate(encode(%s::bytea, 'base64'), E'\\n', '')".formatted(name);
       case TIMESTAMP -> name + "::timestamp";
       case INSTANT -> name + "::timestamptz";
       default -> name;

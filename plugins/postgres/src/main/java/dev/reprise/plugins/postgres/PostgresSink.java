@@ -3,12 +3,15 @@ package dev.reprise.plugins.postgres;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ColumnLimit;
+import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Brings a table up to an epoch in one transaction, which also notes that epoch. So a reader sees
  * whole epochs, each once, and a writer that has been replaced changes nothing.
  */
-final class PostgresSink implements BatchSink, Sink.Marks {
+final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
   /**
    * A deletion must find its rows by the key's index, though the planner knows nothing of the
    * staged keys. A server that confirms commits before they are durable could lose an epoch.
@@ -34,6 +37,8 @@ final class PostgresSink implements BatchSink, Sink.Marks {
       SELECT set_config('synchronous_commit', 'on', true)
       WHERE current_setting('synchronous_commit') = 'off'\
       """;
+
+  private static final int ROWS_A_FETCH = 500;
 
   private interface Work<T> {
     T on(OwnTables own) throws SQLException, IOException;
@@ -166,6 +171,38 @@ final class PostgresSink implements BatchSink, Sink.Marks {
     return setsAside ? use(own -> own.countSetAside(publisher, epoch)) : null;
   }
 
+  @Override
+  public Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException {
+    return use(own -> {
+      Connection session = own.connection();
+      session.setAutoCommit(false);
+      Sql.run(session, BEGIN.replace("READ COMMITTED", "REPEATABLE READ"));
+      RowLoader loader = loader(own, schema);
+      ColumnFit fit = loader.fit;
+      try (Statement statement = session.createStatement()) {
+        statement.setFetchSize(ROWS_A_FETCH);
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT (SELECT row_to_json(found.*) FROM (SELECT %s) found), %s FROM %s"
+                    .formatted(
+                        PostgresFinder.asPublished(fit),
+                        fit.hasId() ? fit.columns().getLast().quoted() : "NULL",
+                        own.table().quoted()));
+        while (rows.next()) {
+          into.json(rows.getString(2), rows.getString(1).replace('\n', ' '));
+        }
+      }
+      long others = RowChecksum.unexplained(own, loader.summed());
+      var stakes =
+          new Stakes(
+              others == 0 ? "" : Long.toString(others),
+              own.marksOf(it -> !RowChecksum.isNotedIn(it)),
+              !loader.ownsItsRows());
+      commit(session);
+      return stakes;
+    });
+  }
+
   /** The table may have been altered since the last call. */
   private RowLoader loader(OwnTables own, @Nullable RowSchema schema) throws SQLException {
     var table = PostgresTable.read(own.connection(), own.table().quoted());
@@ -223,15 +260,14 @@ final class PostgresSink implements BatchSink, Sink.Marks {
   private void load(OwnTables own, String publisher, List<List<Part>> epochs)
       throws SQLException, IOException {
     RowLoader loader = loader(own, epochs.getFirst().getFirst().schema());
-    var checksum = new RowChecksum(own, publisher);
-    loader.sums = loader.replacesWholeRows() && checksum.isKept();
+
     new RowBatches(
             own.connection(),
             loader,
             (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason))
         .load(epochs);
-    if (loader.sums) {
-      checksum.add(loader.checksumChange());
+    if (!loader.fit.key().isEmpty()) {
+      new RowChecksum(own, publisher).add(loader.checksumChange());
     }
     loader.finish();
   }

@@ -12,8 +12,27 @@ import java.util.List;
  * so the notes of one publisher add up to the table's only if nobody else has changed a row.
  */
 record RowChecksum(OwnTables own, String publisher) {
+  private static final String FAMILIES = "rows of ";
+
   private String family() {
-    return "rows of " + publisher;
+    return FAMILIES + publisher;
+  }
+
+  /** Whether a family's marks are such notes. */
+  static boolean isNotedIn(String family) {
+    return family.startsWith(FAMILIES);
+  }
+
+  /**
+   * What no output's writes account for of the sum over these columns. Only other writers change
+   * it.
+   */
+  static long unexplained(OwnTables own, List<PostgresTable.Column> columns) throws SQLException {
+    return sum(own, columns) - total(own.marksOf(RowChecksum::isNotedIn));
+  }
+
+  private static long total(List<String> notes) {
+    return notes.stream().mapToLong(it -> new BigInteger(it).longValue()).sum();
   }
 
   /** SQL for the hash of a row. A column that is added, and is null, leaves it as it was. */
@@ -29,21 +48,19 @@ record RowChecksum(OwnTables own, String publisher) {
     return Sql.query(connection, sql, row -> row.getBigDecimal(1).longValue()).getFirst();
   }
 
-  /** It is not worth keeping in a table that had rows before the publisher came. */
-  boolean isKept() throws SQLException {
-    return own.table().isEmpty(own.connection()) || !own.marks(family()).isEmpty();
-  }
-
   void add(long change) throws SQLException {
     own.addToMark(family(), change);
   }
 
   /** Reads the whole table. */
   boolean matches(PostgresTable table) throws SQLException {
-    return own.marks(family()).stream().mapToLong(it -> new BigInteger(it).longValue()).sum()
-        == query(
-            own.connection(),
-            "SELECT coalesce(sum(%s), 0) FROM %s t"
-                .formatted(hashOf("t", table.columns()), table.quoted()));
+    return total(own.marks(family())) == sum(own, table.columns());
+  }
+
+  private static long sum(OwnTables own, List<PostgresTable.Column> columns) throws SQLException {
+    return query(
+        own.connection(),
+        "SELECT coalesce(sum(%s), 0) FROM %s t"
+            .formatted(hashOf("t", columns), own.table().quoted()));
   }
 }

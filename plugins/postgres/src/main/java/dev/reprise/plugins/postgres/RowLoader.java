@@ -42,9 +42,6 @@ final class RowLoader {
 
   private final boolean stages;
 
-  /** Whether it keeps track of the table's {@link RowChecksum}. */
-  boolean sums;
-
   private int turn;
   private boolean deletes;
 
@@ -183,7 +180,7 @@ final class RowLoader {
       return;
     }
     stage(rows);
-    if (sums && deletes) {
+    if (deletes) {
       Sql.run(
           connection,
           "SELECT %s FROM %s reprise_target, %s"
@@ -196,14 +193,15 @@ final class RowLoader {
     if (spreads && !maySpread) {
       throw new SQLException("a deletion changes other rows", SPREADS);
     }
-    Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : sums ? summedUpsert() : upsert());
+    Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : summedUpsert());
     if (spreads) {
       Sql.run(connection, delete());
     }
   }
 
-  boolean replacesWholeRows() {
-    return !key.isEmpty() && !table.hasColumnsBeyond(fit.columns());
+  /** The columns of its {@link RowChecksum}, in the table's order. */
+  List<Column> summed() {
+    return table.columns().stream().filter(fit.columns()::contains).toList();
   }
 
   /** SQL that adds to the change of the checksum, or takes from it. */
@@ -212,7 +210,7 @@ final class RowLoader {
   }
 
   private String hashOfRow() {
-    return RowChecksum.hashOf("reprise_target", table.columns());
+    return RowChecksum.hashOf("reprise_target", summed());
   }
 
   /** The old rows are hashed as they are replaced, which spares looking each key up again. */

@@ -2,6 +2,7 @@ package dev.reprise.plugins.lake.iceberg;
 
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends or upserts rows. Nodes write the files, and the leader commits them with the last epoch.
  */
-final class IcebergSink implements PreparingSink, Sink.Marks {
+final class IcebergSink implements PreparingSink, ReadableSink, Sink.Marks {
   static final List<String> OPTIONS = List.of("partition-by", "roll", "id-column");
 
   private static final String MARKS = "reprise.mark.";
@@ -99,6 +100,17 @@ final class IcebergSink implements PreparingSink, Sink.Marks {
   @Override
   public boolean hasOtherWriters(String publisher) {
     return !new SoleWriterNote(publisher).holds(place.load());
+  }
+
+  @Override
+  public Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException {
+    BaseTable table = place.load();
+    var contents = new TableContents(table, ColumnIds.asNoted(table, writer, withId(schema)));
+    contents.readInto(into, !idColumn.isEmpty());
+    return new Stakes(
+        contents.outsiders(),
+        List.copyOf(PropertyUtil.propertiesWithPrefix(table.properties(), MARKS).values()),
+        false);
   }
 
   private RowSchema withId(@Nullable RowSchema schema) {

@@ -1,0 +1,41 @@
+package dev.reprise.api.connect;
+
+import dev.reprise.api.Message;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sink that can say what its place holds. A backup then has a copy of an output with a key, and a
+ * restore or a step back can put the place back as it was. Reprise publishes the difference as the
+ * only epoch of a publisher of its own.
+ */
+public interface ReadableSink extends Sink {
+  /**
+   * Takes what a place holds. An id is that of the record which wrote it, if the place keeps it.
+   */
+  interface Holdings {
+    /** A later message replaces an earlier one of its key, and one with no value deletes it. */
+    void message(Message message) throws IOException;
+
+    /** A row, as a line of JSON with the output's columns. */
+    void json(@Nullable String id, String row) throws IOException;
+
+    /** A row whose columns have the output's names, with values as in {@link TableRow#values}. */
+    void row(@Nullable String id, RowSchema schema, List<? extends @Nullable Object> values)
+        throws IOException;
+  }
+
+  /**
+   * Who else has a stake in a place.
+   *
+   * @param outsiders changes whenever anything but Reprise writes there, and is empty if nothing
+   *     ever has
+   * @param marks the {@link Marks} of every family
+   * @param hasDependents whether deleting a row and writing it again could lose anything
+   */
+  record Stakes(String outsiders, List<String> marks, boolean hasDependents) {}
+
+  /** Gives all that has been published to the place, and perhaps some that is on its way. */
+  Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException;
+}

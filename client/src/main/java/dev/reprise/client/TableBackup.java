@@ -1,0 +1,103 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.rewind.SavedTable;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds to a backup what one pipeline's outputs with a key hold. Their places are read first. What
+ * the pipeline commits meanwhile is added once the backup's last epoch is known.
+ */
+final class TableBackup {
+  private static final Logger LOG = LoggerFactory.getLogger(TableBackup.class);
+
+  private record Read(String others, List<StoredObject> objects) {}
+
+  private final ClusterClient client;
+  private final Store target;
+  private final History before;
+  private final Submission submission;
+  private final Map<String, Read> reads = new TreeMap<>();
+
+  /** The pipeline's epochs must be held, from this history on. */
+  TableBackup(ClusterClient client, Store target, History before) {
+    this.client = client;
+    this.target = target;
+    this.before = before;
+    submission = before.version().submission();
+  }
+
+  /** A place that can't be read must not cost the store its backup. */
+  void readPlaces() {
+    new TreeMap<>(submission.outputs())
+        .forEach((output, url) -> {
+          try {
+            if (TableCall.mayBeKeyed(before.version().plan(), output, url)) {
+              List<StoredObject> objects = new ArrayList<>();
+              TableCall.Answer answer = store(TableCall.Action.READ, output, 0, objects);
+              if (answer.keyed()) {
+                reads.put(output, new Read(answer.others(), objects));
+              }
+            }
+          } catch (IOException e) {
+            warn(output, e);
+          }
+        });
+  }
+
+  void bringUpTo(History copied, String uniqueName) {
+    long epoch = copied.lastEpoch();
+    long commitMillis = copied.epoch(epoch).map(Epoch::commitMillis).orElse(0L);
+    reads.forEach((output, read) -> {
+      try {
+        if (!Objects.equals(
+            submission.outputs().get(output),
+            copied.version().submission().outputs().get(output))) {
+          throw new IOException("its URL changed meanwhile");
+        }
+        List<StoredObject> later = new ArrayList<>();
+        store(TableCall.Action.LIST_LATER, output, epoch, later);
+        new SavedTable(uniqueName, epoch, commitMillis, read.others, read.objects, later)
+            .list(target, submission.name(), output);
+      } catch (IOException e) {
+        warn(output, e);
+      }
+    });
+  }
+
+  private TableCall.Answer store(
+      TableCall.Action action, String output, long epoch, List<StoredObject> objects)
+      throws IOException {
+    return new TableCall(
+            action,
+            submission.name(),
+            submission,
+            output,
+            before.version().plan().rowsOf(output),
+            before.published(output),
+            epoch,
+            false)
+        .make(
+            client, values -> objects.addAll(SavedTable.store(values, target, submission.name())));
+  }
+
+  private void warn(String output, IOException cause) {
+    LOG.warn(
+        "The backup has no copy of what the output '{}' of {} holds, so a restore may be unable to"
+            + " put that back: {}",
+        output,
+        submission.name(),
+        cause.getMessage());
+  }
+}

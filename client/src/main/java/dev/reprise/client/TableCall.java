@@ -1,0 +1,106 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.rewind.KeyValue;
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.access.Need;
+import dev.reprise.protocol.access.Right;
+import dev.reprise.store.Json;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.manifest.OutputRows;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a node read the place of an output with a key, or put it back as it was. Only nodes need
+ * reach its servers. The reply is any {@link KeyValue}s, and then an {@link Answer}.
+ *
+ * @param pipeline the one whose records the place holds
+ * @param submission that of the version or the fork which is to write there, for its code and URL
+ * @param after for {@link Action#LIST_LATER}, the epoch after which to begin
+ * @param unshared as in {@link KeyedPlace#compare}
+ */
+public record TableCall(
+    Action action,
+    String pipeline,
+    Submission submission,
+    String output,
+    @Nullable OutputRows rows,
+    long after,
+    long epoch,
+    boolean unshared) {
+  /** No other kind of query starts with it. */
+  private static final byte MARK = '=';
+
+  public enum Action {
+    /** Gives what the place holds. */
+    READ,
+    /** Gives what the output has committed, up to the epoch. */
+    LIST_LATER,
+    /** Refuses what {@link #REWIND} would. */
+    CHECK,
+    /** Makes the place as it was once it had the epoch. Nothing may publish there meanwhile. */
+    REWIND
+  }
+
+  /**
+   * What a node found.
+   *
+   * @param keyed whether the output's records replace one another. If not, nothing was done
+   * @param others as {@link KeyedPlace#read} gives it
+   * @param keys how many differed from what they were
+   */
+  public record Answer(boolean keyed, String others, long keys) {}
+
+  /** Whether only a node can tell that an output's records never replace one another. */
+  static boolean mayBeKeyed(Plan plan, String output, String url) {
+    return !OutputUrl.parse(url).makesFiles()
+        && (hasKey(plan.rowsOf(output))
+            || (url.startsWith("kafka:")
+                && plan.portsTo(output).anyMatch(it -> it.rows() == null)));
+  }
+
+  public static boolean hasKey(@Nullable OutputRows rows) {
+    return rows != null && !rows.key().isEmpty();
+  }
+
+  /** The call that a query is, or null. */
+  public static @Nullable TableCall in(byte[] query) throws IOException {
+    return query.length > 0 && query[0] == MARK
+        ? Json.parse(Arrays.copyOfRange(query, 1, query.length), TableCall.class)
+        : null;
+  }
+
+  public Need need() {
+    return Need.over(pipeline, Right.DEPLOY, "read or rewind an output's table");
+  }
+
+  /** The nodes that take these calls, as those of release 0.5.0 don't. */
+  static List<Member> ableNodes(ClusterClient client) throws IOException {
+    return FamilyCall.ableNodes(client.overview());
+  }
+
+  Answer make(ClusterClient client) throws IOException {
+    return make(client, KeyValue::read);
+  }
+
+  /** {@code values} reads them to their end. */
+  Answer make(ClusterClient client, Parallel.Action<DataInput> values) throws IOException {
+    List<Member> able = ableNodes(client);
+    if (able.isEmpty()) {
+      throw new IOException("that needs a node of this release");
+    }
+    Member node = able.get(ThreadLocalRandom.current().nextInt(able.size()));
+    try (var reply = new DataInputStream(client.query(node, Surveys.query(MARK, this)))) {
+      values.apply(reply);
+      return Json.parse(reply.readAllBytes(), Answer.class);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.reprise.client;
+
+import dev.reprise.connect.rewind.SavedTable;
+import dev.reprise.store.Checked;
+import dev.reprise.store.NotPermitted;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts the places of outputs with a key back as they were, for a pipeline that goes back. Its
+ * inputs may merge in another order this time, so it need not write again each key that it wrote
+ * before.
+ */
+final class TableRewind {
+  private static final Logger LOG = LoggerFactory.getLogger(TableRewind.class);
+
+  private final ClusterClient client;
+  private final Store store;
+  private final History history;
+  private final String name;
+  private final long epoch;
+  private final TableChoice choice;
+  private final List<TableCall> checked = new ArrayList<>();
+
+  /** {@code epoch} is the last of the history's that stands. */
+  TableRewind(ClusterClient client, Store store, History history, long epoch, TableChoice choice) {
+    this.client = client;
+    this.store = store;
+    this.history = history;
+    this.epoch = epoch;
+    this.choice = choice;
+    name = history.version().submission().name();
+  }
+
+  /**
+   * Finds the places to put back, and returns what stands in the way. It changes none.
+   *
+   * @param writer the version that goes on from the epoch
+   * @param repeats whether an output's place may have later records
+   */
+  List<String> check(Submission writer, Plan plan, Predicate<String> repeats) throws IOException {
+    List<String> objections = new ArrayList<>();
+    boolean unshared = choice.mode() == TableChoice.Mode.REWIND;
+    for (var place : new TreeMap<>(writer.outputs()).entrySet()) {
+      String output = place.getKey();
+      if (choice.mode() == TableChoice.Mode.KEEP
+          || !TableCall.mayBeKeyed(plan, output, place.getValue())
+          || !(unshared || repeats.test(output))) {
+        continue;
+      }
+      Function<TableCall.Action, TableCall> call =
+          action ->
+              new TableCall(action, name, writer, output, plan.rowsOf(output), 0, epoch, unshared);
+      try {
+        if (make(call.apply(TableCall.Action.CHECK)).keyed()) {
+          checked.add(call.apply(TableCall.Action.REWIND));
+        }
+      } catch (InterruptedIOException | NotPermitted e) {
+        throw e;
+      } catch (IOException e) {
+        objections.add(
+            "The output '%s' can't be put back as it was after epoch %d: %s. --tables-from BACKUP takes its rows from a backup that was made by then, and --tables keep goes on with rows that may be wrong."
+                .formatted(output, epoch, e.getMessage()));
+      }
+    }
+    return objections;
+  }
+
+  boolean isNeeded() {
+    return !checked.isEmpty();
+  }
+
+  /** Nothing may publish to the places meanwhile. It is safe to repeat. */
+  void run() throws IOException {
+    for (TableCall call : checked) {
+      try {
+        long keys = make(call).keys();
+        if (keys > 0) {
+          LOG.warn(
+              "The output '{}' is back as it was after epoch {}, which took {} changes",
+              call.output(),
+              epoch,
+              keys);
+        }
+      } catch (IOException e) {
+        throw new IOException(
+            "the output '%s' could not be put back as it was: %s"
+                .formatted(call.output(), e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  /** Nodes need not reach a backup, so its copy is lent to the store. */
+  private TableCall.Answer make(TableCall call) throws IOException {
+    if (choice.backup() == null) {
+      return call.make(client);
+    }
+    String uniqueName = history.version().submission().uniqueName(store);
+    if (SavedTable.in(store, history, uniqueName, call.output())
+        .filter(it -> it.epoch() == epoch)
+        .isPresent()) {
+      return call.make(client);
+    }
+    try (Store backup = Stores.open(choice.backup())) {
+      SavedTable copy = SavedTable.in(backup, history, uniqueName, call.output()).orElse(null);
+      if (copy == null) {
+        LOG.warn(
+            "{} has no copy of '{}' from an epoch that {} retains",
+            backup.url(),
+            call.output(),
+            name);
+        return call.make(client);
+      }
+      try (Closeable _ = () -> copy.delete(store, name, call.output())) {
+        for (StoredObject object : copy.objects()) {
+          Checked.copy(backup, object, store, object.name());
+        }
+        copy.list(store, name, call.output());
+        return call.make(client);
+      }
+    }
+  }
+}

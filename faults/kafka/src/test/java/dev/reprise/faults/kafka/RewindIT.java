@@ -1,0 +1,295 @@
+package dev.reprise.faults.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.faults.rig.Cli;
+import dev.reprise.fixtures.PostgresServer;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Takes pipelines back, and then reads each kind of output with a key. */
+@EnabledIf(PostgresServer.INSTALLED)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class RewindIT {
+  private static final int REFUSED = 2;
+
+  @TempDir static Path dir;
+  private static Rig rig;
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void start() throws Exception {
+    server = PostgresServer.start();
+    rig = new Rig(dir);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    try (var _ = server) {
+      rig.close();
+    }
+  }
+
+  @Test
+  void aStepBackTakesBackWhatTheNewRunNeverWrites() throws Exception {
+    var stock = new Stock("stepped", "all");
+    stock.send(11, 21, 31);
+    long epoch = stock.epoch() + 1;
+    String lost = stock.lose(stock.send(12, 20, 42));
+    stock.assertEverywhere(12, 31, 42);
+
+    run("upgrade", stock.name, "--in", lost, "--from-epoch", epoch, "--republish").orThrow();
+    stock.send(51);
+    stock.assertEverywhere(11, 21, 31, 51);
+
+    // A second step back passes over what the first has undone.
+    epoch = stock.epoch() + 1;
+    lost = stock.lose(stock.send(61));
+    run("cancel", stock.name).orThrow();
+    run("fork", stock.name, "heir", "--in", lost, "--from-epoch", epoch, "--republish").orThrow();
+    stock.name = "heir";
+    stock.send(71);
+    stock.assertEverywhere(11, 21, 31, 51, 71);
+    rig.client.cancel(stock.name);
+  }
+
+  @Test
+  void aStepBackFindsRowsThatHaveExpiredInABackup() throws Exception {
+    var stock = new Stock("expired", "all");
+    stock.send(11, 21);
+    rig.client.purge(stock.name, Instant.EPOCH, Instant.now());
+    stock.sendUntilCaptured(31);
+    Path backup = dir.resolve("earlier");
+    run("backup", backup).orThrow();
+    long epoch = stock.epoch() + 1;
+    String lost = stock.lose(stock.send(12, 20, 42));
+
+    Cli.Result refused =
+        run("upgrade", stock.name, "--in", lost, "--from-epoch", epoch, "--republish");
+    assertThat(refused.exit()).as(refused.toString()).isEqualTo(REFUSED);
+    assertThat(refused.err()).contains("no longer has the output", "--tables-from");
+    assertThat(stock.rows()).containsExactly(12, 31, 42);
+
+    run(
+            "upgrade",
+            stock.name,
+            "--in",
+            lost,
+            "--from-epoch",
+            epoch,
+            "--republish",
+            "--tables-from",
+            backup)
+        .orThrow();
+    stock.send(51);
+    stock.assertEverywhere(11, 21, 31, 51);
+    assertThat(rig.cluster.store().list(Layout.tables(stock.name), "")).isEmpty();
+    rig.client.cancel(stock.name);
+  }
+
+  /** It comes last, since it leaves the store a restored one. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aRestoreTakesBackWhatOnlyTheLostHistoryWrote() throws Exception {
+    var stock = new Stock("restored", "none");
+    var shared = new Stock("shared", "none");
+    Path backup = dir.resolve("backup");
+    stock.send(11, 21, 31);
+    shared.send(11);
+    server.sql("INSERT INTO restored VALUES (8, 81)");
+    run("backup", backup).orThrow();
+    String lost = stock.lose(stock.send(12, 20, 42));
+    shared.send(21);
+    server.sql("INSERT INTO shared VALUES (9, 91)");
+
+    rig.cluster.killNodes();
+
+    Store store = rig.cluster.store();
+    for (Store.Listed object : store.list("", "")) {
+      store.delete(object.name());
+    }
+    run("restore", "--from", backup).orThrow();
+    rig.restartNode();
+    rig.reconnect();
+
+    run("restore", stock.name, "--republish", "--inputs-whole", "--in", lost).orThrow();
+    stock.send(51);
+    assertThat(stock.rows()).containsExactly(11, 21, 31, 51, 81);
+    assertThat(stock.topic()).containsExactly(11, 21, 31, 51).isEqualTo(stock.lake());
+    assertThat(store.list(Layout.tables(stock.name), "")).isEmpty();
+
+    Cli.Result asked = run("restore", shared.name, "--republish", "--inputs-whole");
+    assertThat(asked.exit()).as(asked.toString()).isEqualTo(REFUSED);
+    assertThat(asked.err()).containsOnlyOnce("another writer");
+    assertThat(shared.rows()).containsExactly(11, 21, 91);
+    assertThat(shared.topic()).containsExactly(11, 21);
+    run("restore", shared.name, "--republish", "--inputs-whole", "--tables", "rewind").orThrow();
+    shared.send(31);
+    assertThat(shared.rows()).containsExactly(11, 21, 31);
+  }
+
+  private static Cli.Result run(Object... arguments) throws Exception {
+    return rig.cluster.cli().run(arguments);
+  }
+
+  /**
+   * Keeps the last number of each ten in a table, a topic and a lake. A multiple of ten deletes the
+   * number after it.
+   */
+  private static final class Stock {
+    String name;
+    int sent;
+    private final String place;
+    private final Path input;
+    private int files;
+
+    Stock(String name, String capture) throws Exception {
+      this.name = name;
+      place = name;
+      input = Files.createDirectory(dir.resolve(name + "-in"));
+      server.sql(
+          "CREATE TABLE %s (k numeric(9, 2) PRIMARY KEY, n int8, at timestamptz, tags text[], raw bytea, reprise_id text)"
+              .formatted(name));
+      rig.kafka.create(name, 3);
+      run(
+              "submit",
+              script(),
+              "--name",
+              name,
+              "--epoch",
+              "300ms",
+              "--parallelism",
+              2,
+              "--capture",
+              capture)
+          .orThrow();
+    }
+
+    private Path script() throws IOException {
+      String columns =
+          "(k DECIMAL(9, 1) PRIMARY KEY NOT ENFORCED, n BIGINT, `at` TIMESTAMP_LTZ(3), tags"
+              + " ARRAY<STRING>, `raw` BYTES)";
+      String query =
+          "SELECT CAST(n / 10 AS DECIMAL(9, 1)), n, TO_TIMESTAMP_LTZ(n, 3), ARRAY['a'], X'ff' FROM"
+              + " numbers";
+      return Files.writeString(
+          dir.resolve(name + ".sql"),
+          """
+          CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'filesystem', 'path' = '%1$s', 'format' = 'debezium-json', 'source.monitor-interval' = '1s');
+          CREATE TABLE db %2$s WITH ('connector' = 'jdbc', 'url' = '%3$s', 'table-name' = '%4$s', 'username' = 'postgres');
+          CREATE TABLE topic %2$s WITH ('connector' = 'upsert-kafka', 'topic' = '%4$s', 'key.format' = 'json', 'value.format' = 'json', 'properties.bootstrap.servers' = '%5$s');
+          CREATE TABLE lake %2$s WITH ('connector' = 'iceberg', 'catalog-database' = 'db', 'catalog-table' = '%4$s', 'uri' = '%3$s', 'jdbc.user' = 'postgres',
+            'warehouse' = '%6$s/warehouse', 'sink.rolling-policy.rollover-interval' = '0 s');
+          INSERT INTO db %7$s;
+          INSERT INTO topic %7$s;
+          INSERT INTO lake %7$s;
+          """
+              .formatted(
+                  input,
+                  columns,
+                  "jdbc:postgresql://127.0.0.1:" + server.port() + "/postgres",
+                  place,
+                  rig.broker.address(),
+                  dir,
+                  query));
+    }
+
+    /** Returns their file, once they are published. */
+    Path send(int... numbers) throws Exception {
+      Path hidden =
+          Files.write(
+              input.resolve(".next"),
+              IntStream.of(numbers)
+                  .mapToObj(n ->
+                      (n % 10 == 0
+                              ? "{\"op\":\"d\",\"before\":{\"n\":%d}}"
+                              : "{\"op\":\"c\",\"after\":{\"n\":%d}}")
+                          .formatted(n % 10 == 0 ? n + 1 : n))
+                  .toList());
+      Path file = Files.move(hidden, input.resolve(files++ + ".jsonl"));
+      sent += numbers.length;
+      Rig.eventually(() -> rig.client.status(name).sourceRecords() == sent);
+      long epoch = epoch();
+      Rig.eventually(() -> rig.client.status(name).published() >= epoch);
+      return file;
+    }
+
+    /**
+     * Deletes a file, so that a run which goes back differs. Returns the input that gives it up.
+     */
+    String lose(Path file) throws IOException {
+      sent -= Files.readAllLines(file).size();
+      Files.delete(file);
+      return "numbers=%s?follow=true&idle=never&lost=%s".formatted(input, file.getFileName());
+    }
+
+    /** A purge also takes the epochs of the next moments. */
+    void sendUntilCaptured(int number) throws Exception {
+      long purged = epoch();
+      Rig.eventually(() ->
+          new Manifest(rig.cluster.store(), name)
+              .read().epochs().stream()
+                  .anyMatch(it -> it.number() > purged && it.status() == Epoch.Status.LISTED));
+      send(number);
+    }
+
+    long epoch() throws IOException {
+      return new Manifest(rig.cluster.store(), name).read().lastEpoch();
+    }
+
+    void assertEverywhere(Integer... numbers) throws Exception {
+      assertThat(rows()).containsExactly(numbers);
+      assertThat(topic()).containsExactly(numbers);
+      assertThat(lake()).containsExactly(numbers);
+    }
+
+    List<Integer> rows() throws IOException {
+      return server.sql("SELECT n FROM " + place + " ORDER BY n").stream()
+          .map(Integer::valueOf)
+          .toList();
+    }
+
+    List<Integer> topic() {
+      Map<String, String> last = new HashMap<>();
+      rig.kafka
+          .records(place)
+          .forEach(it ->
+              last.compute(
+                  new String(it.key(), UTF_8),
+                  (_, _) -> it.value() == null ? null : new String(it.value(), UTF_8)));
+      return numbersIn(last.values());
+    }
+
+    List<Integer> lake() throws IOException {
+      return numbersIn(
+          new RealPlace.Lake(new RealPlace.Servers(rig, server, null, dir), place).read());
+    }
+
+    private static List<Integer> numbersIn(Collection<String> rows) {
+      return rows.stream()
+          .map(it -> Integer.valueOf(it.replaceFirst(".*\"n\":(\\d+).*", "$1")))
+          .sorted()
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.reprise.kafka;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.ReadableSink;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+
+/** Reads all the committed messages of an output's topic. */
+final class TopicContents {
+  private final Settings settings;
+  private final Map<TopicPartition, Long> ends;
+
+  /** A dead writer's open transaction holds a reader up until it times out. */
+  private final Duration patience;
+
+  /** Each partition's last message with a key that Reprise did not write. */
+  private final Map<Integer, Long> foreign = new TreeMap<>();
+
+  private boolean misplaced;
+
+  TopicContents(Settings settings, Topics topics, Duration transactionTimeout) throws IOException {
+    this.settings = settings;
+    ends =
+        topics.offsets(
+            topics.await(topics.partitions()).keySet(),
+            OffsetSpec.latest(),
+            IsolationLevel.READ_UNCOMMITTED);
+    patience = transactionTimeout.plusSeconds(30);
+  }
+
+  /** Returns what {@link ReadableSink.Stakes#outsiders} is. */
+  String readInto(ReadableSink.Holdings into) throws IOException {
+    read(into, false);
+    if (misplaced) {
+      // The topic has gained partitions, and a key's newest messages are in the one that it has
+      // now.
+      read(into, true);
+    }
+    return foreign.isEmpty() ? "" : foreign.toString();
+  }
+
+  private void read(ReadableSink.Holdings into, boolean onlyInPlace) throws IOException {
+    try (Consumer<byte[], byte[]> consumer = settings.consumer()) {
+      consumer.assign(ends.keySet());
+      consumer.seekToBeginning(ends.keySet());
+      long movedAt = System.nanoTime();
+      for (long left = unread(consumer); left > 0; ) {
+        for (var record : consumer.poll(Duration.ofMillis(200))) {
+          if (record.key() != null) {
+            boolean inPlace =
+                BuiltInPartitioner.partitionForKey(record.key(), ends.size()) == record.partition();
+            misplaced |= !inPlace;
+            if (inPlace || !onlyInPlace) {
+              into.message(message(record));
+            }
+          }
+        }
+        long before = left;
+        left = unread(consumer);
+        if (left < before) {
+          movedAt = System.nanoTime();
+        } else if (System.nanoTime() - movedAt > patience.toNanos()) {
+          throw new IOException(
+              "the end of the topic can't be read, as when a transaction is open in it");
+        }
+      }
+    } catch (KafkaException e) {
+      throw new IOException(
+          "reading %s at %s: %s"
+              .formatted(settings.topics.getFirst(), settings.brokers(), e.getMessage()),
+          e);
+    }
+  }
+
+  private long unread(Consumer<?, ?> consumer) {
+    return ends.entrySet().stream()
+        .mapToLong(it -> Math.max(0, it.getValue() - consumer.position(it.getKey())))
+        .sum();
+  }
+
+  /** The header that Reprise adds is a record's last. */
+  private Message message(ConsumerRecord<byte[], byte[]> record) {
+    List<Message.Header> headers = new ArrayList<>();
+    for (Header header : record.headers()) {
+      headers.add(new Message.Header(header.key(), header.value()));
+    }
+    if (!headers.isEmpty() && headers.getLast().name().equals(KafkaSink.ID_HEADER)) {
+      headers.removeLast();
+    } else {
+      foreign.put(record.partition(), record.offset());
+    }
+    return new Message(record.key(), record.value(), headers, record.timestamp());
+  }
+}
