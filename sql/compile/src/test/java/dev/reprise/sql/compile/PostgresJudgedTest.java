@@ -1,7 +1,10 @@
 package dev.reprise.sql.compile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.Message;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.fixtures.PostgresServer;
 import dev.reprise.junit.TestPipeline;
@@ -11,6 +14,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,14 +35,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 @EnabledIf(PostgresServer.INSTALLED)
 class PostgresJudgedTest {
-  /** Each row is its id, x and y, with a dash for NULL. */
-  private static final Map<String, String> TABLES =
-      new TreeMap<>(
-          Map.of(
-              "a", "111 212 32- 4-1 5-- 633 711 842 925",
-              "b", "111 21- 322 4-2 523 622 751",
-              "c", "112 221 333 43- 5--",
-              "nothing", ""));
+  private static final Map<String, RandomTable> TABLES =
+      Map.of(
+          "a", RandomTable.of("111", "212", "32-", "4-1", "5--", "633", "711", "842", "925"),
+          "b", RandomTable.of("111", "21-", "322", "4-2", "523", "622", "751"),
+          "c", RandomTable.of("112", "221", "333", "43-", "5--"),
+          "nothing", RandomTable.of());
 
   private static final String DECLARATIONS =
       """
@@ -46,20 +48,17 @@ class PostgresJudgedTest {
       CREATE TABLE b WITH ('path' = 'b') LIKE a;
       CREATE TABLE c WITH ('path' = 'c') LIKE a;
       CREATE TABLE nothing WITH ('path' = 'nothing') LIKE a;
+      CREATE TABLE keyed (PRIMARY KEY (id) NOT ENFORCED) WITH ('format' = 'debezium-json') LIKE a;
       CREATE TABLE timed (ts AS TO_TIMESTAMP_LTZ(id * 1000, 3), seen AS PROCTIME(), WATERMARK FOR ts AS ts) LIKE a;
-      CREATE TABLE latest (k INT PRIMARY KEY NOT ENFORCED, v BIGINT) WITH ('connector' = 'print');
+      CREATE TABLE latest (k INT PRIMARY KEY NOT ENFORCED, v BIGINT) WITH ('connector' = 'upsert-kafka',
+        'topic' = 'latest', 'properties.bootstrap.servers' = 'localhost:9092', 'key.format' = 'csv', 'value.format' = 'csv');
       """;
 
   private static PostgresServer postgres;
 
   @BeforeAll
-  static void fill() throws IOException {
+  static void start() throws IOException {
     postgres = PostgresServer.start();
-    for (String table : TABLES.keySet()) {
-      postgres.sql(
-          "CREATE TABLE %s (id int, x int, y int);".formatted(table)
-              + rows(table, "INSERT INTO " + table + " VALUES ($1, $2, $3);"));
-    }
   }
 
   @AfterAll
@@ -70,13 +69,13 @@ class PostgresJudgedTest {
   static Stream<RandomPlan> queries() throws IOException {
     Stream<RandomPlan> written =
         Files.readAllLines(Path.of("src/test/resources/subqueries.sql")).stream()
-            .map(it -> new RandomPlan(it, it, false));
+            .map(it -> new RandomPlan(it, it, false, TABLES));
     return Stream.concat(
         written,
         LongStream.iterate(Long.getLong("plans.first", 0), seed -> seed + 1)
             .mapToObj(RandomPlan::of)
             .filter(it -> !expected(it).isEmpty())
-            .limit(Long.getLong("plans.count", 15)));
+            .limit(Long.getLong("plans.count", 30)));
   }
 
   @ParameterizedTest
@@ -99,48 +98,52 @@ class PostgresJudgedTest {
       script
           .inputs()
           .forEach((name, url) ->
-              test.sendLines(name, linesIn(url.replaceAll("\\?.*", "").replaceAll(".*/", ""))));
-      List<String> lines = test.finish().lines(plan.keyed() ? "latest" : "result");
-      assertThat(plan.keyed() ? lastOfEachKey(lines) : ScriptCasesTest.folded(lines))
+              test.sendLines(
+                  name,
+                  url.startsWith("sequence:")
+                      ? "{\"row\":0}"
+                      : plan.linesIn(url.replaceAll("\\?.*", "").replaceAll(".*/", ""))));
+      test.finish();
+      assertThat(
+              plan.keyed()
+                  ? lastOfEachKey(test.messages("latest"))
+                  : ScriptCasesTest.folded(test.lines("result")))
           .as(plan.query())
           .containsExactlyInAnyOrderElementsOf(expected(plan));
     }
   }
 
   private static List<String> expected(RandomPlan plan) {
+    String tables =
+        plan.tables().entrySet().stream()
+            .map(it -> it.getKey() + " AS MATERIALIZED (" + it.getValue().query() + ")")
+            .collect(joining(", "));
     try {
-      return postgres.sql("SELECT q FROM (" + plan.forPostgres() + ") q").stream()
-          .map(it ->
-              it.replace("t", "TRUE")
-                  .replace("f", "FALSE")
-                  .replaceAll("(?<=[(,])(?=[,)])", "null")
-                  .replace(",", ", ")
-                  .replace('(', '[')
-                  .replace(')', ']'))
+      return postgres
+          .sql("WITH %s SELECT z FROM (%s) z".formatted(tables, plan.forPostgres()))
+          .stream()
+          .map(PostgresJudgedTest::printed)
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static Stream<String> lastOfEachKey(List<String> lines) {
-    Map<String, String> rows = new TreeMap<>();
-    lines.forEach(it -> rows.put(it.replaceFirst(",.*", ""), it.substring("+I".length())));
-    return rows.values().stream();
+  private static Stream<String> lastOfEachKey(List<Message> messages) {
+    Map<String, Message> rows = new TreeMap<>();
+    messages.forEach(it -> rows.put(Arrays.toString(it.key()), it));
+    return rows.values().stream()
+        .flatMap(it -> Stream.ofNullable(it.value()))
+        .map(it -> printed("(" + new String(it, UTF_8).strip() + ")"));
   }
 
-  /** In a folder of changes, each row first has other values. */
-  private static String linesIn(String folder) {
-    String table = folder.replace("-changes", "");
-    String row = "{\"id\":$1,\"x\":$2,\"y\":$3}";
-    String before = "{\"id\":$1,\"x\":$3,\"y\":$1}";
-    return table.equals(folder)
-        ? rows(table, row + "\n")
-        : rows(table, "{\"op\":\"c\",\"after\":%s}\n".formatted(before))
-            + rows(table, "{\"op\":\"u\",\"before\":%s,\"after\":%s}\n".formatted(before, row));
-  }
-
-  private static String rows(String table, String template) {
-    return TABLES.getOrDefault(table, "").replaceAll("(.)(.)(.) ?", template).replace("-", "null");
+  /** A row such as (1,,t), as a SELECT prints it. */
+  private static String printed(String row) {
+    return row.replace("t", "TRUE")
+        .replace("f", "FALSE")
+        .replaceAll("(?<=[(,])(?=[,)])", "null")
+        .replace(",", ", ")
+        .replace('(', '[')
+        .replace(')', ']');
   }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile;
 
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 
@@ -9,25 +11,49 @@ import java.util.regex.Pattern;
  *
  * @param keyed whether only the last row counts of those with one value in the first column
  */
-record RandomPlan(String query, String forPostgres, boolean keyed) {
+record RandomPlan(
+    String query, String forPostgres, boolean keyed, Map<String, RandomTable> tables) {
   static RandomPlan of(long seed) {
     var random = new SplittableRandom(seed).split();
-    if (seed % 3 == 0) {
+    if (seed % 10 == 0) {
       return random.nextInt(3) == 0 ? lookup(random) : windows(random);
     }
-    String query = RandomSubquery.of(seed);
+    boolean keyed = seed % 10 < 4;
+    String query = keyed ? RandomSubquery.keyed(seed) : RandomSubquery.of(seed);
     String hinted =
         Pattern.compile("(?<=FROM |JOIN )[abc]\\b")
             .matcher(query)
             .replaceAll(table ->
-                switch (random.nextInt(4)) {
+                switch (random.nextInt(5)) {
+                  case 2 -> "keyed /*+ OPTIONS('path' = '%s-keyed') */".formatted(table.group());
                   case 0 -> hinted(table.group());
                   case 1 ->
                       "a /*+ OPTIONS('path' = '%s-changes', 'format' = 'debezium-json') */"
                           .formatted(table.group());
                   default -> table.group();
                 });
-    return new RandomPlan(hinted, query, false);
+    return new RandomPlan(hinted, query, keyed, tables(random));
+  }
+
+  private static Map<String, RandomTable> tables(SplittableRandom random) {
+    return Map.of(
+        "a", RandomTable.of(random, 24),
+        "b", RandomTable.of(random, 16),
+        "c", RandomTable.of(random, 8),
+        "nothing", RandomTable.of());
+  }
+
+  /** The text of a folder, which is named for a table and the form that it has there. */
+  String linesIn(String folder) {
+    RandomTable table = Objects.requireNonNull(tables.get(folder.replaceFirst("-.*", "")));
+    return folder.endsWith("-changes")
+        ? table.changes()
+        : folder.endsWith("-keyed") ? table.changesByKey() : table.json();
+  }
+
+  @Override
+  public String toString() {
+    return query;
   }
 
   private static String hinted(String table) {
@@ -52,7 +78,8 @@ record RandomPlan(String query, String forPostgres, boolean keyed) {
             .formatted(timed, total, window.formatted(size), where),
         "SELECT DISTINCT ON (x) COALESCE(x, 0), %s FROM (TABLE a UNION ALL TABLE %s) t%s GROUP BY x, id / %d ORDER BY x, id / %4$d DESC"
             .formatted(total, other, where, size),
-        true);
+        true,
+        tables(random));
   }
 
   private static RandomPlan lookup(SplittableRandom random) {
@@ -69,7 +96,8 @@ record RandomPlan(String query, String forPostgres, boolean keyed) {
     return new RandomPlan(
         "SELECT " + join + " FOR SYSTEM_TIME AS OF o.seen AS" + on,
         "SELECT DISTINCT ON (o.x) " + join.replace("timed", "a") + on + " ORDER BY o.x, o.id DESC",
-        true);
+        true,
+        tables(random));
   }
 
   private static String pick(SplittableRandom random, String... choices) {
