@@ -163,3 +163,34 @@ SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_e
 
 SELECT STDDEV_SAMP(n), VAR_SAMP(n) FROM (VALUES 5, 5, 3, 5) AS v (n);
 --> [1, 1]
+
+CREATE TABLE t (a DOUBLE, b FLOAT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+SELECT GREATEST(a, 1), GREATEST(1, a), LEAST(a, 1), LEAST(1, a), GREATEST(b, 2, 3), LEAST(3, 2, b) FROM t;
+-- in: NaN,NaN
+--> [NaN, NaN, 1.0, 1.0, NaN, 2.0]
+
+CREATE TABLE t (k INT, v DOUBLE) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+SELECT k, SUM(v), AVG(v), SUM(CAST(v AS FLOAT)), VAR_POP(v) FROM t GROUP BY k;
+-- in: {"op":"c","after":{"k":1,"v":1}}
+-- in: {"op":"c","after":{"k":1,"v":1e20}}
+-- in: {"op":"u","before":{"k":1,"v":1e20},"after":{"k":1,"v":2}}
+-- in: {"op":"c","after":{"k":2,"v":1}}
+-- in: {"op":"c","after":{"k":2,"v":"NaN"}}
+-- in: {"op":"u","before":{"k":2,"v":"NaN"},"after":{"k":2,"v":"Infinity"}}
+-- in: {"op":"u","before":{"k":2,"v":"Infinity"},"after":{"k":3,"v":"-Infinity"}}
+--> [1, 3.0, 1.5, 3.0, 0.25]
+--> [2, 1.0, 1.0, 1.0, 0.0]
+--> [3, -Infinity, -Infinity, -Infinity, NaN]
+
+CREATE TABLE t (v INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+SELECT v, (SELECT v FROM t) FROM t;
+-- in: {"op":"c","after":{"v":1}}
+-- in: {"op":"c","after":{"v":2}}
+-- in: {"op":"d","before":{"v":1}}
+--> [2, 2]
+
+CREATE TABLE t (v INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+SELECT v, (SELECT v FROM t) FROM t;
+-- in: {"op":"c","after":{"v":1}}
+-- in: {"op":"c","after":{"v":2}}
+--> fails: a subquery that is used as a value has several rows

@@ -167,3 +167,6 @@ SELECT o.id FROM orders o JOIN v FOR SYSTEM_TIME AS OF o.ts ON v.id = o.id;
 
 SELECT ‘a’;
 --> line 2, column 8: the character U+2018 (LEFT SINGLE QUOTATION MARK) can stand only in text or a comment
+
+WITH q AS (SELECT * FROM orders) SELECT * FROM q /*+ OPTIONS('path' = 'other') */;
+--> line 2, column 48: the hint OPTIONS on the query q is not supported

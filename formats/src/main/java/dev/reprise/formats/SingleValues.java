@@ -7,6 +7,7 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Rule;
 import dev.reprise.formats.decoding.Decoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +28,7 @@ public final class SingleValues<T> implements Format.Custom<T> {
           "a codec can't use a registry, which a replay would not have");
     }
     decoder = Formats.decoder(format, type);
-    encoder = Formats.encoder(format, type);
+    encoder = Formats.encoder(Formats.refusingWhatTurnsNegative(format, type, Rule.CURRENT), type);
     try {
       finisher =
           OutgoingValues.before(

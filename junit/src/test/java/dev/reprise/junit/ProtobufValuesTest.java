@@ -19,6 +19,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.formats.Formats;
+import dev.reprise.formats.SingleValues;
 import dev.reprise.incident.fetch.TypedKey;
 import dev.reprise.junit.generated.Counters;
 import dev.reprise.junit.generated.Trip;
@@ -137,6 +138,13 @@ class ProtobufValuesTest {
     assertThat(new String(line.toArray(), UTF_8).replace("\"", ""))
         .startsWith(LARGE_AS_JSON.substring(0, LARGE_AS_JSON.length() - 1));
     assertThat(published(Format.protobuf(), Counters.class, LARGE)).isEqualTo(LARGE.toByteArray());
+  }
+
+  @Test
+  void aCodecOfAvroRefusesANumberThatWouldBeNegative() {
+    var codec = new SingleValues<>(Counters.class, Format.avro());
+    assertThatThrownBy(() -> codec.encode(Counters.newBuilder().setLarge(-1).build()))
+        .hasMessageContainingAll("Counters.large", "Avro");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile;
 
 import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.functions.UserFunction;
 import dev.reprise.sql.plan.steps.PlanStep;
@@ -96,6 +97,6 @@ final class StepIdentities {
   private String ofFunction(SqlOperator function) {
     return function instanceof UserFunction || function instanceof UserAggregate
         ? "#" + functions.computeIfAbsent(function, _ -> functions.size())
-        : "";
+        : function instanceof TotalOrder ? "total" : "";
   }
 }

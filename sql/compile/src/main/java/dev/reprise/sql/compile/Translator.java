@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -267,19 +268,7 @@ final class Translator implements Translation {
 
   private RowFlow normalize(PlanStep.Normalize step, boolean upsertsWillDo) {
     if (!step.folders().isEmpty()) {
-      RowFlow changes = translate(step.input());
-      String name = operator("latest", "each key's row");
-      correctRetractions.add(name);
-      return flow(
-              changes.row(),
-              "Changelogs.acrossFolders(%s, %s, r -> %s, %s)"
-                  .formatted(
-                      RowKey.keyBy(changes, step.key()),
-                      name,
-                      RowKey.of(
-                          changes.row(), step.folders(), RowKey.type(changes, step.folders())),
-                      changes.row().token()))
-          .withRoles(changes.roles(), null);
+      return acrossFolders(step, (PlanStep.Scan) step.input());
     }
     RowFlow upserts = upserts(step.input(), new TreeSet<>(step.key()));
     if (upsertsWillDo) {
@@ -299,6 +288,26 @@ final class Translator implements Translation {
                     !settings.stateTtl().isZero(),
                     upserts.row().token()))
         .withRoles(upserts.roles(), null);
+  }
+
+  private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan) {
+    RowFlow untimed = translate(scan);
+    RowFlow changes = requireNonNull(readers.get(scan.table())).reader.scanWithTimes(scan);
+    List<JavaValue> values = changes.row().values("r");
+    String name = operator("latest", "each key's row");
+    correctRetractions.add(name);
+    return flow(
+            untimed.row(),
+            "Changelogs.acrossFolders(%s, %s, r -> %s, r -> %s, %s).map(%s, r -> %s)"
+                .formatted(
+                    RowKey.keyBy(changes, step.key()),
+                    name,
+                    RowKey.of(changes.row(), step.folders(), RowKey.type(changes, step.folders())),
+                    values.getLast(),
+                    changes.row().token(),
+                    untimed.row().token(),
+                    untimed.row().create(values.subList(0, values.size() - 1), "r.weight()")))
+        .withRoles(untimed.roles(), null);
   }
 
   /**

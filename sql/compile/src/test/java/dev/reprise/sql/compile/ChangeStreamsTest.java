@@ -76,14 +76,21 @@ class ChangeStreamsTest {
     }
   }
 
-  /** Each change is its folder, its operation and its value. */
+  /** Each change is its folder, its operation, its value, and any time that Debezium gave it. */
   @ParameterizedTest
   @CsvSource({
     "a c 2;b c 1;b d 1, 2",
     "a c 1;a d 1;b c 2, 2",
     "a c 1;b u 2;c u 3, 3",
     "a c 1;b u 2;b d 2, 0",
-    "a c 1;b d 1, 0"
+    "a c 1;b d 1, 0",
+    "a c 3;b c 1;b c 2;b d 1;b d 2, 3",
+    "a c 1;b r 1;b d 1, 0",
+    "a c 1 10;b c 1 20;b d 1 30, 0",
+    "a c 1 10;b c 1 10;b d 1 10, 0",
+    "a u 2 20;b c 1 10, 2",
+    "a u 2 20;a d 2 30;b c 1 10, 0",
+    "a c 2 30;b c 1 10;b d 1 20, 2"
   })
   void aKeysChangesMayLieInSeveralPartitions(String changes, int last) {
     String table =
@@ -92,8 +99,8 @@ class ChangeStreamsTest {
       for (String change : changes.split(";", -1)) {
         String[] words = change.split(" ", -1);
         String value =
-            "{\"op\":\"%s\",\"before\":{\"id\":1},\"after\":{\"id\":1,\"n\":%s}}"
-                .formatted(words[1], words[2]);
+            "{\"op\":\"%s\",\"before\":{\"id\":1},\"after\":{\"id\":1,\"n\":%s},\"ts_ms\":%s}"
+                .formatted(words[1], words[2], words.length > 3 ? words[3] : "null");
         test.send(
             "t",
             new Message(

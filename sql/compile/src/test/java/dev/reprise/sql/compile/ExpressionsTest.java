@@ -49,6 +49,14 @@ public class ExpressionsTest {
       return "double";
     }
 
+    public String eval(Long a, Long b) {
+      return "whole";
+    }
+
+    public String eval(double a, double b) {
+      return "double";
+    }
+
     public boolean isDeterministic() {
       return false;
     }
@@ -58,6 +66,19 @@ public class ExpressionsTest {
   void aFunctionHasItsOwnCopies() {
     assertThat(run("SELECT f(a), a, f('x'), f('y') FROM (SELECT ARRAY['b', s] AS a FROM t)"))
         .containsExactly("+I[a, [b, a], [x], [y]]");
+  }
+
+  @Test
+  void aValueThatIsNeverNullGoesToItsOwnTypesOverload() {
+    assertThat(run("SELECT f(9007199254740993, 9007199254740993) FROM t"))
+        .containsExactly("+I[whole]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "(SELECT MAX(s) AS s FROM t)"})
+  void totalsMayBeMany(String rows) {
+    assertThat(run("SELECT %s FROM %s".formatted(terms(110, "AVG(ASCII(s) + 0e0 * #)", ","), rows)))
+        .containsExactly("+I[" + terms(110, "97.0", ", ") + "]");
   }
 
   @Test

@@ -103,6 +103,29 @@ class MessagesTest {
     assertThatThrownBy(() -> run(script, "-=7,")).hasStackTraceContaining("a has a NULL in a part");
   }
 
+  @Test
+  void aKeyIsNotPadded() {
+    String script =
+        "CREATE TABLE t (k STRING) WITH (%s 'format' = 'csv'); CREATE TABLE o (k CHAR(3) PRIMARY"
+            + " KEY NOT ENFORCED, v CHAR(3)) WITH (%s); INSERT INTO o SELECT k, k FROM t";
+    assertThat(run(script.formatted(KAFKA, UPSERTS.replace("csv", "json")), "-=a"))
+        .containsExactly("{'k':'a'}={'k':'a','v':'a  '}");
+  }
+
+  @Test
+  void aBadKeyMayBePassedOver() {
+    String options = UPSERTS.replace("csv", "json") + ", 'key.json.ignore-parse-errors' = 'true'";
+    String columns = "k INT PRIMARY KEY NOT ENFORCED, v INT";
+    assertThat(run(copy(columns, options), "bad={'k':1,'v':2}", "bad=-"))
+        .containsExactly("{'k':1}={'k':1,'v':2}");
+    assertThat(
+            run(
+                copy(columns, options + ", 'value.fields-include' = 'EXCEPT_KEY'"),
+                "bad={'v':1}",
+                "{'k':1}={'v':2}"))
+        .containsExactly("{'k':1}={'v':2}");
+  }
+
   private static String copy(String columns, String options) {
     return "CREATE TABLE t (%s) WITH (%s); CREATE TABLE o LIKE t; INSERT INTO o SELECT * FROM t"
         .formatted(columns, options);

@@ -33,7 +33,7 @@ final class RandomSubquery {
             "SELECT id, v FROM (%s) q",
             "SELECT 100 - id, v FROM (%s) q",
             "SELECT COALESCE(x, -1), SUM(v) FROM (%s) q GROUP BY x",
-            "SELECT COALESCE(v, -1), COUNT(*) FROM (%s) q GROUP BY COALESCE(v, -1)",
+            "SELECT CAST(COALESCE(v, -1) AS INT), COUNT(*) FROM (%s) q GROUP BY COALESCE(v, -1)",
             "SELECT MIN(id), COUNT(DISTINCT v) FROM (%s) q GROUP BY x",
             "SELECT CAST(n AS INT), v FROM (SELECT v, ROW_NUMBER() OVER (ORDER BY v DESC NULLS"
                 + " LAST, id) AS n FROM (%s) q) r WHERE n <= 3")
@@ -68,15 +68,21 @@ final class RandomSubquery {
           "SELECT o.x, COUNT(*), MIN(o.y) FROM %s WHERE %s GROUP BY %s"
               .formatted(
                   from, test(outer, depth), pick("o.x", "o.x", "ROLLUP (o.x) HAVING COUNT(*) > 0"));
-      case 7 ->
-          "SELECT o.x, o.y, COUNT(*) FROM %s GROUP BY o.x, o.y HAVING %s"
-              .formatted(from, test(List.of("o"), depth).replace("o.id", "o.x"));
+      case 7 -> grouped(from, depth);
       case 8 -> "SELECT o.x, SUM(%s) FROM %s GROUP BY o.x".formatted(scalar(outer, depth), from);
       case 9 ->
           "SELECT DISTINCT o.y FROM %s WHERE (%s) IS %s"
               .formatted(from, test(outer, depth), pick("NOT TRUE", "NOT FALSE", "NULL"));
       default -> "SELECT o.id FROM %s WHERE %s".formatted(from, test(outer, depth));
     };
+  }
+
+  private String grouped(String from, int depth) {
+    String keys = pick("o.x, o.y", "o.y, o.x");
+    String test = test(List.of("o"), depth).replace("o.id", "o.x");
+    return random.nextBoolean()
+        ? "SELECT o.x, o.y, COUNT(*) FROM %s GROUP BY %s HAVING %s".formatted(from, keys, test)
+        : "SELECT o.x, COUNT(*), %s FROM %s GROUP BY %s".formatted(test, from, keys);
   }
 
   private int depth() {

@@ -67,7 +67,10 @@ class StateTtlTest {
               top.add(row);
             }
           }
-          return Stream.of(rows.getLast()).filter(top::contains).map(it -> List.of(it.n));
+          boolean renews = top.getFirst().second < top.getLast().second;
+          return Stream.concat(Stream.of(rows.getLast()), top.stream().filter(_ -> renews))
+              .filter(_ -> top.contains(rows.getLast()))
+              .map(it -> List.of(it.n));
         });
   }
 
@@ -107,6 +110,34 @@ class StateTtlTest {
       })
   void soDoesADistinctRow(String query) {
     assertStillJoined(query);
+  }
+
+  @Test
+  void aRowThatStaysInATopStaysInLaterTotals() {
+    String query =
+        "SELECT SUM(n) FROM (SELECT n FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY n"
+            + " DESC) <= 2) GROUP BY n >= 100";
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + query))) {
+      for (int n : List.of(100, 1, 2, 3, 4, 5, 200)) {
+        test.sendLines("t", "1," + n + "\n").advanceClock(Duration.ofSeconds(5));
+      }
+      assertThat(test.lines("result")).contains("+I[300]");
+    }
+  }
+
+  @Test
+  void aDeletionReachesATableWhoseRowsHaveExpired() {
+    String script =
+        """
+        CREATE TABLE c (k INT, n INT) WITH ('connector' = 'filesystem', 'path' = 'c', 'format' = 'debezium-json');
+        CREATE TABLE o (k INT PRIMARY KEY NOT ENFORCED, n INT) WITH ('connector' = 'url', 'url' = 'own://o');
+        INSERT INTO o SELECT * FROM c
+        """;
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + script))) {
+      test.sendLines("c", "{\"op\":\"c\",\"after\":{\"k\":1}}").advanceClock(Duration.ofMinutes(1));
+      assertThat(test.sendLines("c", "{\"op\":\"d\",\"before\":{\"k\":1}}").messages("o"))
+          .hasSize(2);
+    }
   }
 
   private static void assertStillJoined(String query) {

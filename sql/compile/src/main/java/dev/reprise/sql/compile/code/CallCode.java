@@ -3,6 +3,7 @@ package dev.reprise.sql.compile.code;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.primitives.Primitives;
 import dev.reprise.sql.plan.functions.FunctionCatalog;
 import dev.reprise.sql.plan.functions.Overload;
 import dev.reprise.sql.plan.functions.UserFunction;
@@ -27,7 +28,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Writes calls of the runtime's functions, and of a user's own. */
-record CallCode(JavaSource source, CastCode casts) {
+public record CallCode(JavaSource source, CastCode casts) {
   /** A unit of time or a like keyword, as an argument. Its code is its name. */
   static JavaValue symbol(String name) {
     return JavaValue.notNull(name, SqlTypes.of(SqlTypeName.SYMBOL));
@@ -127,7 +128,9 @@ record CallCode(JavaSource source, CastCode casts) {
             .formatted(
                 source.instanceOf(function.type()),
                 JavaSource.list(
-                    Rex.range(0, arguments.size()).stream().map(i -> "a" + i).toList()));
+                    Rex.range(0, arguments.size()).stream()
+                        .map(i -> passed(fit.method(), i, "a" + i))
+                        .toList()));
     JavaValue result =
         source.call(
             converted,
@@ -139,6 +142,14 @@ record CallCode(JavaSource source, CastCode casts) {
     return SqlTypeUtil.isDecimal(fit.result())
         ? CastCode.fitted(result, fit.result())
         : JavaTimes.convert(source, NestedCode.copied(source, result), fit.result());
+  }
+
+  /** An argument in its parameter's own form, boxed or not, so that Java chooses that overload. */
+  public static String passed(Method method, int index, String argument) {
+    return parameter(method, index).getType() instanceof Class<?> type
+            && (type.isPrimitive() || Primitives.isWrapperType(type))
+        ? "(%s) (%s)".formatted(type.getName(), argument)
+        : argument;
   }
 
   private static AnnotatedType parameter(Method method, int index) {

@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile.code;
 
 import dev.reprise.sql.plan.functions.FlinkOperators;
+import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserFunction;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -164,6 +165,8 @@ public final class ExpressionCode {
   private JavaValue eager(RexCall call, List<JavaValue> values, RelDataType type) {
     if (call.getOperator() instanceof UserFunction function) {
       return calls.user(function, values);
+    } else if (call.getOperator() instanceof TotalOrder order) {
+      return inTotalOrder(order.getName(), values);
     }
     return switch (call.getKind()) {
       case NOT -> source.strict(values.getFirst(), it -> JavaValue.ofBoolean("!" + it));
@@ -269,9 +272,22 @@ public final class ExpressionCode {
                 it ->
                     JavaValue.notNull(
                         "%s ? %s : %s"
-                            .formatted(arithmetic.compare(sign, it), it.get(0), it.get(1)),
+                            .formatted(
+                                SqlTypeUtil.isApproximateNumeric(type)
+                                    ? inTotalOrder(sign, it)
+                                    : arithmetic.compare(sign, it),
+                                it.get(0),
+                                it.get(1)),
                         type)))
         .orElseThrow();
+  }
+
+  private JavaValue inTotalOrder(String sign, List<JavaValue> pair) {
+    return source.strict(
+        pair.stream().map(it -> casts.cast(it, SqlTypes.of(SqlTypeName.DOUBLE))).toList(),
+        it ->
+            JavaValue.ofBoolean(
+                "(Double.compare(%s + 0.0, %s + 0.0) %s 0)".formatted(it.get(0), it.get(1), sign)));
   }
 
   /** A constant seed would start a sequence, whose position no replay has, so it is not used. */

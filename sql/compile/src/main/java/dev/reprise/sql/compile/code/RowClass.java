@@ -35,8 +35,7 @@ public record RowClass(
   public static RowClass declare(
       JavaSource source, List<Field> fields, boolean weighted, String annotations) {
 
-    if (fields.stream().mapToInt(it -> source.type(it.type()).matches("long|double") ? 2 : 1).sum()
-        > MOST_WORDS) {
+    if (!canHold(source, fields)) {
       throw new SqlRefused(
           Place.UNKNOWN,
           "a row of %d columns is too wide: the limit is %d, with each 64-bit one that is NOT NULL counted twice"
@@ -77,6 +76,14 @@ public record RowClass(
             .formatted(
                 annotations, JavaSource.list(components), weighted ? ", Weighted<#>" : "", methods);
     return new RowClass(source, source.member("Row", text), fields, accessors, weighted);
+  }
+
+  /** Whether one record can have all of these fields. */
+  public static boolean canHold(JavaSource source, List<Field> fields) {
+    return fields.stream()
+            .mapToInt(it -> source.type(it.type()).matches("long|double") ? 2 : 1)
+            .sum()
+        <= MOST_WORDS;
   }
 
   /** The name in Java of a field. It must be no keyword, and hide no class or method. */

@@ -7,7 +7,7 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A generated {@code Aggregator}.
@@ -22,7 +22,7 @@ record AggregateCode(
       Translation t, RowFlow input, List<PlanStep.Call> calls, boolean retracts) {
     TotalsCode totals = new TotalsCode(t.source());
     List<String> conditions = CountedRows.conditions(t, totals, input.row(), calls, retracts);
-    List<Function<RowClass, JavaValue>> results = new ArrayList<>();
+    List<Supplier<JavaValue>> results = new ArrayList<>();
     for (int i = 0; i < calls.size(); i++) {
       PlanStep.Call call = calls.get(i);
       List<JavaValue> arguments =
@@ -34,7 +34,7 @@ record AggregateCode(
     return new AggregateCode(
         totals.declare(input.row()),
         totals.type(),
-        results.stream().map(it -> it.apply(totals.type())).toList(),
+        results.stream().map(Supplier::get).toList(),
         totals.merges(),
         totals.hasMaps());
   }

@@ -1,18 +1,19 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
-import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.compile.stateful.TotalsCode.Slot;
 import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
+import dev.reprise.sql.runtime.operators.ExactSums;
 import dev.reprise.sql.runtime.operators.Moments;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -33,7 +34,7 @@ record AggregateFunctions(
     String counts,
     boolean retracts) {
   /** Adds the call to the totals. Returns what makes its result, once their record is known. */
-  Function<RowClass, JavaValue> add() {
+  Supplier<JavaValue> add() {
     if (call.operator() instanceof UserAggregate own) {
       return call.place()
           .blame(() ->
@@ -43,7 +44,7 @@ record AggregateFunctions(
     return switch (call.function()) {
       case "COUNT", "ROW_NUMBER" -> {
         Slot count = count();
-        yield all -> in(all, count);
+        yield () -> stored(count);
       }
       case "SUM", "$SUM0", "AVG" -> sum();
       case "MIN", "MAX" -> extreme();
@@ -61,7 +62,7 @@ record AggregateFunctions(
               SqlTypes.of(SqlTypeName.VARCHAR));
       case "LAG" -> lag();
       // Calcite marks the rows of a subquery with it, and always with TRUE.
-      case "LITERAL_AGG" -> _ -> JavaValue.ofBoolean("true");
+      case "LITERAL_AGG" -> () -> JavaValue.ofBoolean("true");
       default -> throw SqlRefused.unsupported(call.place(), "the aggregate " + call.function());
     };
   }
@@ -75,7 +76,7 @@ record AggregateFunctions(
         : totals.counter("count_" + number, counts);
   }
 
-  private Function<RowClass, JavaValue> sum() {
+  private Supplier<JavaValue> sum() {
     needs(SqlTypeUtil.isNumeric(type()));
     boolean decimal = SqlTypeUtil.isDecimal(type());
     boolean average = call.function().equals("AVG");
@@ -90,14 +91,20 @@ record AggregateFunctions(
             sumType,
             decimal ? "BigDecimal.ZERO" : "0",
             decimal ? "%s.add(%s)" : "%s + %s");
-    totals.when(
-        counts,
-        (decimal
-                ? "%s = w > 0 ? %1$s.add(%s) : %1$s.subtract(%2$s)"
-                : "%s += w > 0 ? %s : -1L * %2$s")
-            .formatted(sum, value()));
+    if (retracts && SqlTypeUtil.isApproximateNumeric(type())) {
+      totals.when(
+          counts,
+          "%s = (%s) %s.rounded()".formatted(sum, t.source().type(sumType), exactly(sum, "add")));
+    } else {
+      totals.when(
+          counts,
+          (decimal
+                  ? "%s = w > 0 ? %1$s.add(%s) : %1$s.subtract(%2$s)"
+                  : "%s += w > 0 ? %s : -1L * %2$s")
+              .formatted(sum, value()));
+    }
     RelDataType result = call.result().type();
-    return all -> {
+    return () -> {
       JavaValue value;
       if (!decimal) {
         value =
@@ -105,25 +112,25 @@ record AggregateFunctions(
                 .cast(
                     average
                         ? JavaValue.notNull(
-                            "(%s / %s)".formatted(in(all, sum), in(all, count)), sumType)
-                        : in(all, sum),
+                            "(%s / %s)".formatted(stored(sum), stored(count)), sumType)
+                        : stored(sum),
                     result);
       } else {
         String exact =
             average
-                ? "divide(%s, BigDecimal.valueOf(%s)".formatted(in(all, sum), in(all, count))
-                : "fit(" + in(all, sum);
+                ? "divide(%s, BigDecimal.valueOf(%s)".formatted(stored(sum), stored(count))
+                : "fit(" + stored(sum);
         value =
             JavaValue.nullable(
                 "DecimalMath.%s, %d, %d)"
                     .formatted(exact, result.getPrecision(), result.getScale()),
                 result);
       }
-      return call.function().equals("$SUM0") ? value : nullIf(in(all, count) + " == 0", value);
+      return call.function().equals("$SUM0") ? value : nullIf(stored(count) + " == 0", value);
     };
   }
 
-  private Function<RowClass, JavaValue> extreme() {
+  private Supplier<JavaValue> extreme() {
     needs(SqlTypes.parts(type()).isEmpty() && !SqlTypeUtil.isBinary(type()));
     boolean greatest = call.function().equals("MAX");
     if (!retracts && SqlTypeUtil.isIntType(type()) && t.source().type(type()).matches("long|int")) {
@@ -153,11 +160,11 @@ record AggregateFunctions(
       totals.when(
           counts, "%s = Accumulators.extreme(%1$s, %s, %s)".formatted(best, value(), greatest));
     }
-    return all -> in(all, best);
+    return () -> stored(best);
   }
 
   /** It needs no box, so a window can add to it in place. */
-  private Function<RowClass, JavaValue> wholeExtreme(String method, String empty) {
+  private Supplier<JavaValue> wholeExtreme(String method, String empty) {
     Slot count = count();
     Slot best =
         totals.slot(
@@ -166,10 +173,10 @@ record AggregateFunctions(
             t.source().boxedType(type()) + empty,
             "Math." + method + "(%s, %s)");
     totals.when(counts, "%s = Math.%s(%1$s, %s)".formatted(best, method, value()));
-    return all -> nullIf(in(all, count) + " == 0", in(all, best));
+    return () -> nullIf(stored(count) + " == 0", stored(best));
   }
 
-  private Function<RowClass, JavaValue> variance() {
+  private Supplier<JavaValue> variance() {
     needs(SqlTypeUtil.isNumeric(type()));
     RelDataType real = SqlTypes.of(SqlTypeName.DOUBLE);
     Slot moments =
@@ -178,38 +185,61 @@ record AggregateFunctions(
             SqlTypes.FACTORY.createJavaType(Moments.class),
             "Moments.NONE",
             null);
-    totals.when(counts, "%s = %1$s.add(%s, w)".formatted(moments, t.casts().cast(value(), real)));
+    totals.when(
+        counts,
+        retracts
+            ? "%s = %s.moments(%1$s.count() + w)"
+                .formatted(moments, exactly(moments, "addWithSquare"))
+            : "%s = %1$s.add(%s, w)".formatted(moments, t.casts().cast(value(), real)));
     String method =
         (SqlTypeUtil.isIntType(type()) ? ".ofWholeNumbers()" : "")
             + (call.function().startsWith("VAR") ? ".variance(" : ".deviation(")
             + !call.function().endsWith("_POP")
             + ")";
-    return all ->
-        t.casts().cast(JavaValue.nullable(in(all, moments) + method, real), call.result().type());
+    return () ->
+        t.casts().cast(JavaValue.nullable(stored(moments) + method, real), call.result().type());
   }
 
-  private Function<RowClass, JavaValue> kept(boolean first) {
+  /**
+   * Keeps exact sums beside a rounded total. They start from that total if the state lacks them.
+   */
+  private Slot exactly(Slot rounded, String method) {
+    Slot exact =
+        totals.slot(
+            Scripted.OPTIONAL_FIELD + "exact_" + number,
+            SqlTypes.nullable(SqlTypes.FACTORY.createJavaType(ExactSums.class)),
+            "null",
+            null);
+    totals.when(
+        counts,
+        "%s = (%1$s == null ? ExactSums.of(%s) : %1$s).%s(%s, w)"
+            .formatted(
+                exact, rounded, method, t.casts().cast(value(), SqlTypes.of(SqlTypeName.DOUBLE))));
+    return exact;
+  }
+
+  private Supplier<JavaValue> kept(boolean first) {
     Slot kept =
         totals.slot((first ? "first_" : "last_") + number, SqlTypes.nullable(type()), "null", null);
     totals.when(first ? counts + " && " + kept + " == null" : counts, kept + " = " + value());
-    return all -> in(all, kept);
+    return () -> stored(kept);
   }
 
   /**
    * Keeps all values in order of arrival. The result is NULL if there are none, and else the
    * format's.
    */
-  private Function<RowClass, JavaValue> listed(String format, RelDataType result) {
+  private Supplier<JavaValue> listed(String format, RelDataType result) {
     needs(!retracts || !SqlTypeUtil.isBinary(type()));
     Slot values = totals.slot("values_" + number, listType(), "List.of()", null);
     totals.when(counts, "%s = Accumulators.listed(%1$s, %s, w)".formatted(values, value()));
-    return all ->
+    return () ->
         nullIf(
-            in(all, values) + ".isEmpty()",
-            JavaValue.nullable(format.formatted(in(all, values)), result));
+            stored(values) + ".isEmpty()",
+            JavaValue.nullable(format.formatted(stored(values)), result));
   }
 
-  private Function<RowClass, JavaValue> lag() {
+  private Supplier<JavaValue> lag() {
     int offset = arguments.size() == 1 ? 1 : constant(1, Integer.class);
     if (retracts || call.ignoreNulls() || offset < 0) {
       throw SqlRefused.unsupported(
@@ -222,12 +252,12 @@ record AggregateFunctions(
         arguments.size() < 3
             ? t.source().nullOf(type())
             : t.source().boxed(t.casts().cast(arguments.get(2), type()));
-    return all ->
+    return () ->
         t.casts()
             .cast(
                 JavaValue.nullable(
                     "(%s.size() > %d ? %1$s.getFirst() : %s)"
-                        .formatted(in(all, values), offset, otherwise),
+                        .formatted(stored(values), offset, otherwise),
                     type()),
                 call.result().type());
   }
@@ -263,7 +293,7 @@ record AggregateFunctions(
     return SqlTypes.FACTORY.createArrayType(SqlTypes.nullable(type()), -1);
   }
 
-  private static JavaValue in(RowClass all, Slot slot) {
-    return all.get("a", slot.index());
+  private JavaValue stored(Slot slot) {
+    return totals.get("a", slot);
   }
 }

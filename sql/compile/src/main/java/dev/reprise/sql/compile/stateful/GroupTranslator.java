@@ -25,12 +25,25 @@ final class GroupTranslator {
         step.keys().stream()
             .map(it -> RowKey.canonical(t.source(), input.row().get("r", it)))
             .toList();
+    boolean single =
+        input.updates()
+            && step.calls().size() == 1
+            && step.calls().getFirst().function().equals("SINGLE_VALUE")
+            && step.calls().getFirst().filter() < 0
+            && !step.calls().getFirst().distinct();
+    List<JavaValue> results =
+        single
+            ? List.of(
+                JavaValue.nullable(
+                    totals.type().get("a", 1) + ".getFirst()", totals.results().getFirst().type()))
+            : totals.results();
     ResultRow result =
-        ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, totals.results()), updates);
+        ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, results), updates);
     return t.flow(
             result.type(),
-            "GroupAggregate.of(%s, %s, %s, %s, %s, (r, a, kind) -> %s)"
+            "GroupAggregate.%s(%s, %s, %s, %s, %s, (r, a, kind) -> %s)"
                 .formatted(
+                    single ? "ofOneRow" : "of",
                     RowKey.keyBy(input, step.keys()),
                     t.operator("group", state(totals, "group") + t.lifetime()),
                     t.ttl(),

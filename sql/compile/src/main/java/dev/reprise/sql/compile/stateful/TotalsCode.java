@@ -2,13 +2,17 @@ package dev.reprise.sql.compile.stateful;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
 import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TotalsCode {
   private static final RelDataType BIGINT = SqlTypes.of(SqlTypeName.BIGINT);
+
+  private static final int PART_SLOTS = 100;
 
   private final JavaSource source;
   private final List<Slot> slots = new ArrayList<>();
@@ -83,7 +89,57 @@ final class TotalsCode {
   }
 
   RowClass type() {
-    return source.record(slots.stream().map(Slot::field).toList(), false);
+    List<List<Slot>> parts = parts();
+    return parts.size() == 1
+        ? recordOf(slots)
+        : source.record(
+            Rex.range(0, parts.size()).stream()
+                .map(i -> new Field("part_" + (i + 1), rowOf(parts.get(i))))
+                .toList(),
+            false);
+  }
+
+  /** Slots that are too many for one record are divided among records within it. */
+  private List<List<Slot>> parts() {
+    return RowClass.canHold(source, slots.stream().map(Slot::field).toList())
+        ? List.of(slots)
+        : Lists.partition(slots, PART_SLOTS);
+  }
+
+  private RowClass recordOf(List<Slot> part) {
+    return source.record(part.stream().map(Slot::field).toList(), false);
+  }
+
+  private static RelDataType rowOf(List<Slot> part) {
+    var row = SqlTypes.FACTORY.builder();
+    part.forEach(it -> row.add(it.field.name(), it.field.type()));
+    return row.build();
+  }
+
+  /** One slot of the totals in this variable. All slots must have been added. */
+  JavaValue get(String totals, Slot slot) {
+    List<List<Slot>> parts = parts();
+    if (parts.size() == 1) {
+      return type().get(totals, slot.index);
+    }
+    JavaValue part = type().get(totals, slot.index / PART_SLOTS);
+    return new JavaValue(
+        "((%s) %s)"
+            .formatted(
+                source.type(slot.field.type()),
+                source.record(part.type()).get(part.code(), slot.index % PART_SLOTS)),
+        slot.field.type());
+  }
+
+  private String create(Function<Slot, String> value) {
+    List<List<Slot>> parts = parts();
+    return type()
+        .create(
+            parts.size() == 1
+                ? slots.stream().map(value).toList()
+                : parts.stream()
+                    .map(it -> source.record(rowOf(it)).create(it.stream().map(value).toList()))
+                    .toList());
   }
 
   /** Writes the class, and returns the code that makes an instance. */
@@ -95,18 +151,11 @@ final class TotalsCode {
             : "public %s merge(%1$s a, %1$s b) { return %s; }"
                 .formatted(
                     totals.name(),
-                    totals.create(
-                        slots.stream()
-                            .map(it ->
-                                Objects.requireNonNull(it.merge)
-                                    .formatted(
-                                        totals.get("a", it.index), totals.get("b", it.index)))
-                            .toList()));
+                    create(it ->
+                        Objects.requireNonNull(it.merge).formatted(get("a", it), get("b", it))));
     String variables =
         slots.stream()
-            .map(it ->
-                "%s %s = %s;"
-                    .formatted(source.type(it.field.type()), it, totals.get("a", it.index)))
+            .map(it -> "%s %s = %s;".formatted(source.type(it.field.type()), it, get("a", it)))
             .collect(joining(" "));
     String text =
         """
@@ -128,11 +177,11 @@ final class TotalsCode {
                 totals.name(),
                 merges() ? ".Merging" : "",
                 JavaSource.list(fields),
-                totals.create(slots.stream().map(Slot::empty).toList()),
-                totals.get("a", 0),
+                create(it -> "(%s) %s".formatted(source.type(it.field.type()), it.empty)),
+                get("a", rows()),
                 variables,
                 statements,
-                totals.create(slots),
+                create(Slot::toString),
                 merge);
     return "new " + source.member("Totals", text) + "()";
   }

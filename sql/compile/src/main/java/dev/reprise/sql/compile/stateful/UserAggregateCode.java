@@ -1,22 +1,23 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.compile.code.CallCode;
 import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.NestedCode;
-import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.functions.Overload;
 import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -48,8 +49,7 @@ final class UserAggregateCode {
   }
 
   /** Adds the call to the totals, and returns what makes its result. */
-  Function<RowClass, JavaValue> addTo(
-      TotalsCode all, String name, String counts, boolean retracts) {
+  Supplier<JavaValue> addTo(TotalsCode all, String name, String counts, boolean retracts) {
     if (retracts && !function.canRetract) {
       throw new SqlRefused(
           Place.UNKNOWN,
@@ -71,7 +71,15 @@ final class UserAggregateCode {
         condition.add(argument + " != null");
       }
     }
-    String operands = "(" + JavaSource.list(PlanStep.concat(List.of("own"), passed)) + ");";
+    String operands =
+        "("
+            + JavaSource.list(
+                PlanStep.concat(
+                    List.of("own"),
+                    Rex.range(0, passed.size()).stream()
+                        .map(i -> CallCode.passed(fit.method(), i + 1, passed.get(i).code()))
+                        .toList()))
+            + ");";
     TotalsCode.Slot slot =
         all.slot(name, SqlTypes.nullable(SqlTypes.of(SqlTypeName.VARCHAR)), "null", null);
     all.when(
@@ -83,13 +91,12 @@ final class UserAggregateCode {
                 retracts ? "if (w < 0) " + instance + ".retract" + operands + " else" : "",
                 instance,
                 operands));
-    return row -> {
+    return () -> {
       RelDataType object = JavaTimes.typeFor(fit.result());
       JavaValue value =
           JavaValue.nullable(
               "%s.<%s>read(%s, %s::getValue)"
-                  .formatted(
-                      totals, source.boxedType(object), row.get("a", slot.index()), instance),
+                  .formatted(totals, source.boxedType(object), all.get("a", slot), instance),
               object);
       return SqlTypeUtil.isDecimal(object)
           ? CastCode.fitted(value, object)

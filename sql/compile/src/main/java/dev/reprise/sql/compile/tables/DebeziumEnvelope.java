@@ -107,6 +107,16 @@ final class DebeziumEnvelope {
         : value;
   }
 
+  /**
+   * When Debezium sent the change. Only Debezium takes snapshots, so their rows always have one.
+   */
+  JavaValue time(String record) {
+    return JavaValue.nullable(
+        "Truths.<Long>orElse(%s, () -> Truths.<Long>orElse(%s, () -> \"r\".equals(%s) ? Long.valueOf(0) : null))"
+            .formatted(get(record, "ts_ms"), get(record, "source.ts_ms"), get(record, "op")),
+        SqlTypes.of(SqlTypeName.BIGINT));
+  }
+
   /** As in Flink, an update is written as a deletion and a creation. */
   String write(String wire, String weight) {
     return "%s > 0 ? %s : %s"

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -83,7 +84,9 @@ final class FormattedSource implements RecordSource {
     envelope =
         table.changes() == Table.Changes.RETRACTIONS
             ? DebeziumEnvelope.toRead(
-                rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata))
+                rows,
+                metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata)
+                    || (!inPath.isEmpty() && !table.primaryKey().isEmpty()))
             : null;
     whole = keys != null || !inPath.isEmpty() || (kafka && !metadata.isEmpty());
   }
@@ -141,17 +144,31 @@ final class FormattedSource implements RecordSource {
                         "pipeline.codec(%s, %s)"
                             .formatted(
                                 keys.row.token(), keys.format.reader(keys.row, keys.declared))));
-    return "%s.class, Format.messages(%s, (m, v) -> %snew %1$s(%s, %s, m.timestamp(), %s, %s))"
+    return "%s.class, Format.messages(%s, (m, v) -> { %s%s k = %s; return %snew %1$s(k, %s, m.timestamp(), %s, %s); })"
         .formatted(
             message,
             arguments,
             keepsEmpty || table.changes() == Table.Changes.UPSERTS
                 ? ""
-                : "v == null" + corrupt + " ? null : ",
+                : "if (v == null" + corrupt + ") return null; ",
+            keys == null ? "String" : keys.row.name(),
             key,
+            unlessKeyIsBad(),
             present,
             metadata.contains("headers") || !inPath.isEmpty() ? "KafkaMessages.headers(m)" : "null",
             metadata.stream().anyMatch(this::isOfPlace) ? "m.header(KafkaMessages.PLACE)" : "null");
+  }
+
+  /** A message whose bad key has been passed over goes too, if its row can't do without the key. */
+  private String unlessKeyIsBad() {
+    return keys == null || layout.key().stream().allMatch(it -> it.type().isNullable())
+        ? ""
+        : "k == null && m.key() != null%s ? null : "
+            .formatted(layout.value().containsAll(layout.key()) ? " && v == null" : "");
+  }
+
+  JavaValue timeOfChange() {
+    return Objects.requireNonNull(envelope).time(value());
   }
 
   private String value() {

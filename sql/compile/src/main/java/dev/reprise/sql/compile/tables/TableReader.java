@@ -114,10 +114,21 @@ public final class TableReader {
 
   /** {@code upserts} is whether the consumer keeps only the latest row of each primary key. */
   public RowFlow scan(PlanStep.Scan scan, boolean upserts) {
+    return rows(scan, upserts, List.of());
+  }
+
+  /** A change stream's rows, with a last column that says when each change was sent, or is NULL. */
+  public RowFlow scanWithTimes(PlanStep.Scan scan) {
+    return rows(scan, false, List.of(((FormattedSource) records).timeOfChange()));
+  }
+
+  private RowFlow rows(PlanStep.Scan scan, boolean upserts, List<JavaValue> times) {
     if (table.changes() == Table.Changes.RETRACTIONS && table.primaryKey().isEmpty()) {
       refuseMetadataOfChanges(scan);
     }
-    boolean tombstones = table.changes() == Table.Changes.UPSERTS || (upserts && deletesByKey());
+    boolean tombstones =
+        table.changes() == Table.Changes.UPSERTS
+            || ((upserts || !times.isEmpty()) && deletesByKey());
     List<Field> declared = scan.fields();
     List<Field> fields =
         IntStream.range(0, declared.size())
@@ -126,13 +137,21 @@ public final class TableReader {
                     ? declared.get(i).nullable(true)
                     : declared.get(i))
             .toList();
-    RowClass row = translation.source().record(fields, table.changes() != Table.Changes.INSERTS);
+    RowClass row =
+        translation
+            .source()
+            .record(
+                PlanStep.concat(
+                    fields, times.stream().map(it -> new Field("change_time", it.type())).toList()),
+                table.changes() != Table.Changes.INSERTS);
     var body = new StringJoiner(" ");
     for (RecordSource.Change change : records.changes(scan, upserts)) {
       List<JavaValue> values = checked(change, isTombstone(change) ? fields : declared);
       body.add(
           "if (%s) out.emit(%s);"
-              .formatted(change.condition(), row.create(values, change.retracts() ? "-1" : "1")));
+              .formatted(
+                  change.condition(),
+                  row.create(PlanStep.concat(values, times), change.retracts() ? "-1" : "1")));
     }
     return translation
         .flow(row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(variable, row.token(), body))

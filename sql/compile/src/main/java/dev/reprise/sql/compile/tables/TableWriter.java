@@ -109,7 +109,7 @@ public final class TableWriter {
             rows.row(), "%s.filter(r -> %s)".formatted(rows, String.join(" && ", tests)));
   }
 
-  /** Cuts and pads text and bytes to their columns. A key is never cut, since two might merge. */
+  /** Cuts and pads text and bytes to their columns. A key stays as it is, since two might merge. */
   private RowFlow fitted(RowFlow rows) {
     List<JavaValue> values = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
@@ -125,8 +125,9 @@ public final class TableWriter {
                   "TableChecks.noLonger(%s, %s, %s)"
                       .formatted(value, column.type().getPrecision(), JavaSource.quote(complaint)),
                   value.type());
+        } else {
+          value = translation.casts().cast(value, column.type());
         }
-        value = translation.casts().cast(value, column.type());
       }
       values.add(value);
       fields.add(new Field(column.name().text(), value.type()));
@@ -151,10 +152,9 @@ public final class TableWriter {
     var types = new StringBuilder();
     for (int i = 0; i < table.written().size(); i++) {
       Statement.Stored column = table.written().get(i);
-      boolean paddedKey =
-          table.primaryKey().contains(table.stored().indexOf(column))
-              && !SqlTypeUtil.isBoundedVariableWidth(column.type());
-      if (needsFitting(rows.row().get("r", i), column) && (paddedKey || !takesUpserts())) {
+      if (needsFitting(rows.row().get("r", i), column)
+          && !takesUpserts()
+          && !table.primaryKey().contains(table.stored().indexOf(column))) {
         types.append(" %d as %s".formatted(i, SqlTypes.text(column.type())));
       }
     }

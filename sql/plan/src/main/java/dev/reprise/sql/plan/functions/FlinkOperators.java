@@ -6,6 +6,7 @@ import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -133,7 +134,12 @@ public final class FlinkOperators implements SqlOperatorTable {
                                   !(operand instanceof SqlIdentifier name && name.isStar()))
                               .map(context::convertExpression)
                               .toList())
-              : StandardConvertletTable.INSTANCE.get(call);
+              : call.isA(Set.of(SqlKind.GREATEST, SqlKind.LEAST))
+                  ? (context, it) ->
+                      TotalOrder.within(
+                          Objects.requireNonNull(StandardConvertletTable.INSTANCE.get(it))
+                              .convertCall(context, it))
+                  : StandardConvertletTable.INSTANCE.get(call);
 
   private final FunctionCatalog functions;
 

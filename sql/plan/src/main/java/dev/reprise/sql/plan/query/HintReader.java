@@ -2,7 +2,9 @@ package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +12,8 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlHint;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlTableRef;
+import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,9 @@ final class HintReader extends SqlShuttle {
       Set.of("BROADCAST", "MULTI_JOIN", "NEST_LOOP", "SHUFFLE_HASH", "SHUFFLE_MERGE");
 
   private final Map<Place, String> names = new HashMap<>();
+
+  /** The names that WITH has given, where the visit now is. */
+  private final List<String> queries = new ArrayList<>();
 
   String nameOf(SqlSelect select, String fallback) {
     return names.getOrDefault(Place.of(select), fallback);
@@ -43,8 +50,17 @@ final class HintReader extends SqlShuttle {
         && !(hint.getName().equalsIgnoreCase("OPTIONS")
             && hint.getOptionFormat() == SqlHint.HintOptionFormat.KV_LIST)) {
       throw refusal(hint);
+    } else if (call instanceof SqlTableRef && queries.contains(call.operand(0).toString())) {
+      throw SqlRefused.unsupported(
+          Place.of(call.<SqlNode>operand(0)), "the hint OPTIONS on the query " + call.operand(0));
     }
-    return super.visit(call);
+    int outer = queries.size();
+    SqlNode result = super.visit(call);
+    queries.subList(outer, queries.size()).clear();
+    if (call instanceof SqlWithItem item) {
+      queries.add(item.name.toString());
+    }
+    return result;
   }
 
   private static SqlRefused refusal(SqlHint hint) {

@@ -1,5 +1,7 @@
 package dev.reprise.sql.plan.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepOrigin;
@@ -17,6 +19,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.validate.AggregatingSelectScope;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
 import org.apache.calcite.tools.RelBuilder;
@@ -65,8 +68,12 @@ final class QueryConverter extends SqlToRelConverter {
   @Override
   public RelNode convertSelect(SqlSelect select, boolean top) {
     var origin = new StepOrigin(Place.of(select), owners.apply(select));
-    return OriginHints.mark(
-        withWindows(super.convertSelect(select, top), List.of(), origin), origin);
+    RelNode plan = super.convertSelect(select, top);
+    if (requireNonNull(validator).getSelectScope(select) instanceof AggregatingSelectScope groups
+        && Rels.all(plan).anyMatch(Rels::hasSubquery)) {
+      plan = GroupedReferences.corrected(plan, groups.resolved.get().groupExprProjection, origin);
+    }
+    return OriginHints.mark(withWindows(plan, List.of(), origin), origin);
   }
 
   /** {@code keys} are the columns by which the node's parent groups it. */

@@ -21,6 +21,7 @@ import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql2rel.RelDecorrelator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the plan of a query as it was written into one that has a step for each node. */
 record Rewrites(StepOrigin origin) {
@@ -78,16 +79,26 @@ record Rewrites(StepOrigin origin) {
   private RelNode withoutSubqueries(RelNode plan) {
     if (Rels.all(plan).noneMatch(Rels::hasSubquery)) {
       return plan;
-    } else if (PlainSubqueries.areAllIn(plan)) {
-      RelNode correlated = rewrite(plan, SUBQUERIES);
-      RelNode joined = RelDecorrelator.decorrelateQuery(correlated, Rels.builder(plan));
-      // The first rewrite may copy the subquery of an IN, and the second the rows around one.
-      if ((reads(correlated) == reads(plan) || Rels.all(plan).allMatch(this::mayCopyInner))
-          && (reads(joined) == reads(correlated) || Rels.all(plan).allMatch(this::mayCopyOuter))) {
-        return joined;
-      }
     }
-    return SubqueryJoins.of(plan, origin);
+    RelNode joined = PlainSubqueries.areAllIn(plan) ? byCalcitesRules(plan) : null;
+    return joined != null ? joined : SubqueryJoins.of(plan, origin);
+  }
+
+  /** Null if they fail, or would copy rows that can't be made twice. */
+  private @Nullable RelNode byCalcitesRules(RelNode plan) {
+    RelNode correlated;
+    RelNode joined;
+    try {
+      correlated = rewrite(plan, SUBQUERIES);
+      joined = RelDecorrelator.decorrelateQuery(correlated, Rels.builder(plan));
+    } catch (RuntimeException _) {
+      return null;
+    }
+    // The first rewrite may copy the subquery of an IN, and the second the rows around one.
+    return (reads(correlated) == reads(plan) || Rels.all(plan).allMatch(this::mayCopyInner))
+            && (reads(joined) == reads(correlated) || Rels.all(plan).allMatch(this::mayCopyOuter))
+        ? joined
+        : null;
   }
 
   private static long reads(RelNode plan) {

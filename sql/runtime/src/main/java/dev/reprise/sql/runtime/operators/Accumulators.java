@@ -155,9 +155,13 @@ public final class Accumulators {
   /** The value of a scalar subquery that has rows. */
   public static <V> @Nullable V single(List<@Nullable V> values) {
     if (values.size() > 1) {
-      throw new IllegalArgumentException("a subquery that is used as a value has several rows");
+      throw severalRows();
     }
     return values.getFirst();
+  }
+
+  static IllegalArgumentException severalRows() {
+    return new IllegalArgumentException("a subquery that is used as a value has several rows");
   }
 
   /** Returns whether the value is then absent. */

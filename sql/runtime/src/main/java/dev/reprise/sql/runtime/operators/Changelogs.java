@@ -7,7 +7,9 @@ import dev.reprise.api.StateField;
 import dev.reprise.sql.runtime.Weighted;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
 public final class Changelogs {
@@ -44,37 +46,62 @@ public final class Changelogs {
   }
 
   /**
-   * As {@link #normalize}, for a partitioned table that is read a folder at a time. A row that has
-   * moved may be met before its past in another folder, so it comes back if that past ends in a
-   * deletion. A deletion of what its folder never added takes the key's row, as in folders by date.
+   * As {@link #normalize}, for a partitioned table that is read a folder at a time. Of the folders'
+   * last changes to a key, the one with the latest time counts.
+   *
+   * <p>What SQL writes has no times, and deletes each row in the folder that added it. So a key's
+   * row in an earlier folder stays, unless a later one adds another, or deletes what it never
+   * added.
+   *
+   * @param time when a change was sent, or null
    */
   public static <K, R extends Weighted<R>> Flow<R> acrossFolders(
-      KeyedFlow<K, R> changes, String name, Function<R, ?> folder, Class<R> type) {
-    StateField<ListState<R>> hidden = StateField.list("hidden", type);
+      KeyedFlow<K, R> changes,
+      String name,
+      Function<R, ?> folder,
+      Function<R, @Nullable Long> time,
+      Class<R> type) {
+    StateField<ListState<R>> before = StateField.list("hidden", type);
     return changes
-        .keeping(hidden)
+        .keeping(before)
         .process(
             name,
             type,
             type,
             (row, state, out) -> {
-              R shown = state.get();
-              if (shown != null) {
-                out.emit(shown.withWeight(-1));
-                if (!folder.apply(shown).equals(folder.apply(row))) {
-                  state.get(hidden).clear();
-                  if (row.weight() > 0) {
-                    state.get(hidden).add(shown);
-                  }
+              R last = state.get();
+              R earlier = state.get(before).removeFirst();
+              if (last != null) {
+                R shown = prevailing(earlier, last, time);
+                if (shown.weight() > 0) {
+                  out.emit(shown.withWeight(-1));
+                }
+                if (!folder.apply(last).equals(folder.apply(row))) {
+                  earlier = row.weight() < 0 && time.apply(row) == null ? null : shown;
                 }
               }
-              R next = row.weight() > 0 ? row : state.get(hidden).removeFirst();
-              if (next == null) {
-                state.remove();
-              } else {
-                out.emit(state.set(next));
+              if (earlier != null && follows(row, earlier, time)) {
+                earlier = null;
+              }
+              R next = prevailing(earlier, state.set(row), time);
+              if (earlier != null) {
+                state.get(before).add(earlier);
+              }
+              if (next.weight() > 0) {
+                out.emit(next);
               }
             });
+  }
+
+  private static <R> boolean follows(R change, R other, Function<R, @Nullable Long> time) {
+    Long own = time.apply(change);
+    return own != null && own >= Objects.requireNonNullElse(time.apply(other), Long.MIN_VALUE);
+  }
+
+  /** {@code earlier} is what the earlier folders left, if the last change does not follow it. */
+  private static <R extends Weighted<R>> R prevailing(
+      @Nullable R earlier, R last, Function<R, @Nullable Long> time) {
+    return earlier == null || (last.weight() > 0 && time.apply(last) == null) ? last : earlier;
   }
 
   /**
@@ -100,6 +127,7 @@ public final class Changelogs {
             return;
           }
           if (shown == null) {
+            out.emit(row); // The state has expired, but the table still has the row.
             return;
           }
           ListState<R> older = state.get(hidden);

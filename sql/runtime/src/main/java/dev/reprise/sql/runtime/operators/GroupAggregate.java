@@ -2,12 +2,19 @@ package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.StateField;
+import dev.reprise.api.TimerState;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** GROUP BY with no window: each key's result is replaced whenever it changes. */
 public final class GroupAggregate {
+  private static final StateField<TimerState<Boolean>> SEVERAL =
+      StateField.clockTimers(Scripted.OPTIONAL_FIELD + "several", Boolean.class);
+  private static final long SEVERAL_MILLIS = 60_000;
+
   private GroupAggregate() {}
 
   /** Makes a result, or null to leave that change out. It must not leave out an UPDATE_AFTER. */
@@ -33,32 +40,69 @@ public final class GroupAggregate {
         name,
         aggregator.type(),
         resultType,
+        updating(ttl, aggregator, resultType, result));
+  }
+
+  /**
+   * The same for a subquery that is used as a value. Its new row may come before the old one is
+   * retracted, so it fails only if it still has several after a while, or at the end of input.
+   */
+  public static <K, T, A, O> Flow<O> ofOneRow(
+      KeyedFlow<K, T> rows,
+      String name,
+      StateTtl ttl,
+      Aggregator<T, A> aggregator,
+      Class<O> resultType,
+      Result<T, A, O> result) {
+    KeyedFlow.OnRecord<T, A, O> update = updating(ttl, aggregator, resultType, result);
+    return ttl.process(
+        rows.keeping(SEVERAL),
+        aggregator.fields(),
+        name,
+        aggregator.type(),
+        resultType,
         (row, state, out) -> {
-          int weight = Weights.of(row);
-          A before = state.get();
-          if (before == null) {
-            if (weight > 0) {
-              A first = state.set(aggregator.add(aggregator.empty(), row, 1, state));
-              Weights.emit(out, result.of(row, first, RowKind.INSERT));
-            }
-            return;
+          update.handle(row, state, out);
+          A totals = state.get();
+          if (totals == null || aggregator.rows(totals) == 1) {
+            state.get(SEVERAL).clear();
+          } else if (state.get(SEVERAL).timeOf(true) == null) {
+            state.get(SEVERAL).set(true, System.currentTimeMillis() + SEVERAL_MILLIS);
           }
-          A after = aggregator.add(before, row, weight, state);
-          if (aggregator.rows(after) == 0) {
-            state.remove();
-            aggregator.clearFields(state);
-            Weights.emit(out, result.of(row, before, RowKind.DELETE));
-            return;
-          }
-          O replacement = result.of(row, state.set(after), RowKind.UPDATE_AFTER);
-          // A result that only appends can be repeated only for a consumer that takes upserts.
-          if ((ttl.resends()
-                  && (Weights.updates(resultType)
-                      || result.of(row, before, RowKind.UPDATE_BEFORE) == null))
-              || !Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
-            Weights.emit(out, result.of(row, before, RowKind.UPDATE_BEFORE));
-            Weights.emit(out, replacement);
-          }
+        },
+        (_, _, _) -> {
+          throw Accumulators.severalRows();
         });
+  }
+
+  private static <T, A, O> KeyedFlow.OnRecord<T, A, O> updating(
+      StateTtl ttl, Aggregator<T, A> aggregator, Class<O> resultType, Result<T, A, O> result) {
+    return (row, state, out) -> {
+      int weight = Weights.of(row);
+      A before = state.get();
+      if (before == null) {
+        if (weight > 0) {
+          A first = state.set(aggregator.add(aggregator.empty(), row, 1, state));
+          Weights.emit(out, result.of(row, first, RowKind.INSERT));
+        }
+        return;
+      }
+      A after = aggregator.add(before, row, weight, state);
+      if (aggregator.rows(after) == 0) {
+        state.remove();
+        aggregator.clearFields(state);
+        Weights.emit(out, result.of(row, before, RowKind.DELETE));
+        return;
+      }
+      O replacement = result.of(row, state.set(after), RowKind.UPDATE_AFTER);
+      // A result that only appends can be repeated only for a consumer that takes upserts.
+      if ((ttl.resends()
+              && (Weights.updates(resultType)
+                  || result.of(row, before, RowKind.UPDATE_BEFORE) == null))
+          || !Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
+        Weights.emit(out, result.of(row, before, RowKind.UPDATE_BEFORE));
+        Weights.emit(out, replacement);
+      }
+    };
   }
 }

@@ -104,12 +104,21 @@ public record StateTtl(long millis) {
             });
   }
 
+  /**
+   * Whether the key's value, which was {@code before}, has been written so that it expires later.
+   */
   @SuppressWarnings("ReferenceEquality") // Setting an equal value renews it too.
+  <S> boolean prolongs(KeyState<S> state, @Nullable S before) {
+    return millis > 0
+        && state.get() != before
+        && !Objects.equals(state.get(TIMER).timeOf(true), deadline());
+  }
+
   private <S> void renewIfWritten(KeyState<S> state, @Nullable S before) {
     TimerState<Boolean> timer = state.get(TIMER);
     if (state.get() == null) {
       timer.clear();
-    } else if (state.get() != before && !Objects.equals(timer.timeOf(true), deadline())) {
+    } else if (prolongs(state, before)) {
       timer.set(true, deadline());
     }
   }

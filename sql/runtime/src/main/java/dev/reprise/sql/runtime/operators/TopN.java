@@ -66,6 +66,7 @@ public record TopN<T>(
         records,
         name,
         resultType,
+        (record, _, kind) -> result.of(record, kind),
         (_, _, entered, left, _, out) -> {
           if (left != null) {
             Weights.emit(out, result.of(left, RowKind.DELETE));
@@ -83,6 +84,7 @@ public record TopN<T>(
         records,
         name,
         resultType,
+        result,
         (moved, size, entered, left, inserted, out) -> {
           List<T> now = new ArrayList<>();
           moved.forEach(entry -> now.add(entry.getValue()));
@@ -168,7 +170,11 @@ public record TopN<T>(
   }
 
   private <K, O> Flow<O> tracking(
-      KeyedFlow<K, T> records, String name, Class<O> resultType, Watcher<T, O> watcher) {
+      KeyedFlow<K, T> records,
+      String name,
+      Class<O> resultType,
+      Result<T, O> result,
+      Watcher<T, O> watcher) {
     StateField<SortedMapState<byte[], T>> field = field();
     return ttl.process(
         records,
@@ -176,7 +182,25 @@ public record TopN<T>(
         name,
         Cutoff.class,
         resultType,
-        (record, state, out) -> apply(record, state, field, watcher, out));
+        (record, state, out) -> {
+          Cutoff before = state.get();
+          apply(record, state, field, watcher, out);
+          if (before != null && ttl.prolongs(state, before)) {
+            resend(state.get(field), result, out);
+          }
+        });
+  }
+
+  /** The whole top lasts longer now, so later operators' copies of it must too. */
+  private <O> void resend(SortedMapState<byte[], T> rows, Result<T, O> result, Emitter<O> out) {
+    long rank = 0;
+    for (Map.Entry<byte[], T> entry : rows) {
+      if (++rank > limit) {
+        break;
+      }
+      Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_BEFORE));
+      Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_AFTER));
+    }
   }
 
   private <O> void apply(
