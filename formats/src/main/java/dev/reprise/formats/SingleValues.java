@@ -22,13 +22,23 @@ public final class SingleValues<T> implements Format.Custom<T> {
   private byte @Nullable [] finished;
 
   public SingleValues(Class<T> type, Format<? super T> format) {
+    this(type, format, Rule.CURRENT);
+  }
+
+  /** {@code rules} are those of the release that planned the pipeline. */
+  public SingleValues(Class<T> type, Format<? super T> format, int rules) {
     if ((Format<?>) format instanceof Format.RegistryAvro
         || (Format<?>) format instanceof Format.RegistryProtobuf) {
       throw new IllegalArgumentException(
           "a codec can't use a registry, which a replay would not have");
     }
     decoder = Formats.decoder(format, type);
-    encoder = Formats.encoder(Formats.refusingWhatTurnsNegative(format, type, Rule.CURRENT), type);
+    encoder =
+        Formats.encoder(
+            Rule.CONVERSIONS.isIn(rules)
+                ? Formats.refusingWhatTurnsNegative(format, type, rules)
+                : format,
+            type);
     try {
       finisher =
           OutgoingValues.before(

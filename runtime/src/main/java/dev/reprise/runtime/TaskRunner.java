@@ -244,7 +244,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     var definition = owner.code.get();
     thread.setContextClassLoader(PipelineChoice.loaderOf(definition));
     owner.loader = new WeakReference<>(thread.getContextClassLoader());
-    return Dataflow.of(definition, owner.assignment.submission().parameters());
+    return Dataflow.toRun(
+        definition, owner.assignment.submission().parameters(), owner.assignment.plan());
   }
 
   final Task task() {

@@ -63,7 +63,10 @@ public enum Rule {
   LATE_OUTPUTS(5),
   /** Keys and headers become text, and text becomes them, exactly or not at all. */
   MESSAGE_TEXT(5),
-  /** The guards on an output's values know of its conversions. */
+  /**
+   * The guards on an output's values know of its conversions, and a codec of Avro refuses what it
+   * would have as negative.
+   */
   CONVERSIONS(6),
   /** A script's lookup waits for its table, and for no watermark of its other input. */
   LOOKUP_WAIT(6),

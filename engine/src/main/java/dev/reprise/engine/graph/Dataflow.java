@@ -2,6 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.internal.Scripted;
+import dev.reprise.data.record.Rule;
 import dev.reprise.effects.ContextLoader;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
@@ -56,8 +57,22 @@ public final class Dataflow {
    */
   public static Dataflow of(
       PipelineDefinition code, Map<String, String> parameters, @Nullable Plan ran) {
+    return of(code, parameters, ran, ran == null ? Rule.CURRENT : rulesOf(ran));
+  }
+
+  /** As the shortest form, but with only the guards of the release that made the plan. */
+  public static Dataflow toRun(PipelineDefinition code, Map<String, String> parameters, Plan plan) {
+    return of(code, parameters, null, rulesOf(plan));
+  }
+
+  private static int rulesOf(Plan plan) {
+    return plan.operators().stream().mapToInt(it -> it.rules()).min().orElse(Rule.CURRENT);
+  }
+
+  private static Dataflow of(
+      PipelineDefinition code, Map<String, String> parameters, @Nullable Plan ran, int rules) {
     PipelineDefinition definition = PipelineChoice.resolve(code, parameters);
-    var builder = new DataflowBuilder(parameters, ran);
+    var builder = new DataflowBuilder(parameters, ran, rules);
     try (var _ = new ContextLoader(definition.getClass().getClassLoader())) {
       definition.define(builder);
     } catch (IllegalArgumentException refusal) {

@@ -45,6 +45,7 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
   final List<Runnable> checksOfCodecs = new ArrayList<>();
   private final Map<String, String> parameters;
   private final @Nullable Plan ran;
+  private final int rules;
   private final List<Stage> stages = new ArrayList<>();
   private final Set<String> metrics = new HashSet<>();
   private final Set<String> lookups = new HashSet<>();
@@ -58,8 +59,9 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
   /** Added after a stage's other ports, which then keep their numbers with or without these. */
   private final List<Runnable> lastPorts = new ArrayList<>();
 
-  DataflowBuilder(Map<String, String> parameters, @Nullable Plan ran) {
+  DataflowBuilder(Map<String, String> parameters, @Nullable Plan ran, int rules) {
     this.ran = ran;
+    this.rules = rules;
     this.parameters = parameters;
   }
 
@@ -119,7 +121,7 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
     if (asked != null) {
       checksOfCodecs.add(() -> TypeChecks.checkCodec(format, type));
     }
-    return new SingleValues<>(type, format);
+    return new SingleValues<>(type, format, rules);
   }
 
   @Override

@@ -50,7 +50,7 @@ final class Translator implements Translation {
   private final Set<String> appending = new HashSet<>();
   private final Meanings meanings = new Meanings(it -> appending.contains(identities.of(it)));
   private final List<PlanStep.Scan> scans = new ArrayList<>();
-  private final Map<Table, NamedReader> readers = new HashMap<>();
+  private final Map<TimedTable, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
   private final Map<String, RowFlow> translated = new HashMap<>();
   private final Map<String, PipelineOutline.Feed> feeds = new HashMap<>();
@@ -60,6 +60,9 @@ final class Translator implements Translation {
   private final Set<String> upsertedOutputs = new TreeSet<>();
   private final List<String> awaitedInputs = new ArrayList<>();
   private ScriptSettings settings;
+
+  /** An input has one event time, whose code may depend on the zone that has been set. */
+  private record TimedTable(Table table, String eventTime) {}
 
   private record NamedReader(String name, TableReader reader) {}
 
@@ -247,7 +250,7 @@ final class Translator implements Translation {
       case PlanStep.Calc it
           when it.input() instanceof PlanStep.Scan scan && takesRowsApart(scan) -> {
         RowFlow rows = translate(scan);
-        TableReader reader = requireNonNull(readers.get(scan.table())).reader;
+        TableReader reader = requireNonNull(readers.get(timed(scan.table()))).reader;
         yield stateless.calc(it, rows, reader.columns(scan));
       }
       case PlanStep.Calc it -> stateless.calc(it, upsertKey, exact);
@@ -292,7 +295,7 @@ final class Translator implements Translation {
 
   private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan) {
     RowFlow untimed = translate(scan);
-    RowFlow changes = requireNonNull(readers.get(scan.table())).reader.scanWithTimes(scan);
+    RowFlow changes = requireNonNull(readers.get(timed(scan.table()))).reader.scanWithTimes(scan);
     List<JavaValue> values = changes.row().values("r");
     String name = operator("latest", "each key's row");
     correctRetractions.add(name);
@@ -320,7 +323,7 @@ final class Translator implements Translation {
   }
 
   private RowFlow scan(PlanStep.Scan scan, boolean upserts) {
-    NamedReader input = readers.computeIfAbsent(scan.table(), this::read);
+    NamedReader input = readers.computeIfAbsent(timed(scan.table()), it -> read(it.table));
     RowFlow rows =
         takesRowsApart(scan)
             ? flow(source.record(scan.fields(), false), input.reader.variable())
@@ -335,6 +338,17 @@ final class Translator implements Translation {
             .filter(it -> StatelessSteps.isEventTime(it, scan))
             .collect(Collectors.toMap(Rex::column, _ -> TimeRole.EVENT_TIME)),
         null);
+  }
+
+  private TimedTable timed(Table table) {
+    Table.Watermark watermark = table.watermark();
+    List<JavaValue> stored =
+        table.stored().stream().map(it -> new JavaValue("stored", it.type())).toList();
+    return new TimedTable(
+        table,
+        watermark == null
+            ? ""
+            : expressions(stored).value(table.columns().get(watermark.column())).code());
   }
 
   private NamedReader read(Table table) {
@@ -423,7 +437,7 @@ final class Translator implements Translation {
     String name = pacedOperator("lookup", "the whole right table");
     awaitedInputs.add(
         "Map.entry(%s, %s)"
-            .formatted(name, JavaSource.quote(requireNonNull(readers.get(table)).name)));
+            .formatted(name, JavaSource.quote(requireNonNull(readers.get(timed(table))).name)));
     return name;
   }
 

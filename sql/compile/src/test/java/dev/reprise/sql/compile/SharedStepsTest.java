@@ -26,6 +26,30 @@ class SharedStepsTest {
   }
 
   @Test
+  void eachZoneHasItsOwnEventTimes() {
+    String query =
+        "SELECT TUMBLE_START(ts, INTERVAL '1' DAY) FROM t GROUP BY TUMBLE(ts, INTERVAL '1' DAY);";
+    String script =
+        "CREATE TABLE t (s BIGINT, ts AS TO_TIMESTAMP(FROM_UNIXTIME(s)), WATERMARK FOR ts AS ts)"
+            + " WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');"
+            + query
+            + "SET 'table.local-time-zone' = 'Asia/Tokyo';"
+            + query;
+    try (var test = TestPipeline.of(SqlScript.of(script))) {
+      test.sendLines("t", "{\"s\":80000}").sendLines("t-2", "{\"s\":80000}").finish();
+      assertThat(test.lines("result")).containsExactly("+I[1970-01-01 00:00:00.000]");
+      assertThat(test.lines("result-2")).containsExactly("+I[1970-01-02 00:00:00.000]");
+    }
+    try (var test =
+        TestPipeline.of(
+            SqlScript.of(
+                script.replace("TO_TIMESTAMP(FROM_UNIXTIME(s))", "TO_TIMESTAMP_LTZ(s, 0)")))) {
+      assertThat(test.sendLines("t", "{\"s\":80000}").finish().lines("result-2"))
+          .containsExactly("+I[1970-01-02 00:00:00.000]");
+    }
+  }
+
+  @Test
   void eachSetOfARollupCountsTheSameSample() {
     List<String> rows =
         overManyRows("SELECT id, COUNT(*) FROM t WHERE RAND() < 0.5 GROUP BY id, ROLLUP(k)");

@@ -177,7 +177,8 @@ final class TotalsCode {
                 totals.name(),
                 merges() ? ".Merging" : "",
                 JavaSource.list(fields),
-                create(it -> "(%s) %s".formatted(source.type(it.field.type()), it.empty)),
+                create(it ->
+                    it.empty.equals("0") ? "(" + source.type(it.field.type()) + ") 0" : it.empty),
                 get("a", rows()),
                 variables,
                 statements,
