@@ -106,10 +106,10 @@ class MessagesTest {
   @Test
   void aKeyIsNotPadded() {
     String script =
-        "CREATE TABLE t (k STRING) WITH (%s 'format' = 'csv'); CREATE TABLE o (k CHAR(3) PRIMARY"
-            + " KEY NOT ENFORCED, v CHAR(3)) WITH (%s); INSERT INTO o SELECT k, k FROM t";
-    assertThat(run(script.formatted(KAFKA, UPSERTS.replace("csv", "json")), "-=a"))
-        .containsExactly("{'k':'a'}={'k':'a','v':'a  '}");
+        ("CREATE TABLE t (k STRING) WITH (%s 'format' = 'csv'); CREATE TABLE o (k CHAR(3) PRIMARY"
+                + " KEY NOT ENFORCED, v CHAR(3)) WITH (%s); INSERT INTO o SELECT k, k FROM t")
+            .formatted(KAFKA, UPSERTS.replace("csv", "json"));
+    assertThat(run(script, "-=a")).containsExactly("{'k':'a'}={'k':'a','v':'a  '}");
   }
 
   @Test
