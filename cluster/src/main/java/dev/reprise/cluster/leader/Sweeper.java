@@ -30,7 +30,10 @@ final class Sweeper {
   private static final long MUCH_GARBAGE_BYTES = 256 << 20;
   private static final int SUMMARIES_A_RETENTION = 128;
   private static final int LEAST_CHANGES_A_SUMMARY = 16;
-  private static final int MOST_CHANGES_A_SUMMARY = 128;
+  private static final int USUAL_CHANGES_A_SUMMARY = 128;
+
+  /** However many epochs are retained, summaries write no more of their rows for each change. */
+  private static final int MOST_ROWS_A_CHANGE = 1024;
 
   /** A summary is trimmed to only at this age, so that readers of the one before it can finish. */
   private static final long TRIM_LAG_MILLIS = 10_000;
@@ -69,6 +72,11 @@ final class Sweeper {
   private long newsSweptAt;
 
   private long summarised = -1;
+
+  /** Once this summary is old enough, the next to be written deletes those before it. */
+  private long aging;
+
+  private long agingSince;
   private long trimTo;
   private long trimToAt;
   private long trimmed;
@@ -263,23 +271,37 @@ final class Sweeper {
         });
   }
 
+  static int changesASummary(int epochs) {
+    return Math.max(
+        epochs / MOST_ROWS_A_CHANGE,
+        Math.clamp(
+            epochs / SUMMARIES_A_RETENTION, LEAST_CHANGES_A_SUMMARY, USUAL_CHANGES_A_SUMMARY));
+  }
+
   private void summarise(History history) {
     boolean atRest = history.ended() && sweptChange == history.change();
-    long changes =
-        Math.clamp(
-            history.epochs().size() / SUMMARIES_A_RETENTION,
-            LEAST_CHANGES_A_SUMMARY,
-            MOST_CHANGES_A_SUMMARY);
+    long changes = changesASummary(history.epochs().size());
     if (summarised < 0) {
       summaries.run(manifest::summarised, number -> summarised = number);
     } else if (history.change() - summarised >= (atRest ? 1 : changes)
         || summarised < history.lastEviction()) {
+      long aged = context.now() - agingSince >= TRIM_LAG_MILLIS ? aging : 0;
+      boolean drops = aged > trimmed;
       summaries.run(
           () -> {
+            if (drops) {
+              manifest.dropSummariesBefore(aged);
+            }
             manifest.summarise(history);
             return history.change();
           },
-          number -> summarised = number);
+          number -> {
+            summarised = number;
+            if (aged == aging) {
+              aging = number;
+              agingSince = context.now();
+            }
+          });
     }
   }
 }

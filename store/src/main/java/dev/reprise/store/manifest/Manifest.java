@@ -315,9 +315,17 @@ public final class Manifest {
         marks + SUMMARY + Layout.number(history.change()), ByteBuffer.wrap(level.seal(history)));
   }
 
+  /** Deletes the summaries before this one, if it is stored. Readers take only the newest. */
+  public void dropSummariesBefore(long summary) throws IOException {
+    List<String> names = marks().names();
+    if (names.contains(marks + SUMMARY + Layout.number(summary))) {
+      delete(names.stream().filter(it -> it.startsWith(marks + SUMMARY) && numberOf(it) < summary));
+    }
+  }
+
   /**
-   * Deletes the summaries before {@code summary}, which must be stored, and the changes up to it
-   * that {@code latest} does not refer to.
+   * Deletes the summaries before {@code summary}, and the changes up to it that {@code latest} does
+   * not refer to. That summary or a later one must be stored.
    */
   public void trim(long summary, History latest) throws IOException {
     store.put(marks + BOUNDARY + Layout.number(summary));

@@ -1,0 +1,14 @@
+package dev.reprise.cluster.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SweeperTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 100_000, 5_000_000})
+  void theRowsThatSummariesWriteForEachChangeAreBounded(int epochs) {
+    assertThat(epochs / Sweeper.changesASummary(epochs)).isLessThan(1_100);
+  }
+}
