@@ -68,6 +68,9 @@ public enum Rule {
    * would have as negative.
    */
   CONVERSIONS(6),
+
+  /** A call's many results are not made again for a large table that the code keeps. */
+  KEPT_TABLES(6),
   /** A script's lookup waits for its table, and for no watermark of its other input. */
   LOOKUP_WAIT(6),
   /**

@@ -1,5 +1,6 @@
 package dev.reprise.engine.values;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.effects.CallTape;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -61,6 +62,8 @@ public final class Remaking {
   private final Abandoned unwinding = new Abandoned();
   private final HandedRecords deliveries = new HandedRecords();
   private final PartReaders readers;
+  private final KeptTables tables;
+  private final boolean findsTables;
   private final Runnable onRemake;
   private Guard[] guards = {};
   private CallTape tape = new CallTape();
@@ -80,8 +83,10 @@ public final class Remaking {
   /** The last record that this run has made again. It needs no more comparing. */
   private @Nullable Object repeated;
 
-  public Remaking(Runnable onRemake, boolean seesAvroFixed) {
-    readers = seesAvroFixed ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
+  public Remaking(Runnable onRemake, int rules) {
+    readers = Rule.HIDDEN_CHANGES.isIn(rules) ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
+    tables = new KeptTables(readers);
+    findsTables = Rule.KEPT_TABLES.isIn(rules);
     this.onRemake = onRemake;
   }
 
@@ -106,6 +111,7 @@ public final class Remaking {
     } finally {
       tape.stop();
       deliveries.clear();
+      tables.clear();
       collecting = null;
       collectNext.clear();
       difference = null;
@@ -207,6 +213,9 @@ public final class Remaking {
         mismatch = new Mismatch(expected, record);
         throw abandon();
       }
+      if (findsTables && record != null && !expected.isComplete()) {
+        tables.madeTwice(expected, record, delivery, WITNESS_BUDGET / 2);
+      }
     }
     repeated = record;
     if (!deliveries.isFinished(delivery)) {
@@ -229,6 +238,7 @@ public final class Remaking {
   }
 
   private @Nullable Object witnessed(Guard guard, @Nullable Object record, boolean isNew) {
+    tables.check();
     Witness witness = witness(record);
     Witness spare = isNew ? guard.takeSpareFor(record) : null;
     guard.watching = guard.check == Guard.Check.UNCHANGED ? witness : null;
@@ -264,7 +274,7 @@ public final class Remaking {
   }
 
   private Witness witness(@Nullable Object record) {
-    return Witness.of(readers, record, (long) WITNESS_BUDGET + next);
+    return Witness.of(readers, record, (long) WITNESS_BUDGET + next, tables.parts());
   }
 
   /** Ends a delivery, whose steps threw {@code failure} unless that is null. */
@@ -274,6 +284,7 @@ public final class Remaking {
     }
     if (collecting == null) {
       finish(guard, failure);
+      tables.check();
     }
     if (guard.watching == null || guard.watching.provesUnchanged()) {
       return;

@@ -1,5 +1,6 @@
 package dev.reprise.engine.values;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,19 +17,19 @@ record Witness(
     @Nullable Snapshot snapshot) {
   record Snapshot(FlatReader reader, Object copy) {}
 
-  static Witness of(PartReaders readers, @Nullable Object value, long budget) {
+  static Witness of(PartReaders readers, @Nullable Object value, long budget, Set<Object> passedOver) {
     return value != null && readers.of(value) instanceof FlatReader flat
         ? new Witness(readers, value, null, new Snapshot(flat, flat.snapshot(value)))
-        : of(readers, value, budget, false);
+        : of(readers, value, budget, false, passedOver);
   }
 
   private static Witness of(
-      PartReaders readers, @Nullable Object value, long budget, boolean eachOnce) {
+      PartReaders readers, @Nullable Object value, long budget, boolean eachOnce, Set<Object> passedOver) {
     try {
-      return new Witness(readers, value, Notes.of(readers, value, budget, eachOnce), null);
+      return new Witness(readers, value, Notes.of(readers, value, budget, eachOnce, passedOver), null);
     } catch (RuntimeException e) {
       return e instanceof Notes.Incomplete it && it.spent && !eachOnce
-          ? of(readers, value, budget, true)
+          ? of(readers, value, budget, true, passedOver)
           : new Witness(readers, value, null, null);
     }
   }
@@ -37,7 +38,6 @@ record Witness(
     return notes != null || snapshot != null;
   }
 
-  /** It may be asked only once. */
   boolean provesUnchanged() {
     if (snapshot != null && value != null) {
       return snapshot.reader.matches(value, snapshot.copy);
