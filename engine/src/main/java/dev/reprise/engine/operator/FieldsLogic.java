@@ -1,5 +1,6 @@
 package dev.reprise.engine.operator;
 
+import dev.reprise.api.internal.ValueCopier;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.api.Emitter;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * record that waits for its time, the removal of expired state from a key that gets no more events,
  * and the end of input.
  */
-public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
+public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S>, ValueCopier<S> {
   /** How many times in one lifetime a quiet key is swept, at most. */
   private static final int SWEEPS = 16;
 
@@ -472,6 +473,11 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   @Override
   public long watermark() {
     return clockTimers != null && clockTimers.firing() ? slot.watermark : timerChain.watermark();
+  }
+
+  @Override
+  public S copy(S original) {
+    return ValueState.copy(original, stateCodec);
   }
 
   @Override

@@ -79,7 +79,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
 
   private ValueState<S> load() {
     return new ValueState<>(
-        slot, outbox, chain, slot.hadValue() ? stateCodec.read(slot.stored()) : null);
+        slot, outbox, chain, stateCodec, slot.hadValue() ? stateCodec.read(slot.stored()) : null);
   }
 
   private void save(ValueState<S> state) {

@@ -1,5 +1,9 @@
 package dev.reprise.engine.operator;
 
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.StateField;
 import dev.reprise.engine.graph.Logic;
@@ -12,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  * What one event of a plain process operator sees of its key. It lasts for that event alone, so the
  * JIT can do without it where it inlines the function.
  */
-final class ValueState<S> implements KeyState<S> {
+final class ValueState<S> implements KeyState<S>, ValueCopier<S> {
   private final EventSlot slot;
   private final Outbox outbox;
   private final TimerChain chain;
+  private final Codec<S> stateCodec;
   private @Nullable S value;
   private boolean changed;
 
-  ValueState(EventSlot slot, Outbox outbox, TimerChain chain, @Nullable S value) {
+  ValueState(EventSlot slot, Outbox outbox, TimerChain chain, Codec<S> stateCodec, @Nullable S value) {
+    this.stateCodec = stateCodec;
     this.slot = slot;
     this.outbox = outbox;
     this.chain = chain;
@@ -73,6 +79,17 @@ final class ValueState<S> implements KeyState<S> {
   @Override
   public long watermark() {
     return chain.watermark();
+  }
+
+  static <S> S copy(S original, Codec<S> codec) {
+    var bytes = new ByteWriter();
+    codec.write(original, bytes);
+    return codec.read(new ByteReader().reset(bytes.array(), 0, bytes.size()));
+  }
+
+  @Override
+  public S copy(S original) {
+    return copy(original, stateCodec);
   }
 
   @Override

@@ -182,6 +182,20 @@ class JavaOperatorsTest {
   }
 
   @Test
+  void bestKeepsARecordThatIsTooLargeForAList() {
+    assertThat(
+            changes(products ->
+                Deduplication.best(
+                    products.mapValues(String.class, _ -> "x".repeat(5_000_000)),
+                    "best",
+                    String.class,
+                    (_, _) -> false,
+                    String.class,
+                    (it, kind) -> kind + " " + it.length())))
+        .containsExactly("INSERT 5000000");
+  }
+
+  @Test
   void ranksGoByNoClassesEqualsAndLetTheResultChangeItsRecord() {
     assertThat(
             changes(products ->

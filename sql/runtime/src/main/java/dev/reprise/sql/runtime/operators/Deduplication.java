@@ -1,5 +1,8 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.sql.runtime.ScriptRow;
+import dev.reprise.api.KeyState;
+import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
@@ -105,22 +108,27 @@ public final class Deduplication {
       BiPredicate<T, T> replaces,
       Class<O> resultType,
       Result<T, O> result) {
-    Copies<T> copies = Copies.forType(type);
     return ttl.process(
         records,
-        copies.fields(),
+        List.of(),
         name,
         type,
         resultType,
         (record, state, out) -> {
           T kept = state.get();
           if (kept == null) {
-            Weights.emit(out, result.of(copies.of(state.set(record), state), RowKind.INSERT));
-          } else if (replaces.test(copies.of(record, state), copies.of(kept, state))
+            Weights.emit(out, result.of(copy(state.set(record), state), RowKind.INSERT));
+          } else if (replaces.test(copy(record, state), copy(kept, state))
               && (!Weights.cancel(kept, state.set(record)) || ttl.resends())) {
             Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
-            Weights.emit(out, result.of(copies.of(record, state), RowKind.UPDATE_AFTER));
+            Weights.emit(out, result.of(copy(record, state), RowKind.UPDATE_AFTER));
           }
         });
+  }
+
+  /** A pipeline's own functions may change their records. A script's rows need no copies. */
+  @SuppressWarnings("unchecked") // The state holds these records.
+  private static <T> T copy(T record, KeyState<T> state) {
+    return record instanceof ScriptRow ? record : ((ValueCopier<T>) state).copy(record);
   }
 }
