@@ -66,8 +66,9 @@ public final class NodeShuffles implements Peer {
     this.clock = clock;
     this.feeding = new ReceivingEnd[plan.tasks().size()][];
     IntFunction<Peer> nodeOf = task -> here.test(task) ? this : remote.apply(task);
+    int queues = Shuffle.mostInARow(plan);
     for (Shuffle shuffle : Shuffle.of(plan)) {
-      sending.add(new SendingEnd(shuffle, this, nodeOf, paced, caution, clock));
+      sending.add(new SendingEnd(shuffle, this, nodeOf, paced, queues, caution, clock));
       receiving.add(new ReceivingEnd(shuffle, nodeOf, clock, delays));
     }
   }

@@ -10,15 +10,18 @@ public final class RecentWork {
   public static final long USUAL_HORIZON_NANOS = 250_000_000;
 
   private final long leastHorizonNanos;
+  private final int memory;
   private long horizonNanos;
   private long spanNanos;
   private double amount;
 
   public RecentWork() {
-    this(USUAL_HORIZON_NANOS);
+    this(USUAL_HORIZON_NANOS, 1);
   }
 
-  RecentWork(long horizonNanos) {
+  /** The speed is averaged over {@code memory} horizons. */
+  RecentWork(long horizonNanos, int memory) {
+    this.memory = memory;
     this.leastHorizonNanos = horizonNanos;
     this.horizonNanos = horizonNanos;
   }
@@ -38,7 +41,7 @@ public final class RecentWork {
   /** Adds work that was spread over a time. */
   public void add(long work, long nanos) {
     double horizons = (double) Math.max(1, nanos) / Math.max(horizonNanos, spanNanos);
-    double faded = -Math.expm1(-horizons);
+    double faded = -Math.expm1(-horizons / memory);
     amount += (work / horizons - amount) * faded;
   }
 

@@ -36,6 +36,7 @@ final class SendingEnd {
       Peer here,
       IntFunction<Peer> nodeOf,
       Predicate<Peer> paced,
+      int queuesInARow,
       Caution caution,
       DriverClock clock) {
     this.shuffle = shuffle;
@@ -53,7 +54,7 @@ final class SendingEnd {
       var earned = new EarnedCredit((int) Math.min(most, MOST_EARNED_BYTES), period, clock::nanos);
       QueueLimit limit =
           paced.test(node) && !shuffle.carriesATable()
-              ? new QueueLimit(producers, shuffle.channels(), caution, clock::nanos)
+              ? new QueueLimit(producers, shuffle.channels(), queuesInARow, caution, clock::nanos)
               : null;
       accounts.add(new CreditAccount(node, consumer.id(), window, earned, limit));
     }

@@ -1,5 +1,7 @@
 package dev.reprise.runtime.exchange;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,18 @@ record Shuffle(
       }
     }
     return shuffles;
+  }
+
+  /** The most shuffles that a record can pass. */
+  static int mostInARow(Plan plan) {
+    Map<String, Integer> before = new HashMap<>();
+    for (Plan.Operator operator : plan.operators()) {
+      int next = before.getOrDefault(operator.name(), 0) + 1;
+      operator.ports().stream()
+          .filter(port -> !port.sink())
+          .forEach(port -> before.merge(port.target(), next, Math::max));
+    }
+    return before.values().stream().reduce(1, Math::max);
   }
 
   String target() {

@@ -8,7 +8,7 @@ class QueueLimitTest {
   private long nanos;
 
   private long afterSlowRoundTrips(boolean timed) {
-    var limit = new QueueLimit(1, 1, Caution.NONE, () -> nanos);
+    var limit = new QueueLimit(1, 1, 1, Caution.NONE, () -> nanos);
     for (int trip = 0; trip < 100; trip++) {
       int sent = (int) Math.min(limit.bytes(0), 1 << 20);
       if (timed) {
@@ -18,6 +18,19 @@ class QueueLimitTest {
       limit.taken(sent);
     }
     return limit.bytes(0);
+  }
+
+  @Test
+  void thePausesOfATrickleAreNotTakenForASlowLink() {
+    var limit = new QueueLimit(1, 1, 1, Caution.NONE, () -> nanos);
+    for (int record = 0; record < 10_005; record++) {
+      nanos += record < 5 ? 10_000_000_000L : 0;
+      limit.sent(record < 5 ? 40 : 1000);
+      nanos += 1_000_000;
+      limit.taken(40);
+    }
+
+    assertThat(limit.bytes(0) / 40).as("milliseconds of work").isLessThan(500);
   }
 
   @Test
