@@ -1,5 +1,11 @@
 package dev.reprise.runtime;
 
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
+import dev.reprise.store.Store;
+import dev.reprise.store.MemoryStore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
@@ -83,6 +89,47 @@ class BacklogAndBarrierTest {
       run.until("the first record", begun::isDone);
       run.inject();
       assertThat(run.await(Report.Failed.class).swamped()).isTrue();
+    }
+  }
+
+  @Test
+  void aTaskThatWaitsForASlowStoreIsNotReported() throws Exception {
+    write(LongStream.range(0, 9_000));
+    String line = "x".repeat(100_000);
+    var narrow = new AtomicBoolean(true);
+    var writes = new AtomicInteger();
+    var memory = new MemoryStore();
+    InvocationHandler slowly =
+        (_, method, arguments) -> {
+          if (method.getName().equals("put") && arguments[0].toString().contains("OUTPUT")) {
+            synchronized (writes) {
+              Thread.sleep(narrow.get() ? 500 : 0);
+              writes.incrementAndGet();
+              return null;
+            }
+          }
+          return method.invoke(memory, arguments);
+        };
+    var store =
+        (Store)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, slowly);
+    PipelineDefinition wordy =
+        pipeline ->
+            pipeline
+                .read("in", Long.class)
+                .untimed()
+                .map(String.class, _ -> narrow.get() ? line : "x")
+                .writeTo("out");
+    var limits = new Worker.Limits(64 << 20, 16 << 20, 8 << 20, 0);
+    try (var run = new LocalPipeline(wordy, in.toString(), store, limits).start(1)) {
+      run.until("the first part", () -> writes.get() > 0);
+      run.inject();
+
+      run.until("five seconds of parts", () -> writes.get() > 10);
+      narrow.set(false);
+
+      assertThat(run.await(Report.Checkpointed.class).epoch()).isOne();
     }
   }
 

@@ -15,18 +15,25 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class OutputMemory {
   private static final int LARGEST_PART_CHUNKS = 64;
+  private static final long LATELY_NANOS = 10_000_000_000L;
 
   private final ChunkPool chunks;
   private final KeptParts kept;
   private final AtomicLong gathering = new AtomicLong();
   private final int halfChunks;
   private final Semaphore uploading;
+  private volatile long awaitedAt = System.nanoTime() - LATELY_NANOS;
 
   public OutputMemory(long bytes, KeptParts kept) {
     this.kept = kept;
     chunks = new ChunkPool(bytes);
     halfChunks = Math.clamp(bytes / 2 / ChunkPool.CHUNK_BYTES, 1, Integer.MAX_VALUE);
     uploading = new Semaphore(halfChunks, true);
+  }
+
+  /** Whether a task has lately had to wait for the store to take output. */
+  public boolean isAwaited() {
+    return uploading.hasQueuedThreads() || System.nanoTime() - awaitedAt < LATELY_NANOS;
   }
 
   ByteBuffer take() {
@@ -53,7 +60,11 @@ public final class OutputMemory {
    * way.
    */
   boolean beginUpload(int count) throws InterruptedException {
+    boolean waits = uploading.availablePermits() < Math.min(count, halfChunks);
     Interrupts.outlastPause(() -> uploading.acquire(Math.min(count, halfChunks)));
+    if (waits) {
+      awaitedAt = System.nanoTime();
+    }
     gathering.addAndGet(-count);
     return uploading.availablePermits() < Math.max(count, halfChunks / 2);
   }
