@@ -46,8 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryStore implements RenamingStore {
   private static final String DRAFT = ".reprise-draft-";
 
-  /** A live writer that loses its draft only fails, and by now the kernel has done its step 3. */
-  private static final Duration DRAFT_LIFE = Duration.ofMinutes(10);
+  /** A live writer that loses its draft only fails, and by now the kernel has done its step 3, even if this node's clock is 15 minutes ahead. */
+  private static final Duration DRAFT_LIFE = Duration.ofMinutes(30);
 
   private static final Duration SWEEP_PERIOD = Duration.ofMinutes(1);
   private static final long FULL_BELOW_BYTES = 1 << 20;

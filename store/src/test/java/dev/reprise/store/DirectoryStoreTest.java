@@ -1,5 +1,6 @@
 package dev.reprise.store;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,6 +97,8 @@ class DirectoryStoreTest {
       drafts = files.filter(Files::isRegularFile).toList();
     }
     Files.setLastModifiedTime(drafts.getFirst(), FileTime.fromMillis(0));
+    long byASlowClock = System.currentTimeMillis() - Duration.ofMinutes(15).toMillis();
+    Files.setLastModifiedTime(drafts.getLast(), FileTime.fromMillis(byASlowClock));
     store.put("other", ByteBuffer.wrap(TEXT));
     assertThat(drafts.stream().map(Files::exists)).containsExactly(false, true);
     assertThat(store.list("", "")).hasSize(3);
