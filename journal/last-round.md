@@ -800,7 +800,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found or mended in landing 4 | | `unsigned-arrays-and-bytes-are-signed` | mended, or narrowed to another case: [journal](bugs/unsigned-arrays-and-bytes-are-signed.md) |
 | Found or mended in landing 4 | | `upgrade-from-0.3.0-stops-a-moved-output` | open: case `upgrade-from-0.3.0-stops-a-moved-output.sh`, [journal](bugs/upgrade-from-0.3.0-stops-a-moved-output.md) |
 | Found during the round | | `aborted-upload-behind-a-reader` | open then, and [since shown to have no fix](restores.md) |
-| Found during the round | | `accepted-logs-delay-records` | open: [case](../faults/known/load/accepted-logs-delay-records.sh) |
+| Found during the round | | `accepted-logs-delay-records` | open: [mended later](bugs/accepted-logs-delay-records.md) |
 | Found during the round | | `cache-in-a-static-final-map-is-torn` | open then, and [mended since](making-records-again.md) |
 | Found during the round | | `destroyed-copy-at-the-instant-of-its-rename` | open: case `destroyed-copy-at-the-instant-of-its-rename.sh` |
 | Found during the round | | `fork-cuts-a-view-from-its-collection` | open then, and [mended since](making-records-again.md) |

@@ -1,5 +1,7 @@
 # Capping the bytes of logs in flight
 
+A cap [was built after 0.5.0](bugs/accepted-logs-delay-records.md). This is how things stood before.
+
 ## The problem
 
 When the link to the store narrows, uploads of logs are aborted, but [what the network has accepted](bugs/capture-delays-records.md) still shares the link with checkpoints. A node could start 8 to 32 objects at once, of any size, on a link that it had not tried since the last epoch.
@@ -30,7 +32,7 @@ We built slow start, and [took it out again](#slow-start-lost). After an abort, 
 
 ## What remains
 
-[The case](../faults/known/load/accepted-logs-delay-records.sh) has one object of about 3 MB on each node, so the cap does not touch it, and it stays open. A stream of logs that never pauses is limited only by the number of uploads, as before.
+[The case](bugs/accepted-logs-delay-records.md) has one object of about 3 MB on each node, so the cap does not touch it, and it stays open. A stream of logs that never pauses is limited only by the number of uploads, as before.
 
 ## An independent check of the proof
 

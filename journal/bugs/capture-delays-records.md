@@ -56,6 +56,6 @@ So only a node whose checkpoint landed after the abort knew that a try was hopel
 **Test.** `CongestionTest.aCheckpointThatLandedBesideTheLogBeforeItsAbortShowsThatToo`, which failed first.
 
 **What remains.** Of eight runs after the fix, on three or four cores, seven were right, and **one missed, with 8.4 s against 8.2.** That run had no log. The four that had one showed no second try,
-but 0.7 to 2.3 MB that the proxy had accepted before the abort, which took up to 22 s to drain. A sender can't take that back. So the script stays as [an open case](../../faults/known/load/accepted-logs-delay-records.sh), marked as a race.
+but 0.7 to 2.3 MB that the proxy had accepted before the abort, which took up to 22 s to drain. A sender can't take that back. So the script stayed as an open case, marked as a race, until [the cap](accepted-logs-delay-records.md).
 
 **Cost.** After an abort, a capture waits up to 32 s more often, unless a later checkpoint shows that the link has recovered.

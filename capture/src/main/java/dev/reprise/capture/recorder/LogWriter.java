@@ -147,7 +147,7 @@ public final class LogWriter {
   private @Nullable ByteBuffer nextChunk() {
     chunk = recording.takeChunk();
     abandoned = chunk == null;
-    return chunk;
+    return chunk == null ? null : chunk.limit(recording.blockBytes());
   }
 
   private void sealEntries(ByteBuffer full) {

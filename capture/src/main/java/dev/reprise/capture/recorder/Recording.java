@@ -59,8 +59,16 @@ public final class Recording {
   private List<LogWriter> finished = new ArrayList<>();
   private List<Sealed> unpacked = new ArrayList<>();
   private @Nullable Load load;
-  private long handedOverAt = System.nanoTime();
+  private long unpackedBytes;
   private int unfinished;
+
+  /** When {@link RecordingPolicy} last ended an object, and how many blocks have come since. */
+  private long cutAt = System.nanoTime();
+
+  private int blocksSinceCut;
+
+  /** An object that has room for more, while the packer is not at work on it. */
+  private @Nullable FillingObject unfilled;
 
   // Only the packer's thread touches these.
   private final List<TaskLog> logs = new ArrayList<>();
@@ -110,6 +118,10 @@ public final class Recording {
     synchronized (this) {
       unpacked.forEach(block -> giveChunk(block.chunk));
       unpacked.clear();
+      if (unfilled != null) {
+        unfilled.chunks.forEach(this::giveChunk);
+        unfilled = null;
+      }
       finished = new ArrayList<>();
       load = null;
       unwanted = List.copyOf(objects);
@@ -127,6 +139,11 @@ public final class Recording {
     return chunk;
   }
 
+  /** A block lies within one object. */
+  int blockBytes() {
+    return (int) Math.min(uploads.mostLogBytes(), ChunkPool.CHUNK_BYTES);
+  }
+
   void giveChunk(ByteBuffer chunk) {
     recorder.chunks.give(chunk);
   }
@@ -137,14 +154,19 @@ public final class Recording {
       return;
     }
     unpacked.add(block);
+    unpackedBytes += block.rawLength;
     ChunkPool pool = recorder.chunks;
     long waiting = recorder.waiting.chunksInMemory();
     double gathering = pool.used() - pool.share(waiting);
     long brief = uploads.briefBytes() / ChunkPool.CHUNK_BYTES;
-    long gathered = System.nanoTime() - handedOverAt;
-    if (unpacked.size()
+    long gathered = System.nanoTime() - cutAt;
+    if (++blocksSinceCut
         >= RecordingPolicy.chunksAnObject(pool.budget(), gathering, waiting, brief, gathered)) {
-      handOver(List.of());
+      cutAt = System.nanoTime();
+      blocksSinceCut = 0;
+      handOver(List.of(), true);
+    } else if (unpackedBytes >= uploads.mostLogBytes()) {
+      handOver(List.of(), false);
     }
   }
 
@@ -152,30 +174,32 @@ public final class Recording {
     if (!result.isDone()) {
       finished.add(log);
       if (--unfinished == 0) {
-        handOver(finished);
+        handOver(finished, true);
         finished = new ArrayList<>();
         load = null;
       }
     }
   }
 
-  private void handOver(List<LogWriter> ended) {
+  private void handOver(List<LogWriter> ended, boolean cut) {
     List<Sealed> blocks = unpacked;
     Load tasks = Objects.requireNonNull(load);
     unpacked = new ArrayList<>();
-    handedOverAt = System.nanoTime();
+    unpackedBytes = 0;
     recorder.backlog.addAndGet(blocks.size());
-    recorder.packer.execute(() -> pack(blocks, ended, tasks));
+    recorder.packer.execute(() -> pack(blocks, ended, cut, tasks));
   }
 
-  /** Makes one object of the blocks, followed by the indexes of the logs that have ended. */
-  private void pack(List<Sealed> blocks, List<LogWriter> ended, Load tasks) {
+  /**
+   * Makes objects of the blocks, followed by the indexes of the logs that have ended. The last may
+   * wait for more, unless it is to be {@code cut}.
+   */
+  private void pack(List<Sealed> blocks, List<LogWriter> ended, boolean cut, Load tasks) {
     recorder.backlog.addAndGet(-blocks.size());
     if (result.isDone()) {
       blocks.forEach(block -> giveChunk(block.chunk));
       return;
     }
-    String name = namePrefix + names++;
     blocks.replaceAll(block -> compressIfWorthIt(block, tasks));
     // Whole chunks go first, so that they need not move. A log's stand together, so that one read
     // gets them all.
@@ -184,45 +208,40 @@ public final class Recording {
             .thenComparing(block -> block.log.operator)
             .thenComparingInt(block -> block.log.task)
             .thenComparing(Sealed::kind));
-    List<ByteBuffer> chunks = new ArrayList<>();
-    long offset = 0;
-    int crc = 0;
+    long most = uploads.mostLogBytes();
+    FillingObject object = nextObject();
     for (Sealed block : blocks) {
-      Extent extent = place(block, name, offset);
-      crc = Checked.concatenate(crc, extent.crc32c(), extent.length());
-      offset += extent.length();
-      closeUp(chunks, block.chunk);
+      if (object.length() > 0 && object.length() + block.chunk.remaining() > most) {
+        send(object, false, tasks);
+        object = nextObject();
+      }
+      place(block, object.addBlock(block.chunk, block.crc32c));
     }
-    List<ByteBuffer> content = new ArrayList<>(chunks);
     for (LogWriter log : ended) {
-      ByteBuffer index = index(log, name, offset);
-      crc = Checked.concatenate(crc, Checked.crc32c(index), index.remaining());
-      content.add(index);
-      offset += index.remaining();
+      logs.add(new TaskLog(log.operator, log.task, object.addIndex(index(log)), log.length()));
     }
-    var stored = new StoredObject(name, offset, crc);
-    await(
-        recorder.waiting.add(uploads, stored, chunks, content, tasks.boundedInput()),
-        !ended.isEmpty());
-  }
-
-  /** Adds a chunk's bytes with no space before them, so that a short block keeps no whole chunk. */
-  private void closeUp(List<ByteBuffer> chunks, ByteBuffer next) {
-    if (!chunks.isEmpty() && chunks.getLast().limit() < ChunkPool.CHUNK_BYTES) {
-      ByteBuffer last = chunks.getLast();
-      int end = last.limit();
-      int count = Math.min(next.remaining(), ChunkPool.CHUNK_BYTES - end);
-      last.limit(end + count).put(end, next, 0, count);
-      next.position(count).compact().flip();
+    if (cut || object.length() >= most) {
+      send(object, !ended.isEmpty(), tasks);
+      return;
     }
-    if (next.hasRemaining()) {
-      chunks.add(next);
-    } else {
-      giveChunk(next);
+    synchronized (this) {
+      unfilled = object;
+    }
+    if (result.isDone()) {
+      free();
     }
   }
 
-  private void await(WaitingLogs.LogObject object, boolean last) {
+  private synchronized FillingObject nextObject() {
+    FillingObject begun = unfilled;
+    unfilled = null;
+    return begun != null ? begun : new FillingObject(recorder.chunks, namePrefix + names++);
+  }
+
+  private void send(FillingObject filled, boolean last, Load tasks) {
+    WaitingLogs.LogObject object =
+        recorder.waiting.add(
+            uploads, filled.describe(), filled.chunks, filled.content(), tasks.boundedInput());
     List<CompletableFuture<StoredObject>> all;
     synchronized (this) {
       objects.add(object);
@@ -261,22 +280,16 @@ public final class Recording {
     return smaller ? block.compressed() : block;
   }
 
-  private static Extent place(Sealed block, String object, long offset) {
+  private static void place(Sealed block, Extent extent) {
     while (block.log.stored.size() <= block.number) {
       block.log.stored.add(null);
     }
-    var extent = new Extent(object, offset, block.chunk.remaining(), block.crc32c);
     block.log.stored.set(block.number, new LogIndex.Block(extent, block.kind, block.rawLength));
-    return extent;
   }
 
-  private ByteBuffer index(LogWriter log, String object, long offset) {
+  private static ByteBuffer index(LogWriter log) {
     List<LogIndex.Block> blocks = new ArrayList<>();
     log.stored.forEach(block -> blocks.add(Objects.requireNonNull(block)));
-    ByteBuffer index = ByteBuffer.wrap(new LogIndex(blocks, log.marks()).encode());
-    var extent = new Extent(object, offset, index.remaining(), Checked.crc32c(index));
-
-    logs.add(new TaskLog(log.operator, log.task, extent, log.length()));
-    return index;
+    return ByteBuffer.wrap(new LogIndex(blocks, log.marks()).encode());
   }
 }

@@ -48,10 +48,20 @@ class RecordingTest {
   private final CompletableFuture<Void> storeIsBack = new CompletableFuture<>();
   private final List<Long> lengths = new CopyOnWriteArrayList<>();
   private final Random random = new Random(1);
+  private volatile long mostLogBytes = Long.MAX_VALUE;
   private final Uploads uploads =
-      (_, name, content) -> {
-        lengths.add(Checked.length(content));
-        return storeIsBack.thenApply(_ -> put(name, content));
+      new Uploads() {
+        @Override
+        public CompletableFuture<StoredObject> put(
+            Priority priority, String name, ByteBuffer... content) {
+          lengths.add(Checked.length(content));
+          return storeIsBack.thenApply(_ -> RecordingTest.this.put(name, content));
+        }
+
+        @Override
+        public long mostLogBytes() {
+          return mostLogBytes;
+        }
       };
 
   /** An epoch with one log, and the bytes that it should hold. */
@@ -90,6 +100,35 @@ class RecordingTest {
       assertThat(lengths.subList(0, 7)).containsOnly(8L << 20);
       recording.withdraw();
       assertThat(recording.result()).isCancelled();
+      await(() -> recorder.chunks.used() == 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {140_000, 600_000})
+  void objectsAreCutToWhatMayBeInFlight(int bytes) throws Exception {
+    mostLogBytes = bytes;
+    try (var recorder = recorder(64 << 20, LogDisk.NONE)) {
+      Epoch epoch = record(recorder, 1, 10);
+
+      storeIsBack.complete(null);
+
+      assertThat(lengths).hasSizeLessThan(13 * MEGABYTE / bytes).allMatch(length -> length <= mostLogBytes);
+      assertWhole(epoch);
+    }
+  }
+
+  @Test
+  void blocksThatShrinkShareAnObjectWhichAWithdrawalFrees() throws Exception {
+    mostLogBytes = 256 << 10;
+    try (var recorder = recorder(64 << 20, LogDisk.NONE)) {
+      var recording = new Recording(recorder, 1, uploads, "log-", new Tasks(false, false));
+      LogWriter log = recording.open("a", 0);
+      log.append(new LogEntry.Output(0, Bytes.of(new byte[10 << 20])));
+      recorder.packer.submit(() -> {}).get();
+
+      assertThat(lengths).hasSize(1);
+      log.discard();
       await(() -> recorder.chunks.used() == 0);
     }
   }

@@ -49,12 +49,12 @@ final class StoreProbe {
     return 0;
   }
 
-  /** The deletion shows what a call takes without any bytes. */
+  /** The deletion shows what a call takes without any bytes, or by taking longer that calls queue. */
   private long expectedNanos() throws IOException {
     long start = nanos.getAsLong();
     store.put(OBJECT, ByteBuffer.allocate(SAMPLE_BYTES));
     long written = nanos.getAsLong();
     store.delete(OBJECT);
-    return (written - start - (nanos.getAsLong() - written)) * (BYTES / SAMPLE_BYTES);
+    return Math.abs(written - start - (nanos.getAsLong() - written)) * (BYTES / SAMPLE_BYTES);
   }
 }

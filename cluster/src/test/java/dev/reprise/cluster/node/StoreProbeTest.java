@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class StoreProbeTest {
   private long nanos;
   private long sent;
+  private long deletionsQueueNanos;
 
   @Test
   void aLinkThatLogsHaveFoundNarrowIsMeasuredWithoutFillingIt() throws IOException {
@@ -24,6 +25,14 @@ class StoreProbeTest {
 
     assertThat(sent).isLessThan(64 << 10);
     assertThat(leftOutMillis).isBetween(5_000L, 5_500L);
+  }
+
+  @Test
+  void soIsOneWhoseQueueHoldsTheDeletionUp() throws IOException {
+    deletionsQueueNanos = 1_000_000_000;
+
+    assertThat(over(200_000, 10).write(true)).isPositive();
+    assertThat(sent).isLessThan(64 << 10);
   }
 
   @Test
@@ -74,6 +83,7 @@ class StoreProbeTest {
                   long bytes =
                       arguments.length > 1 ? Checked.length((ByteBuffer[]) arguments[1]) : 0;
                   sent += bytes;
+                  nanos += bytes == 0 ? deletionsQueueNanos : 0;
                   nanos += millisACall * 1_000_000 + bytes * 1_000_000_000 / bytesASecond;
                   return null;
                 });

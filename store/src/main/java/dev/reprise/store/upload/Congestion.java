@@ -46,6 +46,8 @@ final class Congestion {
   private long toldAt;
 
   private double toldNanosPerByte;
+  private boolean toldSinceAbort;
+  private long restUntil;
   private long abortedBytes;
   private long holdNanos;
   private long abortedAt;
@@ -63,6 +65,7 @@ final class Congestion {
 
   Congestion(long now) {
     narrowedAt = now;
+    restUntil = now;
     periodStart = now;
   }
 
@@ -89,7 +92,12 @@ final class Congestion {
       toldAt = now;
       toldNanosPerByte = (double) Math.max(1, now - start) / bytes;
       double atThisSpeed = abortedBytes * toldNanosPerByte;
-      retryNanos = retryNanos == 0 ? atThisSpeed : Math.min(retryNanos, atThisSpeed);
+      retryNanos = toldSinceAbort ? Math.min(retryNanos, atThisSpeed) : atThisSpeed;
+      toldSinceAbort = true;
+      if (Math.max(abortedBytes, SMALL_BYTES) * toldNanosPerByte < GRACE_NANOS) {
+        holdNanos = Math.min(holdNanos, FIRST_HOLD_NANOS);
+        restUntil = now;
+      }
     }
     if (bytes >= SMALL_BYTES) {
       if (now - periodStart > PERIOD_NANOS) {
@@ -122,14 +130,27 @@ final class Congestion {
     window = 1;
   }
 
+  /**
+   * A log has landed, but took far longer than a commit can. If it was small, the link is so narrow
+   * that logs must leave most of it alone, though no one of them is worth aborting.
+   */
+  void captureCrawled(long bytes, long start, long now) {
+    if (bytes >= TELLING_BYTES && bytes < SMALL_BYTES) {
+      restUntil = now + Math.min((long) (SLOWDOWN * (now - start)), HOPELESS_NANOS);
+    }
+  }
+
   /** A long hold would outlast the node, and its logs with it. */
   void leaving() {
     leaving = true;
   }
 
+  /** The network will have accepted all of a small log, so that must drain before another goes. */
   boolean holdsCaptures(long now) {
-    long usual = retryNanos > HOPELESS_NANOS ? LONGEST_HOLD_NANOS : holdNanos;
-    return holdNanos > 0 && now - abortedAt < (leaving ? FIRST_HOLD_NANOS : usual);
+    long draining = abortedBytes < SMALL_BYTES ? (long) (SLOWDOWN * retryNanos) : 0;
+    long usual = retryNanos > HOPELESS_NANOS ? LONGEST_HOLD_NANOS : Math.max(holdNanos, draining);
+    return (holdNanos > 0 && now - abortedAt < (leaving ? FIRST_HOLD_NANOS : usual))
+        || (!leaving && now - restUntil < 0);
   }
 
   boolean lastCaptureWasAborted() {

@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
  * Compaction and capture start nothing while a checkpoint is under way, unless that is small and
- * not overdue. {@link Congestion} sets the width of capture's lane.
+ * not overdue. {@link Congestion} sets the width of capture's lane, and {@link LogAllowance} its bytes.
  *
  * <p>Other nodes share the store too, and a node can't see their checkpoints. So while its own are
  * slow, a pipeline's captures wait from each barrier until its commit, and use only the time that
@@ -73,6 +73,10 @@ public final class UploadQueue implements AutoCloseable {
   private static final class Lane {
     final Deque<Upload> waiting = new ArrayDeque<>();
     final Queue<Upload> running = new ArrayDeque<>();
+
+    long runningBytes() {
+      return running.stream().mapToLong(upload -> upload.bytes).sum();
+    }
   }
 
   private final Store store;
@@ -82,8 +86,12 @@ public final class UploadQueue implements AutoCloseable {
   /** Those whose last barrier's epoch has not committed. */
   private final Set<Session> committing = new HashSet<>();
 
+  /** Those that have epochs, and have not ended. */
+  private final Set<Session> running = new HashSet<>();
+
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final Congestion congestion;
+  private final LogAllowance allowance;
 
   /** Platform threads, because a file write would hold a carrier that tasks need. */
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.shared("upload"));
@@ -98,6 +106,7 @@ public final class UploadQueue implements AutoCloseable {
   private boolean closed;
   private boolean watching;
   private volatile long briefBytes = Long.MAX_VALUE;
+  private volatile long mostLogBytes = Long.MAX_VALUE;
 
   public UploadQueue(Store store) {
     this(store, () -> false);
@@ -115,6 +124,7 @@ public final class UploadQueue implements AutoCloseable {
     this.clock = clock;
     long now = clock.getAsLong();
     congestion = new Congestion(now);
+    allowance = new LogAllowance(now);
     fullAt = now - FULL_NANOS;
     warnedAt = now - WARNING_NANOS;
     slowAt = now - CONTENDED_NANOS;
@@ -141,7 +151,13 @@ public final class UploadQueue implements AutoCloseable {
     /** When its commit will be that late. It is null once that has been acted on. */
     private @Nullable Long lateAt;
 
-    private long barrierAt;
+    private long barrierAt = clock.getAsLong();
+    private final long epochNanos;
+
+    /** Its state and output since the last barrier, and their rate in the epoch before that. */
+    private long bytesInEpoch;
+
+    private double bytesANano;
 
     /** Its quickest commit, or 0. A distant store takes that long whatever captures do. */
     private long quickestNanos;
@@ -150,9 +166,15 @@ public final class UploadQueue implements AutoCloseable {
       return quickestNanos + patienceNanos;
     }
 
-    private Session(String pipeline, long patienceNanos) {
+    private Session(String pipeline, Duration epoch) {
       this.pipeline = pipeline;
-      this.patienceNanos = patienceNanos;
+      this.epochNanos = epoch.toNanos();
+      this.patienceNanos = Math.max(Congestion.GRACE_NANOS, epochNanos / 2);
+    }
+
+    @Override
+    public long mostLogBytes() {
+      return mostLogBytes;
     }
 
     @Override
@@ -165,7 +187,11 @@ public final class UploadQueue implements AutoCloseable {
       synchronized (UploadQueue.this) {
         slowBefore = slow;
         slow = false;
-        barrierAt = clock.getAsLong();
+        long now = clock.getAsLong();
+        bytesANano = (double) bytesInEpoch / Math.max(epochNanos, now - barrierAt);
+        bytesInEpoch = 0;
+        protectEpochs();
+        barrierAt = now;
         lateAt = barrierAt + allowedNanos();
         if (!ended) {
           committing.add(this);
@@ -206,6 +232,11 @@ public final class UploadQueue implements AutoCloseable {
         if (ended || closed) {
           upload.fail();
         } else {
+          if (upload.priority == CAPTURE) {
+            allowance.queued(upload.bytes, clock.getAsLong());
+          } else if (upload.priority != COMPACTION) {
+            bytesInEpoch += upload.bytes;
+          }
           lane(upload.priority).waiting.add(upload);
           dispatch();
         }
@@ -218,6 +249,9 @@ public final class UploadQueue implements AutoCloseable {
     public void close() {
       synchronized (UploadQueue.this) {
         ended = true;
+        if (running.remove(this)) {
+          protectEpochs();
+        }
       }
       withdraw(upload -> upload.session == this);
       committed();
@@ -272,12 +306,29 @@ public final class UploadQueue implements AutoCloseable {
 
   /** For a pipeline's captures. */
   public Session open(String pipeline) {
-    return open(pipeline, Duration.ofDays(1));
+    return new Session(pipeline, Duration.ofDays(1));
   }
 
   /** For a pipeline's state and output. */
-  public Session open(String pipeline, Duration epoch) {
-    return new Session(pipeline, Math.max(Congestion.GRACE_NANOS, epoch.toNanos() / 2));
+  public synchronized Session open(String pipeline, Duration epoch) {
+    var session = new Session(pipeline, epoch);
+    running.add(session);
+    protectEpochs();
+    return session;
+  }
+
+  /** Tasks that have left may run on other nodes, so the last limit stays when there are none. */
+  private void protectEpochs() {
+    running.stream()
+        .mapToLong(it -> it.epochNanos)
+        .min()
+        .ifPresent(shortest ->
+            allowance.protect(shortest, running.stream().mapToDouble(it -> it.bytesANano).sum()));
+    sizeLogs(clock.getAsLong());
+  }
+
+  private void sizeLogs(long now) {
+    mostLogBytes = capturesUrgent.getAsBoolean() ? Long.MAX_VALUE : allowance.objectBytes(now);
   }
 
   /** Says that the node is about to stop, so that logs can't wait for a better link. */
@@ -314,11 +365,17 @@ public final class UploadQueue implements AutoCloseable {
         .sum();
   }
 
-  /** Whether a log has lately been slow to land, so that the link may have no room to spare. */
+  /** Whether anything has lately been slow to land, so that the link may have no room to spare. */
   public synchronized boolean congested() {
     long now = clock.getAsLong();
     return congestion.lastCaptureWasAborted()
+        || isContended()
         || lane(CAPTURE).running.stream().anyMatch(upload -> upload.isSlow(now));
+  }
+
+  /** Whether state or output has lately been slow to land. */
+  private boolean isContended() {
+    return clock.getAsLong() - slowAt < CONTENDED_NANOS;
   }
 
   private Lane lane(Priority priority) {
@@ -336,14 +393,18 @@ public final class UploadQueue implements AutoCloseable {
     if (capturesUrgent.getAsBoolean()) {
       start(lane(CAPTURE), Congestion.MOST_CAPTURES, _ -> true);
     }
-    long awaited = lane(CHECKPOINT).running.stream().mapToLong(upload -> upload.bytes).sum();
-    if (awaited < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
+    if (lane(CHECKPOINT).runningBytes() < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
       if (!congestion.holdsCaptures(now)) {
-        start(lane(CAPTURE), congestion.captures(), upload -> !awaitsSlowCommit(upload.session));
+        start(
+            lane(CAPTURE),
+            congestion.captures(),
+            allowance.bytes(now),
+            upload -> !awaitsSlowCommit(upload.session));
         start(lane(CAPTURE), 1, upload -> upload.session.pipeline.equals(brisk));
       }
     }
+    sizeLogs(now);
     if (!watching && hasCaptures()) {
       watching = true;
       threads.execute(this::watch);
@@ -389,6 +450,7 @@ public final class UploadQueue implements AutoCloseable {
     }
     if (!late.isEmpty()) {
       brisk = null;
+      allowance.aborted();
       congestion.capturesAborted(slow.getFirst().bytes, slow.getFirst().startedAt, now);
       slow.forEach(upload -> upload.abort.now());
     }
@@ -405,10 +467,18 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private void start(Lane lane, int slots, Predicate<Upload> mayStart) {
+    start(lane, slots, Long.MAX_VALUE, mayStart);
+  }
+
+  private void start(Lane lane, int slots, long mostBytes, Predicate<Upload> mayStart) {
     for (var waiting = lane.waiting.iterator();
         lane.running.size() < slots && waiting.hasNext(); ) {
       Upload upload = waiting.next();
       if (mayStart.test(upload)) {
+        // Smaller ones must not go ahead, or a large one could wait for ever.
+        if (!lane.running.isEmpty() && lane.runningBytes() + upload.bytes > mostBytes) {
+          return;
+        }
         waiting.remove();
         upload.startedAt = clock.getAsLong();
         lane.running.add(upload);
@@ -492,6 +562,10 @@ public final class UploadQueue implements AutoCloseable {
     congestion.landed(upload.bytes, start, now, lane(CAPTURE).running.size());
     if (upload.priority == CAPTURE) {
       congestion.captureLanded();
+      allowance.landed(upload.bytes, start, now);
+      if (running.stream().anyMatch(it -> now - start > it.allowedNanos())) {
+        congestion.captureCrawled(upload.bytes, start, now);
+      }
       brisk = now - start < BRISK_NANOS ? upload.session.pipeline : null;
     }
     if ((upload.priority == CHECKPOINT || upload.priority == OUTPUT)
@@ -500,7 +574,7 @@ public final class UploadQueue implements AutoCloseable {
       slowAt = now;
     }
     // Small objects would only slow a store whose time goes on each call.
-    boolean contended = now - slowAt < CONTENDED_NANOS && !capturesUrgent.getAsBoolean();
+    boolean contended = isContended() && !capturesUrgent.getAsBoolean();
     briefBytes = contended ? congestion.briefBytes() : Long.MAX_VALUE;
   }
 

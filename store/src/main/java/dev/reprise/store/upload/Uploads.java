@@ -42,4 +42,9 @@ public interface Uploads {
   default long briefBytes() {
     return Long.MAX_VALUE;
   }
+
+  /** The most bytes for an object of logs, which could hold a checkpoint up once it has begun. */
+  default long mostLogBytes() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -105,6 +105,35 @@ class CongestionTest {
   }
 
   @Test
+  void aSmallLogIsNotSentAgainBeforeItsFirstTryCanHaveDrained() {
+    congestion.landed(40_000, 0, 800 * MILLI, 1);
+    congestion.capturesAborted(120_000, 0, 1_100 * MILLI);
+
+    assertThat(congestion.holdsCaptures(4_000 * MILLI)).isTrue();
+    assertThat(congestion.holdsCaptures(10_000 * MILLI)).isFalse();
+  }
+
+  @Test
+  void aLongHoldEndsOnceACheckpointShowsThatTheLinkHasRoomAgain() {
+    for (int abort = 0; abort < 4; abort++) {
+      congestion.capturesAborted(120_000, 0, 0);
+    }
+    assertThat(congestion.holdsCaptures(2_000 * MILLI)).isTrue();
+
+    congestion.landed(40_000, 2_000 * MILLI, 2_020 * MILLI, 0);
+
+    assertThat(congestion.holdsCaptures(2_020 * MILLI)).isFalse();
+  }
+
+  @Test
+  void logsThatCrawlLeaveMostOfTheLinkAlone() {
+    congestion.captureCrawled(120_000, 0, 2_000 * MILLI);
+
+    assertThat(congestion.holdsCaptures(7_000 * MILLI)).isTrue();
+    assertThat(congestion.holdsCaptures(8_000 * MILLI)).isFalse();
+  }
+
+  @Test
   void aNodeThatIsLeavingHoldsItsLogsOnlyBriefly() {
     congestion.capturesAborted(BYTES, 0, 0);
     congestion.landed(40_000, 0, 800 * MILLI, 0);

@@ -1,5 +1,7 @@
 package dev.reprise.store.upload;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.reprise.store.upload.Uploads.Priority.CAPTURE;
 import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class UploadQueueTest {
+  private static final int BLOCK = 128 << 10;
+
   /** A write that has reached the store, and waits there for the test to decide its fate. */
   private record Write(CompletableFuture<Optional<Exception>> fate) {
     void land() {
@@ -87,6 +91,32 @@ class UploadQueueTest {
     var state = put(CHECKPOINT, "state");
     writes.take().land();
     assertThat(state.get().name()).isEqualTo("state");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, 1", "8, 0, 4", "2, 3, 3"})
+  void logsInFlightAreWhatALinkThatCarriesStateAndOutputDrainsInAnEpoch(
+      int epochSeconds, int blocksOfOutput, int blocksInFlight) throws Exception {
+    var tasks = queue.open("p", Duration.ofSeconds(epochSeconds));
+    var output = tasks.put(CHECKPOINT, "output", ByteBuffer.allocate(blocksOfOutput * BLOCK + 1));
+    writes.take().land();
+    output.get();
+    while (queue.bytesUnderWay(Long.MAX_VALUE) > 0) {
+      Thread.onSpinWait();
+    }
+    pass(1000L * epochSeconds);
+    tasks.barrier();
+    tasks.committed();
+
+    for (int i = 0; i < 20; i++) {
+      var _ = queue.open("neighbour").put(CAPTURE, "log" + i, ByteBuffer.allocate(BLOCK));
+    }
+
+    assertThat(queue.bytesUnderWay(Long.MAX_VALUE)).isEqualTo((long) blocksInFlight * BLOCK);
+    assertThat(session.mostLogBytes() / BLOCK).isEqualTo(blocksInFlight);
+    for (int i = 0; i < 20; i++) {
+      writes.take().land();
+    }
   }
 
   @Test
