@@ -13,14 +13,15 @@ A second proxy accepts 8 MB on a connection, and serves what it has read in orde
 | A cap with a floor of 256 KiB | 10.6 s | 9.1 s |
 | A floor of 128 KiB, and no second try until the first can have drained | 4.9 s | 36.7 s |
 | Also a rest after a slow log, and a mended checkup | | 7.2 s |
-| Also the median time of a request, in place of the mean | FINAL1 | FINAL2 |
+| Also the median time of a request, in place of the mean | 4.6 s | 5.0 s |
 
 **Cause.** Nothing limited the bytes of logs in flight, and an abort can't take them back.
 
 **Fix.** `LogAllowance` limits them to one epoch's state and output, with a floor of 64 KiB for each second of the epoch, and `Recording` cuts blocks and objects to fit. No format changes.
 
 That limit alone would lose captures on a healthy store: 128 KiB at 50 ms a request is 2.6 MB/s. So it rises to twice what is logged during one request, if that much has just landed. Any system that records everything must have half of that in flight.
-A pipeline that logs far more than it writes, to a distant store, can therefore still be delayed if the link falls to under a request's logs an epoch. That is the case which [the proof](../logs-in-flight.md#no-sender-can-bound-the-delay) covers.
+Objects also hold at least 20 ms of logs. Without that, a job with 443 MiB of logs made 1,800 objects in place of 12, and took 3.1 s in place of 1.7.
+A pipeline that logs far more than it writes can therefore still be delayed if the link falls to under a request's logs an epoch. That is the case which [the proof](../logs-in-flight.md#no-sender-can-bound-the-delay) covers.
 
 **What failed on the way.**
 
@@ -31,4 +32,4 @@ A pipeline that logs far more than it writes, to a distant store, can therefore 
 
 **Tests.** `UploadQueueTest.logsInFlightAreWhatALinkThatCarriesStateAndOutputDrainsInAnEpoch`, `LogAllowanceTest`, and new cases in `RecordingTest`, `CongestionTest` and `StoreProbeTest`. They were written with the fix, whose methods most of them need. Only `aLongHoldEndsOnceACheckpointShowsThatTheLinkHasRoomAgain` was seen to fail first.
 
-**Cost.** In the case, a node makes 19 requests for an epoch's logs where it made one, and the manifest lists each object. COSTS
+**Cost.** In the case, a node makes 19 requests for an epoch's logs where it made one, and the manifest lists each object.

@@ -24,6 +24,9 @@ final class LogAllowance {
   /** Logs wait for checkpoints, and must then catch up. */
   private static final int HEADROOM = 2;
 
+  /** The manifest names each object, and sweeps list it, for as long as it is retained. */
+  private static final int MOST_OBJECTS_A_SECOND = 48;
+
   private long safeBytes = Long.MAX_VALUE;
 
   // The bytes of logs that have been queued, and have landed, within about the horizon.
@@ -71,7 +74,8 @@ final class LogAllowance {
 
   /** The most bytes of a new object. Each costs a request, so it takes all that is safe. */
   long objectBytes(long now) {
-    return Math.max(safeBytes, needed(now) / Congestion.FIRST_CAPTURES);
+    long share = needed(now) / Congestion.FIRST_CAPTURES;
+    return Math.max(safeBytes, Math.max(share, (long) (landed / MOST_OBJECTS_A_SECOND)));
   }
 
   private long needed(long now) {

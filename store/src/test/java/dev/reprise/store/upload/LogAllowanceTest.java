@@ -33,7 +33,8 @@ class LogAllowanceTest {
     record(bytesAMilli, requestMillis);
 
     assertThat(unsent).isLessThan(1000 * bytesAMilli);
-    assertThat(mostInFlight).isLessThan(3 * bytesAMilli * requestMillis);
+    assertThat(mostInFlight).isLessThan(3 * bytesAMilli * Math.max(requestMillis, 10));
+    assertThat(1000 * bytesAMilli / allowance.objectBytes(now)).as("objects a second").isLessThan(60);
   }
 
   @Test
