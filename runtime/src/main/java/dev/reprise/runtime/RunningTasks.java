@@ -253,7 +253,10 @@ final class RunningTasks implements LocalTasks, Recording.Load {
             assignment.firstEpoch(), first.operator().name(), first.index(), why, null, null));
   }
 
-  /** Ends the attempt if a task is {@linkplain Swamping swamped}, and the next can avoid that. If tasks wait for the store, running the epoch again would only give it more to do. */
+  /**
+   * Ends the attempt if a task is {@linkplain Swamping swamped}, and the next can avoid that. If
+   * tasks wait for the store, running the epoch again would only give it more to do.
+   */
   void checkForSwamping(long now) {
     if (swamped
         || samples != null

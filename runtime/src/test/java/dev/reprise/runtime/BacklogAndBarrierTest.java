@@ -1,20 +1,20 @@
 package dev.reprise.runtime;
 
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import dev.reprise.store.Store;
-import dev.reprise.store.MemoryStore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

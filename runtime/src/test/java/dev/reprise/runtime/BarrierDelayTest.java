@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
@@ -12,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,7 +44,8 @@ class BarrierDelayTest {
 
   private PipelineDefinition chain(int shuffles, int slowStep) {
     return pipeline -> {
-      Flow<Long> flow = pipeline.read("in", Long.class).untimed().filter(_ -> read.incrementAndGet() > 0);
+      Flow<Long> flow =
+          pipeline.read("in", Long.class).untimed().filter(_ -> read.incrementAndGet() > 0);
       for (int step = 0; step <= shuffles; step++) {
         if (step > 0) {
           flow =

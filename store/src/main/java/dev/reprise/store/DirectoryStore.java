@@ -46,7 +46,10 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryStore implements RenamingStore {
   private static final String DRAFT = ".reprise-draft-";
 
-  /** A live writer that loses its draft only fails, and by now the kernel has done its step 3, even if this node's clock is 15 minutes ahead. */
+  /**
+   * A live writer that loses its draft only fails, and by now the kernel has done its step 3, even
+   * if this node's clock is 15 minutes ahead.
+   */
   private static final Duration DRAFT_LIFE = Duration.ofMinutes(30);
 
   private static final Duration SWEEP_PERIOD = Duration.ofMinutes(1);

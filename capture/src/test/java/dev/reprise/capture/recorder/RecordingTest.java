@@ -113,7 +113,9 @@ class RecordingTest {
 
       storeIsBack.complete(null);
 
-      assertThat(lengths).hasSizeLessThan(13 * MEGABYTE / bytes).allMatch(length -> length <= mostLogBytes);
+      assertThat(lengths)
+          .hasSizeLessThan(13 * MEGABYTE / bytes)
+          .allMatch(length -> length <= mostLogBytes);
       assertWhole(epoch);
     }
   }

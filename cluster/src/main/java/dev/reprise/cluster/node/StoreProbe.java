@@ -49,7 +49,9 @@ final class StoreProbe {
     return 0;
   }
 
-  /** The deletion shows what a call takes without any bytes, or by taking longer that calls queue. */
+  /**
+   * The deletion shows what a call takes without any bytes, or by taking longer that calls queue.
+   */
   private long expectedNanos() throws IOException {
     long start = nanos.getAsLong();
     store.put(OBJECT, ByteBuffer.allocate(SAMPLE_BYTES));

@@ -1,11 +1,11 @@
 package dev.reprise.engine.operator;
 
-import dev.reprise.api.internal.ValueCopier;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;

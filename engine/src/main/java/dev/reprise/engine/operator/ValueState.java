@@ -1,11 +1,11 @@
 package dev.reprise.engine.operator;
 
+import dev.reprise.api.KeyState;
+import dev.reprise.api.StateField;
+import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
-import dev.reprise.api.internal.ValueCopier;
-import dev.reprise.api.KeyState;
-import dev.reprise.api.StateField;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
@@ -24,7 +24,8 @@ final class ValueState<S> implements KeyState<S>, ValueCopier<S> {
   private @Nullable S value;
   private boolean changed;
 
-  ValueState(EventSlot slot, Outbox outbox, TimerChain chain, Codec<S> stateCodec, @Nullable S value) {
+  ValueState(
+      EventSlot slot, Outbox outbox, TimerChain chain, Codec<S> stateCodec, @Nullable S value) {
     this.stateCodec = stateCodec;
     this.slot = slot;
     this.outbox = outbox;

@@ -84,7 +84,8 @@ public final class Remaking {
   private @Nullable Object repeated;
 
   public Remaking(Runnable onRemake, int rules) {
-    readers = Rule.HIDDEN_CHANGES.isIn(rules) ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
+    readers =
+        Rule.HIDDEN_CHANGES.isIn(rules) ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
     tables = new KeptTables(readers);
     findsTables = Rule.KEPT_TABLES.isIn(rules);
     this.onRemake = onRemake;

@@ -17,16 +17,22 @@ record Witness(
     @Nullable Snapshot snapshot) {
   record Snapshot(FlatReader reader, Object copy) {}
 
-  static Witness of(PartReaders readers, @Nullable Object value, long budget, Set<Object> passedOver) {
+  static Witness of(
+      PartReaders readers, @Nullable Object value, long budget, Set<Object> passedOver) {
     return value != null && readers.of(value) instanceof FlatReader flat
         ? new Witness(readers, value, null, new Snapshot(flat, flat.snapshot(value)))
         : of(readers, value, budget, false, passedOver);
   }
 
   private static Witness of(
-      PartReaders readers, @Nullable Object value, long budget, boolean eachOnce, Set<Object> passedOver) {
+      PartReaders readers,
+      @Nullable Object value,
+      long budget,
+      boolean eachOnce,
+      Set<Object> passedOver) {
     try {
-      return new Witness(readers, value, Notes.of(readers, value, budget, eachOnce, passedOver), null);
+      return new Witness(
+          readers, value, Notes.of(readers, value, budget, eachOnce, passedOver), null);
     } catch (RuntimeException e) {
       return e instanceof Notes.Incomplete it && it.spent && !eachOnce
           ? of(readers, value, budget, true, passedOver)

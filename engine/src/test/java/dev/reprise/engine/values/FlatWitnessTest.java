@@ -1,9 +1,9 @@
 package dev.reprise.engine.values;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,10 @@ class FlatWitnessTest {
       Witness flat = Witness.of(PartReaders.CURRENT, value, 100, Set.of());
       var general =
           new Witness(
-              PartReaders.CURRENT, value, Notes.of(PartReaders.CURRENT, value, 100, false, Set.of()), null);
+              PartReaders.CURRENT,
+              value,
+              Notes.of(PartReaders.CURRENT, value, 100, false, Set.of()),
+              null);
       assertThat(flat.snapshot()).isNotNull();
       value.changed(random);
       Flat again = random.nextInt(8) == 0 ? value : new Flat(random.nextInt(8) / 7).changed(random);

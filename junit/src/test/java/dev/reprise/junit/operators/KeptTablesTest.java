@@ -33,7 +33,8 @@ class KeptTablesTest {
   }
 
   /** Returns the totals that a second branch sees. */
-  private List<Long> behind(Consumer<Priced> first, int count, LongFunction<Map<Long, Long>> rates) {
+  private List<Long> behind(
+      Consumer<Priced> first, int count, LongFunction<Map<Long, Long>> rates) {
     KeyedFlow.OnRecord<Long, Long, Priced> many =
         (_, _, out) -> {
           for (long id = 0; id < count; id++) {

@@ -30,17 +30,19 @@ final class QueueLimit {
   private boolean atItsLeast;
   private long roundTripNanos;
 
-  /** For a node that has so many of the consumer's channels.
+  /**
+   * For a node that has so many of the consumer's channels.
    *
    * <p>A quick task takes at once all that the queues behind it have room for. If that earned it as
-   * much again, queues would double at each step. So it counts for less, the more {@code queues} lie
-   * in a row.
+   * much again, queues would double at each step. So it counts for less, the more {@code queues}
+   * lie in a row.
    */
   QueueLimit(int producers, int channels, int queues, Caution caution, LongSupplier nanos) {
     // Credit comes back late from a task that takes turns with hundreds.
     this.taken =
         new RecentWork(
-            Math.clamp(channels * 15_000_000L, RecentWork.USUAL_HORIZON_NANOS, 1_000_000_000), queues);
+            Math.clamp(channels * 15_000_000L, RecentWork.USUAL_HORIZON_NANOS, 1_000_000_000),
+            queues);
     this.caution = caution;
     this.share = (double) producers / channels;
     this.clock = nanos;

@@ -1,10 +1,10 @@
 package dev.reprise.runtime.exchange;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The channels from every task of one operator, through one port, to every task of another.

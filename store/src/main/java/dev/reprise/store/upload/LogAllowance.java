@@ -34,7 +34,9 @@ final class LogAllowance {
   private double landed;
   private long fadedAt;
 
-  /** What the latest uploads took. The first slow ones on a narrowed link leave the median alone. */
+  /**
+   * What the latest uploads took. The first slow ones on a narrowed link leave the median alone.
+   */
   private final long[] latestNanos = new long[9];
 
   private int oldest;

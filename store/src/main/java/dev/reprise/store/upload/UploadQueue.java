@@ -48,7 +48,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
  * Compaction and capture start nothing while a checkpoint is under way, unless that is small and
- * not overdue. {@link Congestion} sets the width of capture's lane, and {@link LogAllowance} its bytes.
+ * not overdue. {@link Congestion} sets the width of capture's lane, and {@link LogAllowance} its
+ * bytes.
  *
  * <p>Other nodes share the store too, and a node can't see their checkpoints. So while its own are
  * slow, a pipeline's captures wait from each barrier until its commit, and use only the time that
@@ -393,7 +394,8 @@ public final class UploadQueue implements AutoCloseable {
     if (capturesUrgent.getAsBoolean()) {
       start(lane(CAPTURE), Congestion.MOST_CAPTURES, _ -> true);
     }
-    if (lane(CHECKPOINT).runningBytes() < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
+    if (lane(CHECKPOINT).runningBytes() < Congestion.SMALL_BYTES
+        && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
       if (!congestion.holdsCaptures(now)) {
         start(

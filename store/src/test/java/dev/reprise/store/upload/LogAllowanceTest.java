@@ -34,7 +34,9 @@ class LogAllowanceTest {
 
     assertThat(unsent).isLessThan(1000 * bytesAMilli);
     assertThat(mostInFlight).isLessThan(3 * bytesAMilli * Math.max(requestMillis, 10));
-    assertThat(1000 * bytesAMilli / allowance.objectBytes(now)).as("objects a second").isLessThan(60);
+    assertThat(1000 * bytesAMilli / allowance.objectBytes(now))
+        .as("objects a second")
+        .isLessThan(60);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.reprise.store.upload;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.reprise.store.upload.Uploads.Priority.CAPTURE;
 import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +25,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UploadQueueTest {
   private static final int BLOCK = 128 << 10;

@@ -1,13 +1,13 @@
 package dev.reprise.sql.runtime.operators;
 
-import dev.reprise.sql.runtime.ScriptRow;
-import dev.reprise.api.KeyState;
-import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.api.Flow;
+import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.sql.runtime.RowKind;
+import dev.reprise.sql.runtime.ScriptRow;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
