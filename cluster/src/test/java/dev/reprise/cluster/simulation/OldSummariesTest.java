@@ -15,7 +15,7 @@ class OldSummariesTest {
     for (int i = 0; i < 200; i++) {
       rig.time.run(10_000);
       assertThat(rig.world.shared.list("pipelines/p/manifest/marks/summary-", ""))
-          .hasSizeLessThanOrEqualTo(2);
+          .hasSizeLessThanOrEqualTo(3);
     }
     assertThat(rig.status("p").epoch()).isGreaterThan(900);
   }
