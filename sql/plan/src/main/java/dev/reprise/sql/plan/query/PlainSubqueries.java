@@ -12,11 +12,13 @@ import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.logical.LogicalSort;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /**
  * The shapes of subquery that Calcite's rules are known to make the right joins of. Those joins
@@ -38,25 +40,44 @@ final class PlainSubqueries {
           SqlKind.TIMES,
           SqlKind.CAST);
 
-  private PlainSubqueries() {}
+  /**
+   * How many of the plan's subqueries refer to an outer row. Calcite is right about more if there
+   * is only one.
+   */
+  private final long correlated;
+
+  private PlainSubqueries(RelNode plan) {
+    correlated =
+        Rels.all(plan).filter(Rels::isLateralSubquery).count()
+            + Rels.all(plan)
+                .flatMap(it -> Rels.subqueries(it).stream())
+                .filter(it -> !isFree(it.rel))
+                .count();
+  }
 
   static boolean areAllIn(RelNode plan) {
+    var shapes = new PlainSubqueries(plan);
     boolean correlates = Rels.all(plan).anyMatch(it -> !it.getVariablesSet().isEmpty());
     return Rels.all(plan)
         .allMatch(node ->
             Rels.isLateralSubquery(node)
-                ? isPlain((LogicalCorrelate) node)
-                : Rels.subqueries(node).stream().allMatch(it -> isPlain(node, it, correlates)));
+                ? shapes.isPlain((LogicalCorrelate) node)
+                : Rels.subqueries(node).stream()
+                    .allMatch(it -> shapes.isPlain(node, it, correlates)));
   }
 
-  private static boolean isPlain(LogicalCorrelate join) {
+  private static boolean isFree(RelNode rows) {
+    return RelOptUtil.getVariablesUsed(rows).isEmpty();
+  }
+
+  private boolean isPlain(LogicalCorrelate join) {
     RelNode rows = join.getRight();
     return Rels.all(rows).noneMatch(it -> Rels.isTotals(it) || Rels.hasSubquery(it))
         && onlyFilters(rows, join.getVariablesSet(), true);
   }
 
   /** {@code correlates} is whether any part of the whole plan refers to an outer row. */
-  private static boolean isPlain(RelNode node, RexSubQuery subquery, boolean correlates) {
+  private boolean isPlain(RelNode node, RexSubQuery subquery, boolean correlates) {
     RelNode rows = subquery.rel;
     boolean scalar = subquery.isA(SqlKind.SCALAR_QUERY);
     boolean filters =
@@ -71,18 +92,28 @@ final class PlainSubqueries {
                     || Rex.parts(it).anyMatch(RexSubQuery.class::isInstance))) {
       return false;
     }
-    boolean free = RelOptUtil.getVariablesUsed(rows).isEmpty();
+    boolean free = isFree(rows);
+    boolean ofOneColumn = subquery.getOperands().size() == 1 && (free || !joins(node));
     boolean known =
         switch (subquery.getKind()) {
-          case SCALAR_QUERY -> free || Rels.isTotals(top);
+          case SCALAR_QUERY -> free || Rels.isTotals(top) || correlated == 1;
           case EXISTS -> !free || !correlates;
-          case IN -> filters || (subquery.getOperands().size() == 1 && (free || !joins(node)));
+          case IN -> filters || ofOneColumn;
+          case SOME -> ofOneColumn && correlated == (free ? 0 : 1) && hasExtremes(rows);
           default -> false;
         };
     return known
         && (free
             || (Rels.all(rows).noneMatch(Rels::hasSubquery)
-                && onlyFilters(rows, node.getVariablesSet(), false)));
+                && onlyFilters(rows, node.getVariablesSet(), scalar && correlated == 1)));
+  }
+
+  /** Calcite compares with the least or the greatest value alone, which must not be NaN. */
+  private static boolean hasExtremes(RelNode rows) {
+    RelDataType type = Rels.columns(rows).getFirst().getType();
+    return SqlTypeUtil.isExactNumeric(type)
+        || SqlTypeUtil.isCharacter(type)
+        || SqlTypeUtil.isDatetime(type);
   }
 
   private static boolean hasTotals(RelNode node) {
@@ -96,16 +127,20 @@ final class PlainSubqueries {
             .anyMatch(it -> it instanceof LogicalJoin || Rels.hasSubquery(it));
   }
 
-  /** Whether the outer row is used in one WHERE alone, in comparisons that no NULL passes. */
-  private static boolean onlyFilters(RelNode node, Set<CorrelationId> row, boolean mayLimit) {
+  /**
+   * Whether the outer row is used in one WHERE alone. Beside other such subqueries, that must be in
+   * comparisons that no NULL passes.
+   */
+  private boolean onlyFilters(RelNode node, Set<CorrelationId> row, boolean mayLimit) {
     if (node.getInputs().size() != 1) {
       return false;
     }
     int beneath = Rels.references(node.getInput(0), row).size();
     if (node instanceof LogicalFilter it && beneath == 0) {
-      return RelOptUtil.conjunctions(it.getCondition()).stream()
-          .filter(RexUtil::containsCorrelation)
-          .allMatch(PlainSubqueries::comparesStrictly);
+      return correlated == 1
+          || RelOptUtil.conjunctions(it.getCondition()).stream()
+              .filter(RexUtil::containsCorrelation)
+              .allMatch(PlainSubqueries::comparesStrictly);
     }
     return (node instanceof LogicalProject
             || node instanceof LogicalFilter
